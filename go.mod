@@ -1,0 +1,3 @@
+module github.com/fetchmesh/fetchmesh
+
+go 1.26

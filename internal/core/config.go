@@ -1,0 +1,129 @@
+package core
+
+import (
+	"errors"
+	"strconv"
+	"time"
+)
+
+// HolderCount is the number of peers that must hold a version for it to be saved.
+const HolderCount = 3
+
+// FreshnessBound is the longest time for which a superseded version is shown as live.
+const FreshnessBound = 5 * time.Second
+
+// Election selects how the fetcher of a round is chosen.
+type Election uint8
+
+// The elections; journal/election.md compares them.
+const (
+	// ElectionOpen lets every watcher whose ticket is under a threshold pay.
+	ElectionOpen Election = iota
+	// ElectionShortlist ranks a few registered watchers by their tickets.
+	ElectionShortlist
+	// ElectionClaims collects new claims ahead of every due time.
+	ElectionClaims
+)
+
+// Delivery selects how content travels down a feed's tree.
+type Delivery uint8
+
+// The deliveries; journal/delivery.md compares them.
+const (
+	// DeliveryAnnouncePull stores on the holders, then announces, and each peer pulls by hash.
+	DeliveryAnnouncePull Delivery = iota
+	// DeliveryStandingPull sends the content with its announcement.
+	DeliveryStandingPull
+)
+
+// Config holds the protocol parameters that a deployment may change.
+type Config struct {
+	Election Election
+	Delivery Delivery
+	// MaxLinkCount bounds open and opening connections together.
+	MaxLinkCount int
+	// Retention is how long holders keep a superseded version.
+	Retention time.Duration
+	// RequestBudget is the mean of requests per update, over a provider's feeds,
+	// up to which feeds with unknown publish times may poll. A higher value
+	// lowers their stale time.
+	RequestBudget float64
+}
+
+// DefaultConfig returns the parameters with which the promises are tested.
+func DefaultConfig() Config {
+	return Config{
+		Election:      ElectionOpen,
+		Delivery:      DeliveryAnnouncePull,
+		MaxLinkCount:  64,
+		Retention:     10 * time.Minute,
+		RequestBudget: 1.43,
+	}
+}
+
+// Validate returns an error that names the first parameter that is out of range.
+func (c Config) Validate() error {
+	switch {
+	case c.Election > ElectionClaims:
+		return errors.New("unknown Election " + strconv.Itoa(int(c.Election)))
+	case c.Delivery > DeliveryStandingPull:
+		return errors.New("unknown Delivery " + strconv.Itoa(int(c.Delivery)))
+	case c.MaxLinkCount < 16 || c.MaxLinkCount > 256:
+		return errors.New("MaxLinkCount is " + strconv.Itoa(c.MaxLinkCount) + ", expected 16 to 256")
+	case c.Retention <= 0 || c.Retention > 24*time.Hour:
+		return errors.New("invalid Retention " + c.Retention.String() + ", expected over 0s and at most 24h")
+	case !(c.RequestBudget >= 1 && c.RequestBudget <= 8):
+		return errors.New("RequestBudget is " + strconv.FormatFloat(c.RequestBudget, 'g', -1, 64) + ", expected 1 to 8")
+	}
+	return nil
+}
+
+// Options describes one peer.
+type Options struct {
+	Config Config
+	// Namespace separates deployments. It is part of every FeedID.
+	Namespace string
+	// Seed is the peer's only source of randomness, including its id and its
+	// signing key. It is different at every start.
+	Seed [32]byte
+	// Device is the same for all tabs of one browser, so that they count as one
+	// holder. Zero means that the peer shares its device with no other.
+	Device uint32
+	// WallClock is the device's wall clock when NewPeer is called. It only
+	// numbers the versions of feeds whose provider has no versions.
+	WallClock time.Time
+	// IsMobile makes the peer a leaf as long as routers accept it.
+	IsMobile bool
+	// IsReceiveOnly makes the peer a leaf that never pays for a public feed.
+	IsReceiveOnly bool
+	// HasDirectFallback lets a peer that cannot reach the mesh pay for the feeds
+	// that have a SubscribeOptions.MaxRequestsPerMinute. It keeps such a peer
+	// live, and is off by default because 1% of tabs doing so cost several times
+	// the whole budget; see journal/joining.md.
+	HasDirectFallback bool
+	// VerifyRecord replaces the function of that name, so that peers in one
+	// process can share the results of identical checks. It may be nil.
+	VerifyRecord func(feed FeedID, descriptor *Descriptor, encoded []byte) (*Record, error)
+}
+
+// SubscribeOptions holds what is local to one subscription.
+type SubscribeOptions struct {
+	// IsPrivate makes the peer fetch the feed alone and send nothing about it.
+	IsPrivate bool
+	// Restored is the Encoded field of the last Record displayed for this feed,
+	// by this peer or before a restart. No older version is displayed.
+	Restored []byte
+	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
+	// Descriptor.Source. Zero means no cap.
+	MaxRequestsPerMinute int
+}
+
+// Faults makes a peer deviate from the protocol, for fault injection.
+type Faults struct {
+	// EstimateFactor multiplies every peer-count estimate. Zero means 1.
+	EstimateFactor float64
+	// RewriteRecord replaces every encoded record that the peer sends or
+	// forwards, and withholds the message by returning nil. It must not modify
+	// encoded. It may be nil.
+	RewriteRecord func(feed FeedID, encoded []byte) []byte
+}

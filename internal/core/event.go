@@ -1,0 +1,59 @@
+package core
+
+// EventKind identifies a telemetry event.
+type EventKind uint8
+
+// The kinds of event, with the fields of Event that each one sets.
+const (
+	// EventJoined: the peer has its first link to the mesh, or founded it.
+	EventJoined EventKind = iota
+	// EventIsolated: the peer lost its last link to the mesh.
+	EventIsolated
+	// EventFetched: this peer bought a new version. Feed, Version.
+	EventFetched
+	// EventStored: the holders acknowledged a version that this peer bought. Feed, Version.
+	EventStored
+	// EventHeld: this peer stored a version as a holder. Feed, Version.
+	EventHeld
+	// EventSaved: three holders acknowledged a version. Feed, Version, Holders.
+	// More than one peer may report the same version.
+	EventSaved
+	// EventRejected: a record failed its hash, signature or version check. Feed, Peer.
+	EventRejected
+)
+
+// String returns the name of k in the public APIs.
+func (k EventKind) String() string {
+	return [...]string{"joined", "isolated", "fetched", "stored", "held", "saved", "rejected"}[k]
+}
+
+// Event is one item of telemetry.
+type Event struct {
+	Kind    EventKind
+	Feed    FeedID
+	Version uint64
+	Peer    PeerID
+	Holders [HolderCount]PeerID
+}
+
+// Stats is a snapshot of a peer's counters and gauges.
+type Stats struct {
+	IsJoined bool
+	IsRouter bool
+	// LinkCount counts open connections.
+	LinkCount int
+	// PeerCountEstimate is the gossiped estimate of the number of routers.
+	PeerCountEstimate float64
+	WatchedFeedCount  int
+	RelayedFeedCount  int
+	HeldVersionCount  int
+	PaidRequestCount  uint64
+	DisplayCount      uint64
+	// SharedDisplayCount counts displayed versions that another peer bought.
+	SharedDisplayCount uint64
+	SentBytes          uint64
+	ReceivedBytes      uint64
+	// SentBytesByMessage and SentPacketsByMessage are indexed like MessageNames.
+	SentBytesByMessage   [messageTypeCount]uint64
+	SentPacketsByMessage [messageTypeCount]uint32
+}

@@ -1,0 +1,183 @@
+package core
+
+import "time"
+
+// Time is a reading of the driver's monotonic clock. Its origin is arbitrary
+// and differs between peers; readings are not negative and never decrease.
+type Time = time.Duration
+
+// PeerID is a peer's position in the overlay. It is never zero.
+type PeerID uint64
+
+// FeedID is a feed's position in the overlay, computed by Descriptor.ComputeID.
+type FeedID uint64
+
+// LinkID names one connection of one Peer. The Peer allocates it, starting at
+// 1, and never reuses it.
+type LinkID uint32
+
+// RequestID names one provider request or one Get of one Peer.
+type RequestID uint32
+
+// MaxPacketBytes is the size limit of a packet: the largest data channel
+// message that fits in one UDP datagram.
+const MaxPacketBytes = 1160
+
+// MaxContentBytes is the size limit of one version's content.
+const MaxContentBytes = 256 << 10
+
+// MaxDescriptionBytes is the size limit of an offer or an answer.
+const MaxDescriptionBytes = 4096
+
+// Host carries out a Peer's effects. Byte slices are valid only during the
+// call, except those in a Record, which are immutable.
+type Host interface {
+	// Send transmits a packet on an unordered channel with no retransmission.
+	Send(link LinkID, packet []byte)
+	// CreateOffer starts a connection. The driver calls HandleDescription with
+	// the offer, including all candidates, or HandleLinkClosed.
+	CreateOffer(link LinkID)
+	// AcceptOffer starts the answering side of a connection. The driver calls
+	// HandleDescription with the answer and later HandleLinkOpen, or HandleLinkClosed.
+	AcceptOffer(link LinkID, offer []byte)
+	// AcceptAnswer completes a connection started by CreateOffer. The driver
+	// calls HandleLinkOpen or HandleLinkClosed; the Peer also has a timeout.
+	AcceptAnswer(link LinkID, answer []byte)
+	// CloseLink releases a connection in any state. Packets already passed to
+	// Send are transmitted first where the transport allows it. It is not called
+	// after HandleLinkClosed, and the Peer ignores later events for the link.
+	CloseLink(link LinkID)
+
+	// ConnectTracker opens a connection to the trackers. The driver calls
+	// HandleTrackerOpen or HandleTrackerClosed, and does not reconnect by itself.
+	ConnectTracker()
+	// DisconnectTracker closes that connection, with no HandleTrackerClosed.
+	DisconnectTracker()
+	// AnnounceToTracker sends an announce with zero or more offers. The driver
+	// passes the swarm size in the reply to HandleTrackerCount.
+	AnnounceToTracker(offers []Signal)
+	// AnswerThroughTracker answers an offer passed to HandleTrackerOffer.
+	AnswerThroughTracker(answer Signal)
+
+	// Preconnect opens a connection to the feed's provider without a request.
+	Preconnect(feed FeedID)
+	// Fetch sends one paid request. The driver calls HandleFetchResult.
+	Fetch(request FetchRequest)
+	// CancelFetch abandons a request whose final result has not been passed in.
+	CancelFetch(request RequestID)
+
+	// Display passes a new version of a subscribed feed to the application. The
+	// driver first stores value.Record.Encoded durably, for SubscribeOptions.Restored.
+	Display(value Value)
+	// SetStatus reports a change of status with no change of version.
+	SetStatus(feed FeedID, status Status)
+	// CompleteGet ends a Get. record is nil if the version was not found in time.
+	CompleteGet(request RequestID, record *Record)
+	// ReportEvent passes telemetry to the application.
+	ReportEvent(event Event)
+}
+
+// Signal is an offer or an answer that travels through a tracker.
+type Signal struct {
+	// Peer is the sender of a received signal and the recipient of an answer.
+	// It is zero in an outgoing offer: the tracker chooses the recipient.
+	Peer PeerID
+	// OfferID is chosen by the offering peer and repeated in the answer.
+	OfferID uint64
+	// Payload is one byte of flags followed by the driver's description.
+	Payload []byte
+}
+
+// FetchRequest asks the driver for a feed's current version.
+type FetchRequest struct {
+	ID   RequestID
+	Feed FeedID
+	// KnownVersion is the newest version whose content the peer has, if
+	// HasKnownVersion. A long poll waits for a later one; with none it returns at once.
+	KnownVersion    uint64
+	HasKnownVersion bool
+}
+
+// Outcome classifies a provider's response.
+type Outcome uint8
+
+// The outcomes of a request.
+const (
+	// OutcomeContent is a response with content, changed or not.
+	OutcomeContent Outcome = iota
+	// OutcomeUnchanged is a response without content that names a version.
+	OutcomeUnchanged
+	// OutcomeThrottled is HTTP 429 or its equivalent.
+	OutcomeThrottled
+	// OutcomeFailed is HTTP 5xx, a network or CORS error, or an invalid response.
+	OutcomeFailed
+	// OutcomeRejected is an error that a retry does not fix, such as HTTP 401.
+	OutcomeRejected
+)
+
+// FetchResult is a parsed response. Times are Unix milliseconds on the
+// provider's clock, and zero when the response does not have them.
+type FetchResult struct {
+	Outcome Outcome
+	// IsHeartbeat marks an OutcomeUnchanged of a long poll that stays open.
+	IsHeartbeat bool
+	// Version is ignored when Contract.IsUnversioned.
+	Version     uint64
+	Content     []byte // The Peer copies it.
+	PublishedAt int64
+	AsOf        int64 // When Version was last known to be current.
+	NextAt      int64 // Hint: the earliest publish time of the next version.
+	// Signature is the provider's Ed25519 signature of AppendStatement's output.
+	// The Peer verifies it.
+	Signature  []byte
+	RetryAfter time.Duration
+}
+
+// Value is one version of a feed, as displayed.
+type Value struct {
+	Feed   FeedID
+	Record *Record
+	Status Status
+	Origin Origin
+}
+
+// Origin says where a displayed value came from.
+type Origin uint8
+
+// The origins of a value.
+const (
+	OriginPeer Origin = iota
+	OriginProvider
+	OriginStorage
+)
+
+// Status says whether a feed is live and, if it is not, why. Every status but
+// StatusLive is shown as stale, or as loading while the feed has no value.
+type Status uint8
+
+// The statuses of a feed.
+const (
+	StatusLive Status = iota
+	// StatusUnconfirmed: the value is restored, or the provider's clock is not yet known.
+	StatusUnconfirmed
+	// StatusExpired: no update or confirmation arrived within the freshness bound.
+	StatusExpired
+	// StatusTrackerUnreachable: the peer has no link and cannot reach a tracker.
+	StatusTrackerUnreachable
+	// StatusIsolated: the peer has no link to the mesh.
+	StatusIsolated
+	// StatusProviderThrottled: the last request was throttled.
+	StatusProviderThrottled
+	// StatusProviderFailed: the last request failed.
+	StatusProviderFailed
+	// StatusProviderRejected: the last request was rejected. Shown as an error.
+	StatusProviderRejected
+)
+
+// String returns the name of s in the public APIs.
+func (s Status) String() string {
+	return [...]string{
+		"live", "unconfirmed", "expired", "tracker_unreachable", "isolated",
+		"provider_throttled", "provider_failed", "provider_rejected",
+	}[s]
+}
