@@ -1,0 +1,161 @@
+/** How a tab gets a source: by its own polling, by polling compared with the mesh, or from the mesh. */
+export type Mode = 'direct' | 'shadow' | 'mesh';
+
+/**
+ * Why a public source's content can be believed: the provider's Ed25519 key in hex, or an
+ * explicit decision to believe any peer.
+ */
+export type Trust = { publicKey: string } | 'trustPeers';
+
+/** What a source declares about its publish times. Freshness and cost both follow from it. */
+export type Timing =
+  | { mode: 'declared'; periodMs: number; jitterMs?: number }
+  | { mode: 'sampled'; periodMs: number }
+  | { mode: 'none' | 'hint' | 'long_poll'; minIntervalMs?: number; maxIntervalMs?: number };
+
+/** The values of a source's `{name}` placeholders. */
+export type FeedParameters = Readonly<Record<string, string | number>>;
+
+/** One stream of versions. Two feeds with the same key and parameters are the same feed. */
+export interface Feed<T> {
+  /** The source's key, such as `prices/v1`. */
+  readonly key: string;
+  readonly parameters: FeedParameters;
+  /** Never set: it only carries the type of the feed's data. */
+  readonly dataType?: T;
+}
+
+/** A source without placeholders is its own only feed. */
+export interface Source<T> extends Feed<T> {
+  /** Returns the feed with these values for the source's placeholders. */
+  withParameters(parameters: FeedParameters): Feed<T>;
+}
+
+/** Where a value came from: another tab, this tab's own request, or storage. */
+export type Origin = 'peer' | 'provider' | 'storage';
+
+/** One version of a feed. */
+export interface FeedValue<T> {
+  data: T;
+  /** The bytes that `data` was parsed from. */
+  content: Uint8Array;
+  /** The provider's version or, if it has none, the Unix millisecond at which changed content was fetched. */
+  version: bigint;
+  origin: Origin;
+  /** Unix milliseconds on the provider's clock, if the provider reports it. */
+  publishedAt: number | undefined;
+}
+
+/** Why a feed is not live. docs/integration.md explains each reason. */
+export type StaleReason =
+  | 'unconfirmed'
+  | 'expired'
+  | 'tracker_unreachable'
+  | 'isolated'
+  | 'provider_throttled'
+  | 'provider_failed'
+  | 'offline'
+  | 'suspended'
+  | 'worker_unresponsive';
+
+type NoValue = { [Key in keyof FeedValue<never>]?: undefined };
+
+/** The state of a feed, keyed by `status`. A state is immutable, and replaced only when it changes. */
+export type FeedState<T> =
+  | ({ status: 'loading'; staleReason?: StaleReason; error?: undefined } & NoValue)
+  | ({ status: 'live'; staleReason?: undefined; error?: undefined } & FeedValue<T>)
+  | ({ status: 'stale'; staleReason: StaleReason; error?: undefined } & FeedValue<T>)
+  | ({ status: 'error'; staleReason?: undefined; error: Error } & (FeedValue<T> | NoValue));
+
+/** The feed that an event is about. */
+export interface FeedReference {
+  key: string;
+  parameters: FeedParameters;
+}
+
+/** One item of telemetry. */
+export type MeshEvent =
+  | { type: 'joined' | 'isolated' }
+  | ({ type: 'fetched' | 'stored' | 'held' | 'saved' | 'rejected'; feedId: string; version: bigint } & Partial<FeedReference>)
+  | ({ type: 'request'; mode: Mode; durationMs: number; error: Error | undefined } & FeedReference)
+  | ({ type: 'shadow_compared'; version: bigint; result: 'match' | 'mismatch' | 'mesh_missed' } & FeedReference)
+  | { type: 'mode_changed'; key: string; mode: Mode }
+  | { type: 'error'; error: Error };
+
+/** A snapshot of a tab's counters, at most a second old. */
+export interface MeshStats {
+  /** `failed` means that the Worker or the WebAssembly module could not run. */
+  engine: 'stopped' | 'starting' | 'running' | 'failed';
+  /** 16 hex digits; empty until the engine runs. */
+  peerId: string;
+  isJoined: boolean;
+  isRouter: boolean;
+  linkCount: number;
+  peerCountEstimate: number;
+  watchedFeedCount: number;
+  relayedFeedCount: number;
+  heldVersionCount: number;
+  /** Every request that this tab sent to a provider, in any mode. */
+  paidRequestCount: number;
+  /** New versions received through the mesh engine. */
+  displayCount: number;
+  /** Those of `displayCount` that another peer bought. */
+  sharedDisplayCount: number;
+  sentBytes: number;
+  receivedBytes: number;
+  /** The current mode of each subscribed source, by key. */
+  modes: Record<string, Mode>;
+}
+
+/** A mode, or the percentages of browsers in `mesh` and in `shadow` mode; the others are `direct`. */
+export type Rollout = Mode | { mesh?: number; shadow?: number };
+
+/** The JSON document at `remoteConfigUrl`. */
+export interface RemoteConfig {
+  mode: Rollout;
+  /** Replaces `mode` for the sources with these keys. */
+  sources?: Record<string, Rollout>;
+  /** Each tab leaves `mesh` mode at a random time within this window. Default 60,000. */
+  rollbackWindowMs?: number;
+}
+
+export interface MeshOptions {
+  /** Separates deployments, such as staging and production. */
+  namespace: string;
+  /** WebSocket URLs of WebTorrent trackers, for first contact. */
+  trackers: readonly string[];
+  /** STUN and TURN servers. Without STUN only peers on one network can link. */
+  iceServers?: readonly RTCIceServer[];
+  iceTransportPolicy?: RTCIceTransportPolicy;
+  /** The mode while no remote configuration is known. Default `mesh`, or `direct` with `remoteConfigUrl`. */
+  mode?: Mode;
+  /** The URL of a static {@link RemoteConfig} file. */
+  remoteConfigUrl?: string;
+  /** How often that file is read. Default 30,000. */
+  remoteConfigIntervalMs?: number;
+  /** Makes the tab a leaf that never pays for a public feed in `mesh` mode. */
+  receiveOnly?: boolean;
+  /**
+   * Lets a tab that cannot reach the mesh pay for the sources that have `maxRequestsPerMinute`.
+   * It keeps such a tab live, and is off by default because 1% of tabs doing so cost several
+   * times the whole budget. Turn it on where few tabs are cut off; see journal/joining.md.
+   */
+  directFallback?: boolean;
+  /** Makes the tab a leaf as long as routers accept it. Default: detected. */
+  isMobile?: boolean;
+  onEvent?: (event: MeshEvent) => void;
+}
+
+export interface Mesh {
+  /** Calls `listener` with the current state, and then with each change. Returns the function that unsubscribes. */
+  subscribe<T>(feed: Feed<T>, listener: (state: FeedState<T>) => void): () => void;
+  /** Returns the current state of a feed; `loading` if it has no subscriber. */
+  getState<T>(feed: Feed<T>): FeedState<T>;
+  /** Asks the holders for one version, and never pays. Resolves to undefined if it is not found in 30 s. */
+  get<T>(feed: Feed<T>, version: bigint | number): Promise<FeedValue<T> | undefined>;
+  /** Sends one paid request from this tab, in any mode. */
+  fetchDirect<T>(feed: Feed<T>): Promise<FeedValue<T>>;
+  getStats(): MeshStats;
+  /** Leaves the mesh and ends all subscriptions. */
+  close(): void;
+}
