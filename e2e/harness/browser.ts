@@ -1,0 +1,85 @@
+import { once } from 'node:events';
+import puppeteer, { type Browser, type Page } from 'puppeteer-core';
+import { findExecutable, signalProcessGroup } from './process.ts';
+import { createTemporaryDirectory, type Scope } from './scope.ts';
+
+export const chromiumPath: string | undefined = findExecutable(
+  process.env.CHROMIUM_PATH,
+  'chromium',
+  'chromium-browser',
+  'google-chrome',
+  '/Applications/Google Chrome.app/Contents/MacOS/Google Chrome',
+);
+
+export const firefoxPath: string | undefined = findExecutable(
+  process.env.FIREFOX_PATH,
+  'firefox-esr',
+  'firefox',
+  '/Applications/Firefox.app/Contents/MacOS/firefox',
+);
+
+export interface ChromiumOptions {
+  /** A profile to reuse. The default is a new one. */
+  profileDirectory?: string;
+  extraArguments?: string[];
+}
+
+/**
+ * Starts a headless Chromium process. Puppeteer's flags that disable background throttling are
+ * removed, so every tab but the one in front is hidden and throttled as it is for a user.
+ */
+export async function launchChromium(scope: Scope, options: ChromiumOptions = {}): Promise<Browser> {
+  if (!chromiumPath) throw new Error('Chromium not found: install it, or set CHROMIUM_PATH');
+  const browser = await puppeteer.launch({
+    executablePath: chromiumPath,
+    userDataDir: options.profileDirectory ?? createTemporaryDirectory(),
+    ignoreDefaultArgs: [
+      '--disable-background-timer-throttling',
+      '--disable-backgrounding-occluded-windows',
+      '--disable-renderer-backgrounding',
+    ],
+    args: [
+      '--disable-gpu',
+      '--disable-quic',
+      '--disable-component-update',
+      // The sandbox cannot start as root, which includes the mapped root of isolate.sh.
+      ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
+      ...(options.extraArguments ?? []),
+    ],
+  });
+  scope.after(() => killBrowser(browser));
+  return browser;
+}
+
+/** Starts a headless Firefox process with default WebRTC preferences. */
+export async function launchFirefox(scope: Scope): Promise<Browser> {
+  if (!firefoxPath) throw new Error('Firefox not found: install it, or set FIREFOX_PATH');
+  const browser = await puppeteer.launch({
+    browser: 'firefox',
+    executablePath: firefoxPath,
+    userDataDir: createTemporaryDirectory(),
+    timeout: 120_000,
+  });
+  scope.after(() => killBrowser(browser));
+  return browser;
+}
+
+/** Ends all processes of a browser as a crash would: no page runs `pagehide`. */
+export async function killBrowser(browser: Browser): Promise<void> {
+  const child = browser.process();
+  if (!child || child.exitCode !== null || child.signalCode !== null) return;
+  const exited = once(child, 'exit');
+  signalProcessGroup(child.pid, 'SIGKILL');
+  await exited;
+}
+
+/** Opens a tab in front, without navigating. With FETCHMESH_E2E_VERBOSE set, its console is printed. */
+export async function createPage(browser: Browser): Promise<Page> {
+  const page = await browser.newPage();
+  page.setDefaultTimeout(60_000);
+  // tsx wraps named functions in calls to __name, also inside functions passed to page.evaluate.
+  await page.evaluateOnNewDocument('globalThis.__name = (target) => target');
+  page.on('pageerror', (error) => console.error(`uncaught error in ${page.url()}:`, error));
+  if (process.env.FETCHMESH_E2E_VERBOSE) page.on('console', (message) => console.error(`console: ${message.text()}`));
+  return page;
+}
