@@ -1,7 +1,14 @@
 import { once } from 'node:events';
+import { fileURLToPath } from 'node:url';
+import { getInstalledBrowsers } from '@puppeteer/browsers';
 import puppeteer, { type Browser, type Page } from 'puppeteer-core';
 import { findExecutable, signalProcessGroup } from './process.ts';
 import { createTemporaryDirectory, type Scope } from './scope.ts';
+
+/** The downloads of install-chromium.sh. */
+const downloadedBrowsers = await getInstalledBrowsers({
+  cacheDir: fileURLToPath(new URL('../node_modules/.browsers', import.meta.url)),
+});
 
 export const chromiumPath: string | undefined = findExecutable(
   process.env.CHROMIUM_PATH,
@@ -9,6 +16,7 @@ export const chromiumPath: string | undefined = findExecutable(
   'chromium-browser',
   'google-chrome',
   '/Applications/Google Chrome.app/Contents/MacOS/Google Chrome',
+  downloadedBrowsers[0]?.executablePath,
 );
 
 export const firefoxPath: string | undefined = findExecutable(

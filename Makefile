@@ -1,0 +1,58 @@
+# Needs Go and Node. Each target installs or builds everything else that it uses.
+
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+GO_MODULES := . $(patsubst %/go.mod,%,$(wildcard bench/go.mod))
+ROOT_PACKAGES := node_modules/.package-lock.json
+E2E_PACKAGES := e2e/node_modules/.package-lock.json
+
+.PHONY: build build-cli build-package test test-go test-js test-e2e lint lint-go lint-js demo clean
+# The browser tests run in real time, so they must not share the cores with another target.
+.NOTPARALLEL:
+
+build: build-cli build-package
+
+build-cli:
+	go build -o bin/fetchmesh ./cmd/fetchmesh
+
+build-package: $(ROOT_PACKAGES)
+	npm run --silent build
+
+test: test-go test-js test-e2e
+
+# The namespace has no route to a module proxy, so `go list` downloads the tests' dependencies first.
+test-go:
+	for module in $(GO_MODULES); do \
+		(cd $$module && go list -deps -test ./... >/dev/null && $(CURDIR)/e2e/isolate.sh go test ./...) || exit 1; \
+	done
+
+test-js: build-package
+	npm test
+
+test-e2e: build $(E2E_PACKAGES)
+	e2e/install-chromium.sh
+	cd e2e && npm test
+
+lint: lint-go lint-js
+
+lint-go: $(GOLANGCI_LINT)
+	for module in $(GO_MODULES); do (cd $$module && $(CURDIR)/$(GOLANGCI_LINT) run ./...) || exit 1; done
+	GOOS=js GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/wasm/...
+
+# The tests and the examples import the package's types from dist.
+lint-js: build-package $(E2E_PACKAGES)
+	npx eslint --max-warnings 0 .
+	npx tsc -p tsconfig.json
+	npx tsc -p e2e/tsconfig.json
+
+clean:
+	rm -rf bin dist node_modules e2e/node_modules
+
+$(ROOT_PACKAGES): package-lock.json
+	npm ci --ignore-scripts
+
+$(E2E_PACKAGES): e2e/package-lock.json
+	cd e2e && npm ci
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
