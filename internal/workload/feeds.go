@@ -17,7 +17,7 @@ import (
 const ProviderName = "mock"
 
 const (
-	// rankShufflePassCount is how often each feed with Ranks tries to swap its rank.
+	// rankShufflePassCount is the mean number of swaps that a feed with Ranks tries.
 	rankShufflePassCount = 16
 	// maxZipfAttemptCount bounds the draws for a feed that a tab does not watch yet.
 	maxZipfAttemptCount = 64
@@ -116,10 +116,12 @@ func (w *Workload) drawRanks() {
 	}
 }
 
-// shuffleConstrainedRanks swaps each feed that has Ranks with a random feed in
-// that range, unless that would move the other feed out of its own.
+// shuffleConstrainedRanks swaps random feeds that have Ranks with a random feed
+// in that range, unless that would move the other feed out of its own. Visiting
+// the ranks in order instead would bias the feeds toward low ranks.
 func (w *Workload) shuffleConstrainedRanks(random *rand.Rand) {
-	for rank := 1; rank <= len(w.feedByRank); rank++ {
+	for range w.feedByRank {
+		rank := 1 + random.IntN(len(w.feedByRank))
 		ranks := w.GetFeedByRank(rank).Group.Ranks
 		if ranks == nil {
 			continue
