@@ -59,6 +59,9 @@ func (m *Model) GetPublishTime(feed int, version uint64) time.Duration {
 
 // BuildContent returns the content of one version in a new slice.
 func (m *Model) BuildContent(feed int, version uint64) []byte {
+	if m.options.HasReadableContent {
+		return m.buildReadableContent(&m.workload.Feeds[feed], version)
+	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], m.workload.ComputeHash("content", uint64(feed), version))
 	content := make([]byte, m.workload.Feeds[feed].PayloadBytes)
