@@ -1,8 +1,10 @@
 package mockprovider
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -16,6 +18,13 @@ const StatusAbandoned = 499
 
 // maxTabBytes is the size limit of the tab query parameter.
 const maxTabBytes = 64
+
+const (
+	// readHeaderTimeout also bounds how long a preconnected socket stays unused.
+	readHeaderTimeout = time.Minute
+	idleTimeout       = time.Minute
+	shutdownTimeout   = time.Second
+)
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
@@ -76,6 +85,29 @@ func NewServer(model *Model, options ServerOptions) *Server {
 	s.routes.HandleFunc("POST /control/outage", s.serveOutage)
 	s.routes.HandleFunc("POST /control/throttle", s.serveThrottle)
 	return s
+}
+
+// Serve accepts connections on listener until ctx ends, and then abandons the open requests.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(listener) }()
+	select {
+	case err := <-failure:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdownContext) != nil {
+		return server.Close()
+	}
+	return nil
 }
 
 // ServeHTTP answers CORS preflights, which are free, and routes all other requests.
