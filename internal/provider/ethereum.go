@@ -1,0 +1,240 @@
+package provider
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/buger/jsonparser"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+type ethereumQuery int
+
+const (
+	queryBlock ethereumQuery = iota
+	queryCall
+	queryBalances
+)
+
+var ethereumQueryNames = []string{"block", "call", "balances"}
+
+const (
+	// multicall3Address is the same on every chain that has the contract.
+	multicall3Address = "0xcA11bde05977b3631167028862bE2a173976CA11"
+	// maxAddressCount keeps a deployless call within the EVM's limits on creation code and its output.
+	maxAddressCount = 256
+	maxCallBytes    = 16 << 10
+	// maxBlocksPerSecond is four times the rate of a chain with 250 ms blocks.
+	maxBlocksPerSecond = 16
+)
+
+// ethereumFormat is the kind "ethereum". The version is the block number.
+type ethereumFormat struct {
+	query     ethereumQuery
+	chainID   uint64
+	name      string
+	body      []byte
+	addresses []string // In lower case, sorted.
+	batch     callBatch
+}
+
+func (s *Source) readEthereum(root section) *ethereumFormat {
+	if !root.has("query") {
+		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
+	}
+	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...))}
+	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token"}[f.query])
+	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
+		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
+	}
+	if root.getSection("trust").has("publicKey") {
+		root.fail("trust.publicKey", `is set, but Ethereum nodes do not sign responses: set {"trustPeers": true}`)
+	}
+	if s.Key == "" {
+		s.Key = "ethereum/" + ethereumQueryNames[f.query]
+	}
+	s.readBlockTiming(root, f.chainID)
+	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond
+
+	tags := []string{"latest", "safe", "finalized"}
+	tag := tags[root.getChoice("blockTag", tags...)]
+	f.name = strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + tag
+	method := `"eth_getBlockByNumber","params":["` + tag + `",false]`
+	if f.query != queryBlock {
+		f.name += "/" + hashName(f.readCalls(root))
+		if multicall := root.getString("multicall", multicall3Address); multicall != "deployless" {
+			f.batch.contract = parseAddress(root, "multicall", multicall)
+		}
+		method = `"eth_call","params":[` + f.batch.encodeTransaction() + `,"` + tag + `"]`
+	}
+	f.body = []byte(`{"jsonrpc":"2.0","id":1,"method":` + method + `}`)
+	return f
+}
+
+// readBlockTiming reads timing, or derives it from blockTimeMs.
+func (s *Source) readBlockTiming(root section, chainID uint64) {
+	timing := s.readTiming(root)
+	blockTime := root.getMilliseconds("blockTimeMs")
+	if blockTime == 0 && chainID == 1 {
+		blockTime = 12 * time.Second
+	}
+	switch contract := &s.Contract; {
+	case contract.Timing == core.TimingHint || contract.Timing == core.TimingLongPoll:
+		timing.fail("mode", "is not available from an Ethereum node, expected one of: none declared sampled")
+	case timing.object != nil:
+	case blockTime == 0:
+		root.fail("blockTimeMs", "is missing: set it, or timing, for a chain other than 1")
+	case blockTime < 2*time.Second:
+		contract.Timing, contract.Period = core.TimingSampled, 2*time.Second
+	default:
+		// Timestamps are whole seconds, and a mainnet block appears up to a third into its slot.
+		contract.Timing, contract.Period = core.TimingDeclared, blockTime
+		contract.Jitter = min(max(time.Second, blockTime/3), 4*time.Second).Truncate(time.Millisecond)
+	}
+}
+
+// readCalls fills f.batch.calls, and returns text that identifies them.
+func (f *ethereumFormat) readCalls(root section) string {
+	if f.query == queryCall {
+		data, ok := decodeHex(root.getString("data", "missing"))
+		if !ok || len(data) > maxCallBytes {
+			root.fail("data", "is missing or invalid, expected at most 16384 bytes in hex")
+		}
+		to := parseAddress(root, "to", root.getString("to", ""))
+		f.batch.calls = []contractCall{{to: to, data: data}}
+		return string(to) + string(data)
+	}
+	for index, text := range root.getStrings("addresses") {
+		f.addresses = append(f.addresses, formatHexData(parseAddress(root, "addresses."+strconv.Itoa(index), text)))
+	}
+	slices.Sort(f.addresses)
+	if f.addresses = slices.Compact(f.addresses); len(f.addresses) == 0 || len(f.addresses) > maxAddressCount {
+		root.fail("addresses", "has "+strconv.Itoa(len(f.addresses))+" elements, expected 1 to 256")
+	}
+	var token []byte
+	if root.has("token") {
+		token = parseAddress(root, "token", root.getString("token", ""))
+	}
+	for _, text := range f.addresses {
+		address, _ := decodeHex(text)
+		if token == nil {
+			f.batch.calls = append(f.batch.calls, contractCall{to: address, isBalance: true})
+		} else {
+			f.batch.calls = append(f.batch.calls, contractCall{to: token, data: appendWord([]byte(selectorBalanceOf), address)})
+		}
+	}
+	return formatHexData(token) + ":" + strings.Join(f.addresses, ",")
+}
+
+func parseAddress(root section, key, text string) []byte {
+	address, ok := decodeHex(text)
+	if !ok || len(address) != addressBytes {
+		root.fail(key, "is "+quote(text)+", expected an address of 40 hex digits")
+		return make([]byte, addressBytes)
+	}
+	return address
+}
+
+func formatHexData(data []byte) string { return string(appendHex([]byte("0x"), data)) }
+
+func (f *ethereumFormat) buildName(map[string]string) string { return f.name }
+
+func (f *ethereumFormat) completeRequest(request *Request, _ map[string]string, _ core.FetchRequest) {
+	request.Method, request.Body = "POST", f.body
+}
+
+func (f *ethereumFormat) parseBody(response Response, _ map[string]string) (core.FetchResult, error) {
+	document, err := parseJSON(response.Body)
+	if err != nil {
+		return core.FetchResult{}, errors.New("response: " + err.Error())
+	}
+	if failure := document.find("error"); !failure.isAbsent() {
+		return core.FetchResult{Outcome: classifyRPCError(failure)}, errors.New("node returned the error " + quote(string(failure.appendJSON(nil, nil))))
+	}
+	value := document.find("result")
+	if value.isAbsent() {
+		return core.FetchResult{}, errors.New("response has no JSON-RPC result")
+	}
+	if f.query == queryBlock {
+		return parseBlock(value)
+	}
+	return f.parseCallOutput(value)
+}
+
+// classifyRPCError follows JSON-RPC 2.0 and EIP-1474, and providers that put an HTTP status in the code.
+func classifyRPCError(failure *node) core.Outcome {
+	switch failure.findText("code") {
+	case "-32005", "429":
+		return core.OutcomeThrottled
+	case "-32600", "-32601", "-32602", "-32004", "401", "403":
+		return core.OutcomeRejected
+	}
+	return core.OutcomeFailed
+}
+
+// buildBlockResult returns a result whose content has the block number under numberKey, then the timestamp and members.
+func buildBlockResult(numberKey string, number, timestamp uint64, members string) core.FetchResult {
+	result := core.FetchResult{Version: number, Content: []byte(`{"` + numberKey + `":` + strconv.FormatUint(number, 10) +
+		`,"timestamp":` + strconv.FormatUint(timestamp, 10) + members + `}`)}
+	if timestamp <= maxUnixMilliseconds/1000 {
+		result.PublishedAt = int64(timestamp * 1000)
+	}
+	return result
+}
+
+// parseBlock keeps a fixed set of fields, so that every node implementation gives the same content.
+func parseBlock(block *node) (core.FetchResult, error) {
+	number, numberErr := formatHex.parse(block.findText("number"))
+	timestamp, timestampErr := formatHex.parse(block.findText("timestamp"))
+	if numberErr != nil || timestampErr != nil {
+		return core.FetchResult{}, errors.New("block has no valid number and timestamp")
+	}
+	members := ""
+	for index, key := range [...]string{"hash", "parentHash", "gasUsed", "gasLimit", "baseFeePerGas"} {
+		digits, isHash := trimHexPrefix(block.findText(key)), index < 2
+		if digits == "" && !isHash {
+			continue
+		}
+		data, ok := decodeHex(strings.Repeat("0", len(digits)%2) + digits)
+		if !ok || len(data) > wordBytes || isHash && len(data) != wordBytes {
+			return core.FetchResult{}, errors.New("block has no valid " + key)
+		}
+		text := formatHexData(data)
+		if !isHash {
+			text = formatDecimal(data)
+		}
+		members += `,"` + key + `":"` + text + `"`
+	}
+	return buildBlockResult("number", number, timestamp, members), nil
+}
+
+func (f *ethereumFormat) parseCallOutput(value *node) (core.FetchResult, error) {
+	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
+	if value.text == "0x" && f.batch.contract != nil {
+		return rejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
+	}
+	encoded, isHex := decodeHex(value.text)
+	output, ok := f.batch.decodeOutput(encoded)
+	if value.kind != jsonparser.String || !isHex || !ok {
+		return core.FetchResult{}, errors.New("eth_call result is malformed")
+	}
+	if output.chainID != f.chainID {
+		return rejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
+	}
+	members := `,"result":"` + formatHexData(output.results[0]) + `"`
+	if f.query == queryBalances {
+		balances := make([]string, len(f.addresses))
+		for index, address := range f.addresses {
+			if len(output.results[index]) != wordBytes {
+				return rejected, errors.New("token did not return a balance, expected an ERC-20 contract")
+			}
+			balances[index] = `"` + address + `":"` + formatDecimal(output.results[index]) + `"`
+		}
+		members = `,"balances":{` + strings.Join(balances, ",") + `}`
+	}
+	return buildBlockResult("blockNumber", output.blockNumber, output.timestamp, members), nil
+}

@@ -1,0 +1,220 @@
+package provider
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/buger/jsonparser"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// MaxResponseBytes is the size limit of a response body or of one line of a stream.
+const MaxResponseBytes = 2 << 20
+
+const (
+	maxNameBytes  = 256
+	maxRetryAfter = 24 * time.Hour
+)
+
+// Feed is a source with values for its parameters. It is immutable.
+type Feed struct {
+	Source *Source
+	// Descriptor is all that other peers learn about the feed. It has no URL, header or body.
+	Descriptor *core.Descriptor
+
+	parameters map[string]string
+}
+
+// Header is one HTTP header field.
+type Header struct{ Name, Value string }
+
+// Request is an HTTP request. Drivers send it with caches disabled.
+type Request struct {
+	Method  string
+	URL     string
+	Headers []Header
+	Body    []byte
+	// IsStream means that the body of a 200 response has one JSON document per line.
+	IsStream bool
+}
+
+// Response is an HTTP response.
+type Response struct {
+	Status  int
+	Headers []Header
+	Body    []byte
+}
+
+func findHeader(headers []Header, name string) string {
+	for _, header := range headers {
+		if strings.EqualFold(header.Name, name) {
+			return strings.TrimSpace(header.Value)
+		}
+	}
+	return ""
+}
+
+// ParseParameters parses a JSON object of strings and numbers. Empty text means no parameters.
+func ParseParameters(document []byte) (map[string]string, error) {
+	parameters := map[string]string{}
+	if len(document) == 0 {
+		return parameters, nil
+	}
+	object, err := parseJSON(document)
+	if err != nil || object.kind != jsonparser.Object {
+		return nil, errors.New("parameters are not a JSON object")
+	}
+	for _, member := range object.children {
+		if member.kind != jsonparser.String && member.kind != jsonparser.Number {
+			return nil, errors.New("parameter " + quote(member.key) + " has type " + member.kind.String() + ", expected string or number")
+		}
+		parameters[member.key] = member.text
+	}
+	return parameters, nil
+}
+
+// NewFeed returns the feed for parameters, which must have exactly the keys in ParameterNames.
+func (s *Source) NewFeed(parameters map[string]string) (*Feed, error) {
+	fail := func(name, problem string) (*Feed, error) {
+		return nil, errors.New("source " + quote(s.Key) + ": parameter " + quote(name) + " " + problem)
+	}
+	for name := range parameters {
+		if !slices.Contains(s.ParameterNames, name) {
+			return fail(name, "is unknown, expected ["+strings.Join(s.ParameterNames, " ")+"]")
+		}
+	}
+	for _, name := range s.ParameterNames {
+		switch value := parameters[name]; {
+		case value == "":
+			return fail(name, "is missing or empty")
+		case value == "." || value == "..":
+			return fail(name, "is "+quote(value)+", which would change the URL's path")
+		case len(value) > 4096 || !utf8.ValidString(value):
+			return fail(name, "is invalid, expected at most 4096 bytes of UTF-8")
+		}
+	}
+	name := s.format.buildName(parameters)
+	if len(name) > maxNameBytes && len(s.publicKey) == 0 {
+		name = hashName(name)
+	}
+	feed := &Feed{Source: s, Descriptor: s.buildDescriptor(name), parameters: maps.Clone(parameters)}
+	if err := feed.Descriptor.Validate(); err != nil {
+		return nil, errors.New("source " + quote(s.Key) + ": " + err.Error())
+	}
+	return feed, nil
+}
+
+// hashName shortens a feed name. No escaped parameter contains its first character.
+func hashName(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return string(appendHex([]byte("#"), sum[:16]))
+}
+
+// BuildSubscribeOptions returns the options for core.Peer.Subscribe.
+func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
+	return core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute}
+}
+
+// BuildRequest returns the HTTP request for fetch. The zero fetch asks for the current version.
+func (f *Feed) BuildRequest(fetch core.FetchRequest) Request {
+	request := Request{URL: f.Source.url.expand(f.parameters, true), Headers: slices.Clone(f.Source.headers)}
+	f.Source.format.completeRequest(&request, f.parameters, fetch)
+	if request.Body != nil && findHeader(request.Headers, "Content-Type") == "" {
+		request.Headers = append(request.Headers, Header{Name: "Content-Type", Value: "application/json"})
+	}
+	return request
+}
+
+// ParseResponse classifies a complete response. The result is always valid for
+// core.Peer.HandleFetchResult; the error explains an unsuccessful Outcome.
+func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
+	outcome := core.OutcomeFailed
+	var err error
+	switch status := response.Status; {
+	case status < 200 || status > 299:
+		err = errors.New("provider returned HTTP " + strconv.Itoa(status))
+		if status == 429 || status == 418 { // Binance answers 418 to clients that ignore 429.
+			outcome = core.OutcomeThrottled
+		} else if status >= 400 && status < 500 && status != 408 && status != 425 {
+			outcome = core.OutcomeRejected
+		}
+	case len(response.Body) > MaxResponseBytes:
+		err = errors.New("response has more than 2097152 bytes")
+	default:
+		var result core.FetchResult
+		if result, err = f.Source.format.parseBody(response, f.parameters); err != nil {
+			outcome = max(result.Outcome, core.OutcomeFailed)
+			if result.Outcome == core.OutcomeThrottled {
+				outcome = core.OutcomeThrottled
+			}
+		} else if len(result.Content) > core.MaxContentBytes {
+			err = errors.New("content has " + strconv.Itoa(len(result.Content)) + " bytes, expected at most 262144")
+		} else {
+			return result, nil
+		}
+	}
+	return core.FetchResult{Outcome: outcome, RetryAfter: parseRetryAfter(response.Headers)}, err
+}
+
+// parseRetryAfter reads a delay in seconds, or a date relative to the Date header.
+func parseRetryAfter(headers []Header) time.Duration {
+	text := findHeader(headers, "Retry-After")
+	milliseconds, ok := parseFixedPoint(text, 3)
+	if !ok {
+		retryAt, hasRetryAt := parseHTTPDate(text)
+		sentAt, hasSentAt := parseHTTPDate(findHeader(headers, "Date"))
+		if !hasRetryAt || !hasSentAt || retryAt < sentAt {
+			return 0
+		}
+		milliseconds = retryAt - sentAt
+	}
+	return time.Duration(min(milliseconds, uint64(maxRetryAfter.Milliseconds()))) * time.Millisecond
+}
+
+// VerifySignature checks a result with content that does not pass through a
+// core.Peer. It succeeds if the source has no public key.
+func (f *Feed) VerifySignature(result core.FetchResult) error {
+	statement := core.AppendStatement(nil, f.Descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt)
+	if key := f.Descriptor.PublicKey; len(key) != 0 && !ed25519.Verify(key, statement, result.Signature) {
+		return errors.New("response signature does not match trust.publicKey for feed " + quote(f.Descriptor.Name))
+	}
+	return nil
+}
+
+// Stream parses the lines of one long-poll response with status 200.
+type Stream struct {
+	feed    *Feed
+	headers []Header
+	// heartbeat is the last result, if it was a heartbeat.
+	heartbeat core.FetchResult
+}
+
+// NewStream returns the parser for a response with the given headers.
+func (f *Feed) NewStream(headers []Header) *Stream { return &Stream{feed: f, headers: headers} }
+
+// ParseLine is ParseResponse for one line that is not blank. A result without IsHeartbeat ends the request.
+func (s *Stream) ParseLine(line []byte) (core.FetchResult, error) {
+	result, err := s.feed.ParseResponse(Response{Status: 200, Headers: s.headers, Body: bytes.TrimSpace(line)})
+	result.IsHeartbeat = result.Outcome == core.OutcomeUnchanged
+	s.heartbeat = result
+	return result, err
+}
+
+// Finish returns the final result of a body that ended without an error after
+// heartbeats only: the long poll timed out, and its last heartbeat stands.
+func (s *Stream) Finish() (core.FetchResult, error) {
+	if !s.heartbeat.IsHeartbeat {
+		return core.FetchResult{Outcome: core.OutcomeFailed}, errors.New("long poll ended with an empty body")
+	}
+	s.heartbeat.IsHeartbeat = false
+	return s.heartbeat, nil
+}

@@ -1,0 +1,117 @@
+package provider
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/buger/jsonparser"
+)
+
+// section reads one object of a source document. All sections of a document
+// share its first error, so callers check once at the end.
+type section struct {
+	object *node // nil if the object is absent.
+	prefix string
+	err    *error
+}
+
+func (s section) fail(key, problem string) {
+	if *s.err == nil {
+		*s.err = errors.New(s.prefix + key + " " + problem)
+	}
+}
+
+// checkKeys fails on a member that is not one of the space-separated keys, or is repeated.
+func (s section) checkKeys(keys string) {
+	if s.object == nil {
+		return
+	}
+	for index, child := range s.object.children {
+		if !slices.Contains(strings.Fields(keys), child.key) {
+			s.fail(child.key, "is an unknown key, expected one of: "+keys)
+			return
+		}
+		if s.object.findChild(child.key) != index {
+			s.fail(child.key, "appears twice")
+			return
+		}
+	}
+}
+
+func (s section) has(key string) bool { return !s.object.find(key).isAbsent() }
+
+func (s section) hasString(key string) bool {
+	return s.has(key) && s.object.find(key).kind == jsonparser.String
+}
+
+// getNode returns the member key, or nil if it is absent or not of the expected kind.
+func (s section) getNode(key string, expected jsonparser.ValueType) *node {
+	value := s.object.find(key)
+	if value.isAbsent() {
+		return nil
+	}
+	if value.kind != expected {
+		s.fail(key, "has type "+value.kind.String()+", expected "+expected.String())
+		return nil
+	}
+	return value
+}
+
+func (s section) getSection(key string) section {
+	return section{object: s.getNode(key, jsonparser.Object), prefix: s.prefix + key + ".", err: s.err}
+}
+
+func (s section) getString(key, fallback string) string {
+	if value := s.getNode(key, jsonparser.String); value != nil {
+		return value.text
+	}
+	return fallback
+}
+
+// getChoice returns the index of the member's value in choices, or 0 if it is absent.
+func (s section) getChoice(key string, choices ...string) int {
+	value := s.getString(key, choices[0])
+	index := slices.Index(choices, value)
+	if index < 0 {
+		s.fail(key, "is "+quote(value)+", expected one of: "+strings.Join(choices, " "))
+	}
+	return max(index, 0)
+}
+
+func (s section) getBool(key string) bool {
+	value := s.getNode(key, jsonparser.Boolean)
+	return value != nil && value.text == "true"
+}
+
+func (s section) getInteger(key string, fallback, limit uint64) uint64 {
+	value := s.getNode(key, jsonparser.Number)
+	if value == nil {
+		return fallback
+	}
+	result, err := strconv.ParseUint(value.text, 10, 64)
+	if err != nil || result > limit {
+		s.fail(key, "is "+value.text+", expected an integer from 0 to "+strconv.FormatUint(limit, 10))
+		return fallback
+	}
+	return result
+}
+
+func (s section) getMilliseconds(key string) time.Duration {
+	return time.Duration(s.getInteger(key, 0, 24*3600*1000)) * time.Millisecond
+}
+
+func (s section) getStrings(key string) []string {
+	var result []string
+	if list := s.getNode(key, jsonparser.Array); list != nil {
+		for index, element := range list.children {
+			if element.kind != jsonparser.String {
+				s.fail(key+"."+strconv.Itoa(index), "has type "+element.kind.String()+", expected string")
+			}
+			result = append(result, element.text)
+		}
+	}
+	return result
+}

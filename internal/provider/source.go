@@ -1,0 +1,175 @@
+package provider
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/buger/jsonparser"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// MaxSourceBytes is the size limit of a source document.
+const MaxSourceBytes = 128 << 10
+
+const commonKeys = "kind key scope trust provider url headers timing maxRequestsPerMinute maxVersionsPerSecond "
+
+// Source is a validated source document. It is immutable.
+type Source struct {
+	Key                  string
+	IsPrivate            bool
+	MaxRequestsPerMinute int
+	Contract             core.Contract
+	// ParameterNames lists the placeholders of the source's templates, sorted.
+	ParameterNames []string
+
+	provider  string
+	publicKey []byte
+	url       template
+	headers   []Header
+	format    format
+}
+
+// format is what differs between the kinds of source.
+type format interface {
+	buildName(parameters map[string]string) string
+	// completeRequest sets everything but the URL and the headers of the source.
+	completeRequest(request *Request, parameters map[string]string, fetch core.FetchRequest)
+	// parseBody parses a successful response. With an error, only the result's Outcome counts.
+	parseBody(response Response, parameters map[string]string) (core.FetchResult, error)
+}
+
+// ParseSource validates a source document. The error names the first invalid key.
+func ParseSource(document []byte) (*Source, error) {
+	if len(document) > MaxSourceBytes {
+		return nil, errors.New("source has " + strconv.Itoa(len(document)) + " bytes, expected at most 131072")
+	}
+	object, err := parseJSON(document)
+	if err != nil {
+		return nil, errors.New("source: " + err.Error())
+	}
+	if object.kind != jsonparser.Object {
+		return nil, errors.New("source has type " + object.kind.String() + ", expected object")
+	}
+	root := section{object: object, err: &err}
+	source := &Source{Key: root.getString("key", "")}
+	if root.getChoice("kind", "http", "ethereum") == 0 {
+		source.format = source.readHTTP(root)
+	} else {
+		source.format = source.readEthereum(root)
+	}
+	if source.Key == "" {
+		root.fail("key", `is missing: name the data and its format, such as "prices/v1"`)
+	}
+	source.readSharing(root)
+	source.readEndpoint(root)
+	source.provider = root.getString("provider", source.Key)
+	source.MaxRequestsPerMinute = int(root.getInteger("maxRequestsPerMinute", 0, 1<<20))
+	source.Contract.MaxVersionsPerSecond = root.getInteger("maxVersionsPerSecond", source.Contract.MaxVersionsPerSecond, 1<<53)
+	slices.Sort(source.ParameterNames)
+	source.ParameterNames = slices.Compact(source.ParameterNames)
+	if http, ok := source.format.(*httpFormat); ok {
+		http.checkAgainstSource(root, source)
+	}
+	if err == nil {
+		err = source.buildDescriptor("").Validate()
+	}
+	if err != nil {
+		return nil, errors.New("source " + quote(source.Key) + ": " + err.Error())
+	}
+	return source, nil
+}
+
+func (s *Source) buildDescriptor(name string) *core.Descriptor {
+	return &core.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Contract: s.Contract}
+}
+
+// addTemplate parses text and records its placeholders as parameters of s.
+func (s *Source) addTemplate(text string) template {
+	result := parseTemplate(text)
+	s.ParameterNames = append(s.ParameterNames, result.listNames()...)
+	return result
+}
+
+func (s *Source) readSharing(root section) {
+	if !root.has("scope") {
+		root.fail("scope", `is missing: set "public" to share the feed's name and content with other peers, `+
+			`or "private" to fetch it alone and send nothing about it`)
+	}
+	s.IsPrivate = root.getChoice("scope", "public", "private") == 1
+	const trustChoices = `set {"publicKey": KEY} to check the provider's Ed25519 signature, ` +
+		`or {"trustPeers": true} to accept that any peer can forge the content`
+	if root.hasString("trust") {
+		root.fail("trust", "is a string: "+trustChoices)
+	}
+	trust := root.getSection("trust")
+	trust.checkKeys("publicKey trustPeers")
+	switch trustsPeers := trust.getBool("trustPeers"); {
+	case trust.has("publicKey") && trustsPeers:
+		root.fail("trust", "has both publicKey and trustPeers: "+trustChoices)
+	case trust.has("publicKey"):
+		var ok bool
+		if s.publicKey, ok = decodeFixedSize(trust.getString("publicKey", ""), ed25519.PublicKeySize); !ok {
+			trust.fail("publicKey", "is invalid, expected 32 bytes in base64 or hex")
+		}
+	case !trustsPeers && !s.IsPrivate:
+		root.fail("trust", "is missing, and a content hash does not prove what the provider said: "+trustChoices)
+	}
+}
+
+func (s *Source) readEndpoint(root section) {
+	url := root.getString("url", "")
+	s.url = s.addTemplate(url)
+	scheme, remainder, _ := strings.Cut(s.url[0], "://")
+	isAbsolute := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https")
+	isRelative := len(s.url[0]) > 1 && url[0] == '/' && url[1] != '/' && url[1] != '\\'
+	switch {
+	case url == "":
+		root.fail("url", "is missing")
+	case !isAbsolute && !isRelative:
+		root.fail("url", "must start with http://, https:// or, in a browser, /path")
+	case isAbsolute && len(s.url) > 1 && !strings.ContainsAny(remainder, "/?"):
+		root.fail("url", "has a placeholder in its host, expected placeholders only in the path and the query")
+	case strings.ContainsFunc(url, func(character rune) bool { return character <= ' ' || character == '#' }):
+		root.fail("url", "has white space, a control character or #, expected them percent-encoded")
+	}
+	headers := root.getSection("headers")
+	if headers.object == nil {
+		return
+	}
+	for _, member := range headers.object.children {
+		if member.key == "" || escapeComponent(member.key) != member.key {
+			root.fail("headers", "has the invalid name "+quote(member.key))
+		}
+		value := headers.getString(member.key, "")
+		if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' || character > '~' }) {
+			headers.fail(member.key, "has a line break or another character outside printable ASCII")
+		}
+		s.headers = append(s.headers, Header{Name: member.key, Value: value})
+	}
+}
+
+// readTiming sets the timing fields of s.Contract, and returns the section for kind-specific keys.
+func (s *Source) readTiming(root section) section {
+	timing := root.getSection("timing")
+	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs afterParameter")
+	contract := &s.Contract
+	contract.Timing = core.Timing(timing.getChoice("mode", "none", "declared", "hint", "longPoll", "sampled"))
+	contract.Period = timing.getMilliseconds("periodMs")
+	contract.Jitter = timing.getMilliseconds("jitterMs")
+	contract.MinInterval = timing.getMilliseconds("minIntervalMs")
+	contract.MaxInterval = timing.getMilliseconds("maxIntervalMs")
+	switch hasPeriod := contract.Timing == core.TimingDeclared || contract.Timing == core.TimingSampled; {
+	case hasPeriod && contract.Period < 100*time.Millisecond:
+		timing.fail("periodMs", "is "+strconv.FormatInt(contract.Period.Milliseconds(), 10)+", expected at least 100")
+	case !hasPeriod && contract.Period != 0:
+		timing.fail("periodMs", `needs the mode "declared" or "sampled"`)
+	case contract.MaxInterval != 0 && contract.MaxInterval < contract.MinInterval:
+		timing.fail("maxIntervalMs", "is less than minIntervalMs")
+	}
+	return timing
+}

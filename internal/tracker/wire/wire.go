@@ -1,0 +1,145 @@
+// Package wire maps core.Signal to and from the JSON messages of the WebTorrent
+// tracker protocol. It is part of the WebAssembly build.
+//
+// The protocol's 20-byte identifiers are ASCII here, so that no tracker's
+// handling of binary strings matters. The field offer.sdp, which trackers
+// forward unread, carries the signal's payload in base64.
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"strconv"
+	"strings"
+
+	"github.com/buger/jsonparser"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// MaxMessageBytes is the size limit of a message, in either direction.
+const MaxMessageBytes = 64 << 10
+
+const idPrefix = "-FM-"
+
+// Codec encodes and decodes the messages of one peer.
+type Codec struct {
+	infoHash string
+	peer     core.PeerID
+}
+
+// NewCodec returns the codec of peer in the swarm of namespace.
+func NewCodec(namespace string, peer core.PeerID) Codec {
+	sum := sha256.Sum256([]byte("fetchmesh swarm 1\x00" + namespace))
+	return Codec{infoHash: formatID(binary.BigEndian.Uint64(sum[:])), peer: peer}
+}
+
+// EncodeAnnounce returns the text message for core.Host.AnnounceToTracker.
+func (c Codec) EncodeAnnounce(offers []core.Signal) []byte {
+	encoded := make([]string, len(offers))
+	for index, offer := range offers {
+		encoded[index] = "{" + encodeSignal("offer", offer) + "}"
+	}
+	// A tracker sends no offers between two peers that have nothing left to download.
+	return c.encodeMessage(`"uploaded":0,"downloaded":0,"left":1,"numwant":` + strconv.Itoa(len(offers)) +
+		`,"offers":[` + strings.Join(encoded, ",") + `]`)
+}
+
+// EncodeAnswer returns the text message for core.Host.AnswerThroughTracker.
+func (c Codec) EncodeAnswer(answer core.Signal) []byte {
+	return c.encodeMessage(`"to_peer_id":"` + formatID(uint64(answer.Peer)) + `",` + encodeSignal("answer", answer))
+}
+
+func (c Codec) encodeMessage(members string) []byte {
+	return []byte(`{"action":"announce","info_hash":"` + c.infoHash + `","peer_id":"` + formatID(uint64(c.peer)) + `",` + members + `}`)
+}
+
+func encodeSignal(kind string, signal core.Signal) string {
+	return `"offer_id":"` + formatID(signal.OfferID) + `","` + kind + `":{"type":"` + kind + `","sdp":"` +
+		base64.StdEncoding.EncodeToString(signal.Payload) + `"}`
+}
+
+// Kind classifies a message from a tracker.
+type Kind uint8
+
+// The kinds of message, with the field of Message that each one sets.
+const (
+	// KindIgnored is malformed, or belongs to another swarm or application.
+	KindIgnored Kind = iota
+	// KindCount is the reply to an announce. PeerCount.
+	KindCount
+	// KindOffer is another peer's offer. Signal.
+	KindOffer
+	// KindAnswer is the answer to an offer of this peer. Signal.
+	KindAnswer
+	// KindFailure is the tracker's refusal of a message. Reason.
+	KindFailure
+)
+
+// Message is a decoded message from a tracker. It shares no memory with the encoding.
+type Message struct {
+	Kind      Kind
+	PeerCount int
+	Signal    core.Signal
+	Reason    string
+}
+
+// Decode parses a message from a tracker.
+func (c Codec) Decode(encoded []byte) Message {
+	if len(encoded) > MaxMessageBytes {
+		return Message{}
+	}
+	getString := func(path ...string) string {
+		text, _ := jsonparser.GetString(encoded, path...) // A missing or invalid value is "".
+		return text
+	}
+	if reason := getString("failure reason"); reason != "" {
+		return Message{Kind: KindFailure, Reason: reason}
+	}
+	if getString("action") != "announce" || getString("info_hash") != c.infoHash {
+		return Message{}
+	}
+	kind, text := KindOffer, getString("offer", "sdp")
+	if text == "" {
+		kind, text = KindAnswer, getString("answer", "sdp")
+	}
+	if text == "" {
+		complete, completeErr := jsonparser.GetInt(encoded, "complete")
+		incomplete, incompleteErr := jsonparser.GetInt(encoded, "incomplete")
+		if completeErr != nil || incompleteErr != nil || min(complete, incomplete) < 0 || max(complete, incomplete) >= 1<<30 {
+			return Message{}
+		}
+		return Message{Kind: KindCount, PeerCount: int(complete + incomplete)}
+	}
+	peer, hasPeer := parseID(getString("peer_id"))
+	offerID, hasOfferID := parseID(getString("offer_id"))
+	payload, err := base64.StdEncoding.DecodeString(text)
+	if !hasPeer || !hasOfferID || err != nil || peer == 0 || core.PeerID(peer) == c.peer || len(payload) == 0 || len(payload) > 1+core.MaxDescriptionBytes {
+		return Message{}
+	}
+	return Message{Kind: kind, Signal: core.Signal{Peer: core.PeerID(peer), OfferID: offerID, Payload: payload}}
+}
+
+// Deliver passes a count, an offer or an answer to peer, and ignores other kinds.
+func (m Message) Deliver(now core.Time, peer *core.Peer) {
+	switch m.Kind {
+	case KindCount:
+		peer.HandleTrackerCount(now, m.PeerCount)
+	case KindOffer:
+		peer.HandleTrackerOffer(now, m.Signal)
+	case KindAnswer:
+		peer.HandleTrackerAnswer(now, m.Signal)
+	}
+}
+
+func formatID(id uint64) string {
+	digits := strconv.FormatUint(id, 16)
+	return idPrefix + strings.Repeat("0", 16-len(digits)) + digits
+}
+
+func parseID(text string) (uint64, bool) {
+	digits, hasPrefix := strings.CutPrefix(text, idPrefix)
+	id, err := strconv.ParseUint(digits, 16, 64)
+	return id, hasPrefix && len(digits) == 16 && err == nil
+}
