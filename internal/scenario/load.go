@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -75,7 +76,7 @@ func parseDocument(text []byte) (value, error) {
 		if err := stream.Decode(&document); errors.Is(err, io.EOF) {
 			return root, nil
 		} else if err != nil {
-			return root, err
+			return root, explainSyntaxError(err, text)
 		}
 		content := newValue(document.Content[0], "", document.Content[0].Line)
 		if content.isNull() {
@@ -86,6 +87,20 @@ func parseDocument(text []byte) (value, error) {
 		}
 		root = content
 	}
+}
+
+// pastedSyntax matches what editors and web pages add to YAML, and the parser's errors do not name.
+var pastedSyntax = regexp.MustCompile("(?m)^ *(\t)|^[^#\n]*?(\u00a0)|^(```)")
+
+// explainSyntaxError adds the first match of pastedSyntax in text to err.
+func explainSyntaxError(err error, text []byte) error {
+	match := pastedSyntax.FindSubmatchIndex(text)
+	for index, cause := range []string{"a tab in its indentation", "a no-break space", "a Markdown code fence"} {
+		if match != nil && match[2*index+2] >= 0 {
+			return fmt.Errorf("%w (line %d has %s)", err, 1+bytes.Count(text[:match[0]], []byte("\n")), cause)
+		}
+	}
+	return err
 }
 
 func (o Overrides) apply(scenario *Scenario) error {

@@ -135,7 +135,9 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		"events: [{type: partition, fractions: [1]}]":               "line 1: events[0].fractions: got 1 items",
 		"feeds: {groups: [{}]}\nevents:\n- {type: flash_subscribe}": "line 3: events[0].feed_rank: got 1900, expected at most the feed count 500",
 		"seed: 1\n---\nseed: 2":                                     "line 3: scenario: got a second YAML document",
-		"tabs:\n\tcount: 1":                                         "line 2",
+		"tabs:\n\tcount: 1":                                         "line 2 has a tab",
+		"# note\nname:\u00a0a\nseed: 1":                             "line 2 has a no-break space",
+		"```yaml\nseed: 1\n```":                                     "line 1 has a Markdown code fence",
 	} {
 		if _, err := Parse([]byte(text), Overrides{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q: got error %v, expected it to contain %q", text, err, expected)
