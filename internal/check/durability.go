@@ -1,0 +1,214 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// Time limits of a retrieval probe.
+const (
+	probeTimeLimit          = 10 * second
+	partitionProbeTimeLimit = 30 * second
+	// partitionMargin is how close to a partition's start or end the longer limit applies.
+	partitionMargin = 60 * second
+)
+
+type interval struct{ from, until int64 }
+
+type sideChange struct {
+	at   int64
+	side int
+}
+
+type probe struct {
+	startedAt int64
+	feed      int
+	version   uint64
+}
+
+// life is what the verdict on a probe needs to know about one tab.
+type life struct {
+	// endedAt is when the tab closed or began to misbehave, or never.
+	endedAt int64
+	pauses  []interval
+	sides   []sideChange
+	probes  []probe
+}
+
+func (l *life) isRunning(span interval) bool {
+	return l.endedAt >= span.until && !slices.ContainsFunc(l.pauses, func(pause interval) bool {
+		return pause.from < span.until && pause.until > span.from
+	})
+}
+
+func (l *life) getSide(now int64) (side int) {
+	for _, change := range l.sides {
+		if change.at <= now {
+			side = change.side
+		}
+	}
+	return side
+}
+
+type durability struct {
+	lives            map[int]*life
+	partitionTimes   []int64
+	probeCount       int64
+	failedProbeCount int64
+	probeTime        histogram
+}
+
+func (d *durability) getLife(tab int) *life {
+	if d.lives[tab] == nil {
+		d.lives[tab] = &life{endedAt: never}
+	}
+	return d.lives[tab]
+}
+
+// IsSaved reports whether a KindSaved event has named the version.
+func (o *Observer) IsSaved(feed int, number uint64) bool {
+	v := o.getFeed(feed).getVersion(number)
+	return v != nil && v.savedAt != never
+}
+
+// ListHolders returns the tabs that have held the version, whether or not they are still open.
+func (o *Observer) ListHolders(feed int, number uint64) []int {
+	if v := o.getFeed(feed).getVersion(number); v != nil {
+		return slices.Clone(v.holders)
+	}
+	return nil
+}
+
+func (v *version) addHolder(tab int) {
+	if !slices.Contains(v.holders, tab) {
+		v.holders = append(v.holders, tab)
+	}
+}
+
+func (o *Observer) observeDurability(now int64, event *Event) {
+	d := &o.durability
+	switch event.Kind {
+	case KindClose, KindMisbehave:
+		l := d.getLife(event.Tab)
+		o.abandonProbes(now, event.Tab, l)
+		l.endedAt = min(l.endedAt, now)
+	case KindPause:
+		l := d.getLife(event.Tab)
+		o.abandonProbes(now, event.Tab, l)
+		l.pauses = append(l.pauses, interval{now, never})
+	case KindResume:
+		for index, pauses := 0, d.getLife(event.Tab).pauses; index < len(pauses); index++ {
+			pauses[index].until = min(pauses[index].until, now)
+		}
+	case KindSide:
+		l := d.getLife(event.Tab)
+		l.sides = append(l.sides, sideChange{now, event.Side})
+	case KindPartition:
+		d.partitionTimes = append(d.partitionTimes, now)
+	case KindHeld:
+		if v := o.getFeed(event.Feed).getVersion(event.Version); v != nil {
+			v.addHolder(event.Tab)
+		}
+	case KindSaved:
+		o.observeSaved(now, event)
+	case KindProbe:
+		l := d.getLife(event.Tab)
+		l.probes = append(l.probes, probe{now, event.Feed, event.Version})
+	case KindRetrieve:
+		o.observeRetrieve(now, event)
+	}
+}
+
+func (o *Observer) observeSaved(now int64, event *Event) {
+	sample := Sample{TimeMicroseconds: now, Tab: event.Tab, Feed: event.Feed, Version: event.Version}
+	v := o.getFeed(event.Feed).getVersion(event.Version)
+	if v == nil {
+		o.violations[falseSaved].add(sample, "the provider has not published this version")
+		return
+	}
+	for _, holder := range event.Holders {
+		v.addHolder(holder)
+	}
+	event.Holders = slices.Clone(v.holders)
+	if v.savedAt != never {
+		return
+	}
+	v.savedAt = now
+	if len(v.holders) < core.HolderCount {
+		o.violations[falseSaved].add(sample, "only tabs %v had held it", event.Holders)
+	}
+}
+
+func (o *Observer) observeRetrieve(now int64, event *Event) {
+	d := &o.durability
+	l := d.getLife(event.Tab)
+	p := probe{now - event.Elapsed.Microseconds(), event.Feed, event.Version}
+	if index := slices.IndexFunc(l.probes, func(other probe) bool { return other.feed == p.feed && other.version == p.version }); index >= 0 {
+		p, l.probes = l.probes[index], slices.Delete(l.probes, index, index+1)
+		event.Elapsed = time.Duration(now-p.startedAt) * time.Microsecond
+	}
+	if event.IsOK && event.Hash != (Hash{}) {
+		if v := o.getFeed(p.feed).getVersion(p.version); v == nil || v.hash != event.Hash {
+			event.IsOK = false
+			o.violations[hashMismatch].add(Sample{TimeMicroseconds: now, Tab: event.Tab, Feed: p.feed, Version: p.version},
+				"the retrieved content differs from what the provider published")
+		}
+	}
+	if event.Probe == nil {
+		event.Probe = o.findProbeConditions(now, l, p)
+	}
+	o.countProbe(now, event.Tab, p, event.IsOK, event.Probe)
+}
+
+// abandonProbes ends the probes of a tab that stops. Those over their time limit have failed.
+func (o *Observer) abandonProbes(now int64, tab int, l *life) {
+	for _, p := range l.probes {
+		if conditions := o.findProbeConditions(now, l, p); now-p.startedAt > conditions.TimeLimitMicroseconds {
+			o.countProbe(now, tab, p, false, conditions)
+		}
+	}
+	l.probes = nil
+}
+
+// findProbeConditions considers the time from the probe's start until now or its
+// time limit, whichever is earlier: a holder that dies later is no excuse.
+func (o *Observer) findProbeConditions(now int64, prober *life, p probe) *ProbeConditions {
+	conditions := &ProbeConditions{TimeLimitMicroseconds: probeTimeLimit}
+	for _, at := range o.durability.partitionTimes {
+		if at >= p.startedAt-partitionMargin && at <= now {
+			conditions.TimeLimitMicroseconds = partitionProbeTimeLimit
+		}
+	}
+	span := interval{p.startedAt, min(now, p.startedAt+conditions.TimeLimitMicroseconds)}
+	for _, tab := range o.ListHolders(p.feed, p.version) {
+		holder := o.durability.getLife(tab)
+		if holder.isRunning(span) && holder.getSide(span.from) == prober.getSide(span.from) && holder.getSide(span.until) == prober.getSide(span.until) {
+			conditions.HasLiveHolder = true
+		}
+	}
+	return conditions
+}
+
+func (o *Observer) countProbe(now int64, tab int, p probe, isOK bool, conditions *ProbeConditions) {
+	d, elapsed := &o.durability, now-p.startedAt
+	if p.startedAt >= o.start {
+		d.probeCount++
+		if isOK {
+			d.probeTime.addMicroseconds(elapsed, fineDigits)
+		} else {
+			d.failedProbeCount++
+		}
+	}
+	if conditions.HasLiveHolder && (!isOK || elapsed > conditions.TimeLimitMicroseconds) {
+		var running []int
+		for _, holder := range o.ListHolders(p.feed, p.version) {
+			if d.getLife(holder).isRunning(interval{p.startedAt, now}) {
+				running = append(running, holder)
+			}
+		}
+		o.violations[savedUnretrievable].add(Sample{TimeMicroseconds: p.startedAt, Tab: tab, Feed: p.feed, Version: p.version},
+			"ok=%t after %d ms; running holders %v", isOK, elapsed/1000, running)
+	}
+}

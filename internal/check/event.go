@@ -1,0 +1,135 @@
+package check
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// Kind identifies an event.
+type Kind uint8
+
+// The kinds of event, with the fields of Event that each one uses. Those up to
+// KindMeasureEnd are the events of the trace format.
+const (
+	// KindPublish uses Feed, Version and Hash. Group and Rank are optional.
+	KindPublish Kind = iota
+	// KindRequest is the end of a paid request: Feed, Tab, HTTPStatus, Version
+	// (zero if none was named), and Elapsed since the request arrived.
+	KindRequest
+	// KindOpen uses Tab, Class, NAT, and PreviousTab if IsReload.
+	KindOpen
+	// KindClose uses Tab.
+	KindClose
+	// KindPause uses Tab.
+	KindPause
+	// KindResume uses Tab.
+	KindResume
+	// KindMisbehave uses Tab, which is not counted for the rest of its life.
+	KindMisbehave
+	// KindSubscribe uses Tab and Feed.
+	KindSubscribe
+	// KindUnsubscribe uses Tab and Feed.
+	KindUnsubscribe
+	// KindDisplay uses Tab, Feed, Version, Status, Hash and HasWrongAnnouncement.
+	KindDisplay
+	// KindStatus uses Tab, Feed and Status.
+	KindStatus
+	// KindSaved uses Feed, Version and Holders. If Holders is nil, the Observer
+	// sets it from the KindHeld events.
+	KindSaved
+	// KindRetrieve is the end of a probe: Tab, Feed, Version, IsOK and optionally
+	// Hash. The Observer sets Elapsed and Probe.
+	KindRetrieve
+	// KindMeasureStart starts the measurement. Without it, the first event does.
+	KindMeasureStart
+	// KindMeasureEnd ends the run. Without it, the last event does.
+	KindMeasureEnd
+
+	// KindFetched is core.EventFetched: Tab, Feed, Version.
+	KindFetched
+	// KindHeld is core.EventHeld: Tab, Feed, Version.
+	KindHeld
+	// KindProbe is the start of a probe: Tab, Feed, Version.
+	KindProbe
+	// KindPartition is the start or the end of a partition.
+	KindPartition
+	// KindSide moves Tab to Side. A tab opens on side 0.
+	KindSide
+)
+
+var traceEventNames = [...]string{
+	"publish", "request", "open", "close", "pause", "resume", "misbehave", "subscribe",
+	"unsubscribe", "display", "status", "saved", "retrieve", "measure_start", "measure_end",
+}
+
+// IsGlobal reports whether Observer.ObserveGlobal needs events of kind k.
+func (k Kind) IsGlobal() bool { return k < KindSubscribe || k > KindStatus }
+
+// IsLocal reports whether Shard.Observe needs events of kind k.
+func (k Kind) IsLocal() bool { return k >= KindOpen && k <= KindStatus }
+
+// Hash is the SHA-256 of a content.
+type Hash = [sha256.Size]byte
+
+// Event is one observation.
+type Event struct {
+	// Time is on the observer's clock. It is truncated to microseconds.
+	Time time.Duration
+	Kind Kind
+	// Status is stale unless it is core.StatusLive.
+	Status   core.Status
+	IsOK     bool
+	IsReload bool
+	// HasWrongAnnouncement means that Hash differs from the hash that the record announced.
+	HasWrongAnnouncement bool
+	// Tab is never reused. Feed is an index that counts from 0.
+	Tab, Feed   int
+	PreviousTab int
+	Version     uint64
+	Hash        Hash
+	HTTPStatus  int
+	Elapsed     time.Duration
+	Class, NAT  string
+	Group       string
+	Rank        int
+	Side        int
+	Holders     []int
+	Probe       *ProbeConditions
+}
+
+// ProbeConditions is what decides whether a failed or slow probe is a violation.
+type ProbeConditions struct {
+	TimeLimitMicroseconds int64 `json:"time_limit_us"`
+	// HasLiveHolder means that a running holder on the tab's side lived throughout.
+	HasLiveHolder bool `json:"has_live_holder"`
+}
+
+// Times inside the package are microseconds.
+const (
+	second         = int64(time.Second / time.Microsecond)
+	freshnessBound = int64(core.FreshnessBound / time.Microsecond)
+	timelineStep   = 10 * second
+	costWindow     = 600 * second
+	never          = int64(1) << 62
+)
+
+// statusCount is the number of core.Status values, plus statusUnknown and statusLoading.
+const (
+	// statusUnknown is stale with no reason given, as in a trace of another tool.
+	statusUnknown = core.StatusProviderRejected + 1
+	// statusLoading is any status of a feed that has no value yet.
+	statusLoading = statusUnknown + 1
+	statusCount   = int(statusLoading) + 1
+)
+
+func getStatusName(status core.Status) string {
+	switch status {
+	case statusUnknown:
+		return "unknown"
+	case statusLoading:
+		return "loading"
+	}
+	return status.String()
+}
