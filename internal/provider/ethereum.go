@@ -51,8 +51,8 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
 	}
-	if root.getSection("trust").has("publicKey") {
-		root.fail("trust.publicKey", `is set, but Ethereum nodes do not sign responses: set {"trustPeers": true}`)
+	if !root.object.find("trust", "publicKey").isAbsent() {
+		root.fail("trust.publicKey", `is set, but Ethereum nodes do not sign responses: set trust to "trustPeers"`)
 	}
 	if s.Key == "" {
 		s.Key = "ethereum/" + ethereumQueryNames[f.query]

@@ -152,9 +152,8 @@ func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
 	default:
 		var result core.FetchResult
 		if result, err = f.Source.format.parseBody(response, f.parameters); err != nil {
-			outcome = max(result.Outcome, core.OutcomeFailed)
-			if result.Outcome == core.OutcomeThrottled {
-				outcome = core.OutcomeThrottled
+			if result.Outcome == core.OutcomeThrottled || result.Outcome == core.OutcomeRejected {
+				outcome = result.Outcome
 			}
 		} else if len(result.Content) > core.MaxContentBytes {
 			err = errors.New("content has " + strconv.Itoa(len(result.Content)) + " bytes, expected at most 262144")

@@ -72,9 +72,12 @@ func (s section) getString(key, fallback string) string {
 }
 
 // getChoice returns the index of the member's value in choices, or 0 if it is absent.
+// Letter case and underscores do not matter.
 func (s section) getChoice(key string, choices ...string) int {
 	value := s.getString(key, choices[0])
-	index := slices.Index(choices, value)
+	index := slices.IndexFunc(choices, func(choice string) bool {
+		return strings.EqualFold(strings.ReplaceAll(choice, "_", ""), strings.ReplaceAll(value, "_", ""))
+	})
 	if index < 0 {
 		s.fail(key, "is "+quote(value)+", expected one of: "+strings.Join(choices, " "))
 	}

@@ -102,9 +102,12 @@ func (s *Source) readSharing(root section) {
 	}
 	s.IsPrivate = root.getChoice("scope", "public", "private") == 1
 	const trustChoices = `set {"publicKey": KEY} to check the provider's Ed25519 signature, ` +
-		`or {"trustPeers": true} to accept that any peer can forge the content`
+		`or "trustPeers" to accept that any peer can forge the content`
 	if root.hasString("trust") {
-		root.fail("trust", "is a string: "+trustChoices)
+		if value := root.getString("trust", ""); !strings.EqualFold(value, "trustPeers") {
+			root.fail("trust", "is "+quote(value)+": "+trustChoices)
+		}
+		return
 	}
 	trust := root.getSection("trust")
 	trust.checkKeys("publicKey trustPeers")
@@ -158,7 +161,7 @@ func (s *Source) readTiming(root section) section {
 	timing := root.getSection("timing")
 	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs afterParameter")
 	contract := &s.Contract
-	contract.Timing = core.Timing(timing.getChoice("mode", "none", "declared", "hint", "longPoll", "sampled"))
+	contract.Timing = core.Timing(timing.getChoice("mode", "none", "declared", "hint", "long_poll", "sampled"))
 	contract.Period = timing.getMilliseconds("periodMs")
 	contract.Jitter = timing.getMilliseconds("jitterMs")
 	contract.MinInterval = timing.getMilliseconds("minIntervalMs")

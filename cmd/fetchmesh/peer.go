@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fetchmesh/fetchmesh"
+)
+
+func init() { commands = append(commands, newPeerCommand) }
+
+func newPeerCommand() *cobra.Command {
+	var stateDirectory string
+	var statsInterval time.Duration
+	command := &cobra.Command{
+		Use:   "peer CONFIG",
+		Short: "Join a mesh and print the configured feeds as JSON lines",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := loadPeerConfig(arguments[0])
+			if err != nil {
+				return err
+			}
+			if statsInterval < 100*time.Millisecond {
+				return newBadInputError(fmt.Errorf("--stats-interval is %v, expected at least 100ms", statsInterval))
+			}
+			if stateDirectory != "" {
+				config.options.StateDirectory = stateDirectory
+			}
+			return runConfiguredPeer(command.Context(), config, json.NewEncoder(command.OutOrStdout()), statsInterval)
+		},
+	}
+	command.Flags().StringVar(&stateDirectory, "state-directory", "", "replaces stateDirectory of CONFIG")
+	command.Flags().DurationVar(&statsInterval, "stats-interval", 10*time.Second, "time between stats lines")
+	return command
+}
+
+// peerLine is one line of output. Times are Unix milliseconds. A version is a string because it can exceed 2^53.
+type peerLine struct {
+	Event         string           `json:"event"`
+	Time          int64            `json:"time"`
+	Source        string           `json:"source,omitempty"`
+	Feed          string           `json:"feed,omitempty"`
+	FeedID        string           `json:"feedId,omitempty"`
+	Status        fetchmesh.Status `json:"status,omitempty"`
+	StaleReason   string           `json:"staleReason,omitempty"`
+	Error         string           `json:"error,omitempty"`
+	LiveUntil     int64            `json:"liveUntil,omitempty"`
+	Version       *uint64          `json:"version,omitempty,string"`
+	Origin        fetchmesh.Origin `json:"origin,omitempty"`
+	PublishedAt   int64            `json:"publishedAt,omitempty"`
+	Hash          string           `json:"hash,omitempty"`
+	Data          json.RawMessage  `json:"data,omitempty"`
+	ContentBase64 []byte           `json:"contentBase64,omitempty"`
+	*fetchmesh.Stats
+}
+
+func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json.Encoder, statsInterval time.Duration) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	encoder.SetEscapeHTML(false)
+	var outputMutex sync.Mutex
+	// A line is built when the output is free, so that waiting for a slow reader does not outdate its status.
+	writeLine := func(build func() peerLine) {
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		startedAt := time.Now()
+		line := build()
+		line.Time = startedAt.UnixMilli()
+		if err := encoder.Encode(line); err != nil {
+			cancel(fmt.Errorf("write output: %w", err))
+		}
+	}
+	options := config.options
+	options.Logger = slog.Default()
+	options.OnEvent = func(event fetchmesh.Event) {
+		line := peerLine{Event: event.Type, Source: event.Source, Feed: event.Feed, FeedID: event.FeedID}
+		if event.FeedID != "" {
+			line.Version = &event.Version
+		} else {
+			slog.Info("peer " + event.Type)
+		}
+		writeLine(func() peerLine { return line })
+	}
+	mesh, err := fetchmesh.New(options)
+	if err != nil {
+		return newBadInputError(err)
+	}
+	defer mesh.Close()
+	writeStats := func() { writeLine(func() peerLine { return peerLine{Event: "stats", Stats: new(mesh.Stats())} }) }
+	slog.Info("peer started", "peer_id", mesh.Stats().PeerID, "namespace", options.Namespace, "feed_count", len(config.feeds))
+	writeStats()
+
+	var printers sync.WaitGroup
+	for _, feed := range config.feeds {
+		subscription, err := subscribeConfiguredFeed(mesh, feed)
+		if err != nil {
+			return err
+		}
+		printers.Go(func() {
+			for range subscription.Updates(ctx) {
+				writeLine(func() peerLine { return buildStateLine(feed, subscription.State()) })
+			}
+		})
+	}
+	for ticks := time.Tick(statsInterval); ctx.Err() == nil; writeStats() {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+	err = mesh.Close()
+	printers.Wait()
+	slog.Info("peer stopped")
+	if parent.Err() == nil {
+		err = errors.Join(context.Cause(ctx), err)
+	}
+	return err
+}
+
+func subscribeConfiguredFeed(mesh *fetchmesh.Mesh, configured configuredFeed) (*fetchmesh.Subscription[[]byte], error) {
+	source, err := fetchmesh.ParseSource(configured.document)
+	if err != nil {
+		return nil, err
+	}
+	feed, err := fetchmesh.NewFeed(source, fetchmesh.FeedOptions[[]byte]{Parameters: configured.parameters})
+	if err != nil {
+		return nil, err
+	}
+	return fetchmesh.Subscribe(mesh, feed)
+}
+
+func buildStateLine(feed configuredFeed, state fetchmesh.State[[]byte]) peerLine {
+	line := peerLine{Event: "state", Source: feed.Source.Key, Feed: feed.Descriptor.Name, Status: state.Status, StaleReason: state.StaleReason}
+	if state.Err != nil {
+		line.Error = state.Err.Error()
+	}
+	if state.Status == fetchmesh.StatusLive {
+		line.LiveUntil = state.LiveUntil.UnixMilli()
+	}
+	if !state.HasValue {
+		return line
+	}
+	hash := sha256.Sum256(state.Content)
+	line.Version, line.Origin, line.Hash = &state.Version, state.Origin, hex.EncodeToString(hash[:])
+	if !state.PublishedAt.IsZero() {
+		line.PublishedAt = state.PublishedAt.UnixMilli()
+	}
+	if json.Valid(state.Content) && utf8.Valid(state.Content) {
+		line.Data = state.Content
+	} else {
+		line.ContentBase64 = state.Content
+	}
+	return line
+}

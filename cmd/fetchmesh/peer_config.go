@@ -1,0 +1,204 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/fetchmesh/fetchmesh"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/tracker"
+)
+
+const maxConfigBytes = 4 << 20
+
+var environmentReference = regexp.MustCompile(`\$\{[A-Za-z_][A-Za-z0-9_]*\}`)
+
+// configFile is the CONFIG of `peer` and `doctor`. docs/cli.md defines it.
+type configFile struct {
+	Namespace  string     `json:"namespace"`
+	Trackers   stringList `json:"trackers"`
+	ICEServers []struct {
+		URLs       stringList `json:"urls"`
+		Username   string     `json:"username"`
+		Credential string     `json:"credential"`
+	} `json:"iceServers"`
+	StateDirectory  string            `json:"stateDirectory"`
+	BindAddress     string            `json:"bindAddress"`
+	IncludeLoopback bool              `json:"includeLoopback"`
+	ReceiveOnly     bool              `json:"receiveOnly"`
+	DirectFallback  bool              `json:"directFallback"`
+	Sources         []json.RawMessage `json:"sources"`
+	Feeds           []struct {
+		Source     string          `json:"source"`
+		Parameters json.RawMessage `json:"parameters"`
+	} `json:"feeds"`
+}
+
+// stringList is a JSON array of strings, or one string, as in the browser's RTCIceServer.urls.
+type stringList []string
+
+func (l *stringList) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		text = slices.Concat([]byte("["), text, []byte("]"))
+	}
+	return json.Unmarshal(text, (*[]string)(l))
+}
+
+// peerConfig is a validated configFile.
+type peerConfig struct {
+	options fetchmesh.Options
+	feeds   []configuredFeed
+}
+
+type configuredFeed struct {
+	*provider.Feed
+	document   []byte
+	parameters map[string]string
+}
+
+// loadPeerConfig returns an error that makes the command exit with exitBadInput.
+func loadPeerConfig(path string) (*peerConfig, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newBadInputError(err)
+	}
+	defer file.Close()
+	config, err := parsePeerConfig(file, filepath.Dir(path))
+	if err != nil {
+		return nil, newBadInputError(fmt.Errorf("%s: %w", path, err))
+	}
+	return config, nil
+}
+
+// parsePeerConfig resolves a relative stateDirectory against directory.
+func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
+	file, err := decodeConfigFile(input)
+	if err != nil {
+		return nil, err
+	}
+	options := fetchmesh.Options{
+		Namespace: file.Namespace, Trackers: file.Trackers, StateDirectory: file.StateDirectory,
+		IncludeLoopback: file.IncludeLoopback, ReceiveOnly: file.ReceiveOnly, DirectFallback: file.DirectFallback,
+	}
+	if options.Namespace == "" || options.Namespace != strings.TrimSpace(options.Namespace) {
+		return nil, fmt.Errorf(`namespace is %q, expected the deployment's name with no space around it, such as "shop-production"`, options.Namespace)
+	}
+	if len(options.Trackers) == 0 {
+		return nil, errors.New("trackers is missing: first contact needs at least one ws:// or wss:// URL")
+	}
+	for _, address := range options.Trackers {
+		if err := tracker.ValidateURL(address); err != nil {
+			return nil, err
+		}
+	}
+	if options.StateDirectory != "" && !filepath.IsAbs(options.StateDirectory) {
+		options.StateDirectory = filepath.Join(directory, options.StateDirectory)
+	}
+	if file.BindAddress != "" {
+		if options.BindAddress, err = netip.ParseAddr(file.BindAddress); err != nil {
+			return nil, fmt.Errorf("bindAddress is %q, expected an IP address", file.BindAddress)
+		}
+	}
+	for _, server := range file.ICEServers {
+		options.ICEServers = append(options.ICEServers, fetchmesh.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential})
+	}
+	feeds, err := file.resolveFeeds()
+	return &peerConfig{options: options, feeds: feeds}, err
+}
+
+func decodeConfigFile(input io.Reader) (*configFile, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxConfigBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxConfigBytes {
+		return nil, fmt.Errorf("file has more than %d bytes", maxConfigBytes)
+	}
+	if !utf8.Valid(text) {
+		return nil, errors.New("file is not UTF-8")
+	}
+	text = environmentReference.ReplaceAllFunc(text, func(reference []byte) []byte {
+		name := string(reference[2 : len(reference)-1])
+		value, isSet := os.LookupEnv(name)
+		if !isSet && err == nil {
+			err = fmt.Errorf("environment variable %s is not set", name)
+		}
+		quoted, _ := json.Marshal(value) // A string always encodes.
+		return quoted[1 : len(quoted)-1]
+	})
+	if err != nil {
+		return nil, err
+	}
+	file := &configFile{}
+	// Unmarshal checks the whole text, and a Decoder the keys.
+	if err = json.Unmarshal(text, new(json.RawMessage)); err == nil {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(file)
+	}
+	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
+		line := 1 + bytes.Count(text[:max(syntaxError.Offset-1, 0)], []byte("\n"))
+		return nil, fmt.Errorf("line %d: %w; expected JSON, which has straight double quotes, no comments and no trailing commas", line, err)
+	}
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return nil, fmt.Errorf("%s has the wrong type %s", cmp.Or(typeError.Field, "file"), typeError.Value)
+	}
+	return file, err
+}
+
+// resolveFeeds returns the entries of feeds, then the one feed of each source that has no entry.
+func (f *configFile) resolveFeeds() ([]configuredFeed, error) {
+	sources := make([]*provider.Source, len(f.Sources))
+	indexByKey := map[string]int{}
+	for index, document := range f.Sources {
+		source, err := provider.ParseSource(document)
+		if err != nil {
+			return nil, fmt.Errorf("sources[%d]: %w", index, err)
+		}
+		if _, isKnown := indexByKey[source.Key]; isKnown {
+			return nil, fmt.Errorf("sources[%d]: key %q appears twice", index, source.Key)
+		}
+		sources[index], indexByKey[source.Key] = source, index
+	}
+	var feeds []configuredFeed
+	isUsed := make([]bool, len(sources))
+	addFeed := func(index int, encodedParameters []byte) (err error) {
+		feed := configuredFeed{document: f.Sources[index]}
+		if feed.parameters, err = provider.ParseParameters(encodedParameters); err == nil {
+			feed.Feed, err = sources[index].NewFeed(feed.parameters)
+		}
+		feeds, isUsed[index] = append(feeds, feed), true
+		return err
+	}
+	for position, entry := range f.Feeds {
+		index, isKnown := indexByKey[entry.Source]
+		if !isKnown {
+			return nil, fmt.Errorf("feeds[%d]: source is %q, expected the key of an element of sources", position, entry.Source)
+		}
+		if err := addFeed(index, entry.Parameters); err != nil {
+			return nil, fmt.Errorf("feeds[%d]: %w", position, err)
+		}
+	}
+	for index := range sources {
+		if !isUsed[index] {
+			if err := addFeed(index, nil); err != nil {
+				return nil, fmt.Errorf("sources[%d] needs an entry in feeds: %w", index, err)
+			}
+		}
+	}
+	return feeds, nil
+}

@@ -1,0 +1,199 @@
+package node
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// directTimeout bounds a FetchDirect. The core cancels its own requests.
+const directTimeout = 30 * time.Second
+
+// ErrRateLimited is the error of a FetchDirect that would exceed the source's maxRequestsPerMinute.
+var ErrRateLimited = errors.New("source has reached its maxRequestsPerMinute")
+
+// Feed is a feed with the application's functions, which may be nil.
+type Feed struct {
+	*provider.Feed
+	// Fetch replaces the node's HTTP client.
+	Fetch func(*http.Request) (*http.Response, error)
+	// CheckContent makes a response fail, so that its content is not shared.
+	CheckContent func(content []byte) error
+}
+
+// NewHTTPRequest converts request.
+func NewHTTPRequest(ctx context.Context, request provider.Request) (*http.Request, error) {
+	converted, err := http.NewRequestWithContext(ctx, request.Method, request.URL, bytes.NewReader(request.Body))
+	if err != nil {
+		return nil, RemoveURL(err)
+	}
+	for _, header := range request.Headers {
+		converted.Header.Set(header.Name, header.Value)
+	}
+	return converted, nil
+}
+
+// RemoveURL returns the cause of an HTTP client's error without the URL, which can hold credentials.
+func RemoveURL(err error) error {
+	if urlError, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("request failed: %w", urlError.Err)
+	}
+	return err
+}
+
+// Request sends one paid request with f.Fetch, which must be set, and passes each heartbeat
+// to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
+func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
+	failed := core.FetchResult{Outcome: core.OutcomeFailed}
+	request := f.BuildRequest(fetch)
+	httpRequest, err := NewHTTPRequest(ctx, request)
+	if err != nil {
+		return core.FetchResult{Outcome: core.OutcomeRejected}, err
+	}
+	httpResponse, err := f.Fetch(httpRequest)
+	if err != nil {
+		return failed, RemoveURL(err)
+	}
+	if httpResponse.Body == nil {
+		httpResponse.Body = http.NoBody
+	}
+	defer httpResponse.Body.Close()
+	response := provider.Response{Status: httpResponse.StatusCode}
+	for name := range httpResponse.Header {
+		response.Headers = append(response.Headers, provider.Header{Name: name, Value: httpResponse.Header.Get(name)})
+	}
+	var result core.FetchResult
+	if request.IsStream && response.Status == http.StatusOK {
+		result, err = readStream(f.NewStream(response.Headers), httpResponse.Body, handleHeartbeat)
+	} else if response.Body, err = io.ReadAll(io.LimitReader(httpResponse.Body, provider.MaxResponseBytes+1)); err != nil {
+		return failed, fmt.Errorf("read response: %w", err)
+	} else {
+		result, err = f.ParseResponse(response)
+	}
+	if result.Outcome != core.OutcomeContent {
+		return result, err
+	}
+	// The core checks the signature too, but cannot explain a failure to the application.
+	if err = f.VerifySignature(result); err == nil && f.CheckContent != nil {
+		err = f.CheckContent(result.Content)
+	}
+	if err != nil {
+		return failed, err
+	}
+	return result, nil
+}
+
+func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
+	lines := bufio.NewScanner(body)
+	lines.Buffer(nil, provider.MaxResponseBytes)
+	for lines.Scan() {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
+		result, err := stream.ParseLine(lines.Bytes())
+		if !result.IsHeartbeat {
+			return result, err
+		}
+		handleHeartbeat(result)
+	}
+	if err := lines.Err(); err != nil {
+		return core.FetchResult{Outcome: core.OutcomeFailed}, fmt.Errorf("read long poll: %w", err)
+	}
+	return stream.Finish()
+}
+
+func (n *Node) applyDefaultFetch(feed Feed) Feed {
+	if feed.Fetch == nil {
+		feed.Fetch = n.transport.client.Do
+	}
+	return feed
+}
+
+// countRequest records a request, unless isOptional and the source has reached its cap in the last minute.
+func (n *Node) countRequest(source *provider.Source, isOptional bool) bool {
+	if source.MaxRequestsPerMinute == 0 {
+		return true
+	}
+	times := n.requestTimes[source.Key]
+	for len(times) > 0 && times[0] <= n.now-time.Minute {
+		times = times[1:]
+	}
+	if isOptional && len(times) >= source.MaxRequestsPerMinute {
+		return false
+	}
+	n.requestTimes[source.Key] = append(times, n.now)
+	return true
+}
+
+// FetchDirect sends one paid request, bypassing the mesh. The result has verified content.
+func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, error) {
+	err := ErrClosed
+	n.call(func(core.Time) {
+		if err = ErrRateLimited; n.countRequest(feed.Source, true) {
+			err = nil
+			n.directCount++
+		}
+	})
+	if err != nil {
+		return core.FetchResult{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, directTimeout)
+	defer cancel()
+	defer context.AfterFunc(n.ctx, cancel)()
+	result, err := n.applyDefaultFetch(feed).Request(ctx, core.FetchRequest{}, nil)
+	if err == nil && result.Outcome != core.OutcomeContent {
+		err = errors.New("response has no content")
+	}
+	return result, err
+}
+
+func (h host) Preconnect(id core.FeedID) {
+	if w := h.watches[id]; w != nil && w.feed.Fetch == nil {
+		address := w.feed.BuildRequest(core.FetchRequest{}).URL
+		h.workers.Go(func() { h.transport.preconnect(h.ctx, address) })
+	}
+}
+
+func (h host) Fetch(request core.FetchRequest) {
+	w := h.watches[request.Feed]
+	ctx, cancel := context.WithCancel(h.ctx)
+	h.fetches[request.ID] = cancel
+	h.countRequest(w.feed.Source, false)
+	deliver := func(result core.FetchResult, err error) {
+		h.call(func(now core.Time) {
+			if ctx.Err() != nil {
+				return
+			}
+			if !result.IsHeartbeat {
+				h.CancelFetch(request.ID)
+			}
+			w.fetchErr = err
+			h.peer.HandleFetchResult(now, request.ID, result)
+		})
+	}
+	// Close does not wait for this goroutine, because it runs the application's functions.
+	go func() {
+		result, err := h.applyDefaultFetch(w.feed).Request(ctx, request, func(heartbeat core.FetchResult) { deliver(heartbeat, nil) })
+		isCanceled := ctx.Err() != nil
+		deliver(result, err)
+		if err != nil && !isCanceled {
+			h.options.Logger.Warn("provider request failed", "source", w.feed.Source.Key, "feed", w.feed.Descriptor.Name, "error", err)
+		}
+	}()
+}
+
+func (h host) CancelFetch(request core.RequestID) {
+	if cancel := h.fetches[request]; cancel != nil {
+		delete(h.fetches, request)
+		cancel()
+	}
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/tracker"
+	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
+	"github.com/fetchmesh/fetchmesh/internal/webrtc"
+)
+
+// host implements core.Host. Its methods run with the node locked. Those for
+// requests are in fetch.go, and those for values in watch.go.
+type host struct{ *Node }
+
+func (h host) observeSent(data []byte) {
+	if h.options.ObserveSent != nil {
+		h.options.ObserveSent(data)
+	}
+}
+
+func (h host) Send(id core.LinkID, packet []byte) {
+	h.observeSent(packet)
+	if link := h.links[id]; link != nil {
+		link.Send(packet)
+	}
+}
+
+func (h host) CreateOffer(id core.LinkID) { h.links[id] = h.network.Offer(h.newLinkHandler(id)) }
+
+func (h host) AcceptOffer(id core.LinkID, offer []byte) {
+	h.links[id] = h.network.Answer(offer, h.newLinkHandler(id))
+}
+
+func (h host) AcceptAnswer(id core.LinkID, answer []byte) {
+	if link := h.links[id]; link != nil {
+		link.AcceptAnswer(answer)
+	}
+}
+
+func (h host) CloseLink(id core.LinkID) {
+	if link := h.links[id]; link != nil {
+		delete(h.links, id)
+		link.Close()
+	}
+}
+
+func (h host) newLinkHandler(id core.LinkID) webrtc.Handler {
+	return webrtc.Handler{
+		HandleDescription: func(description []byte) {
+			h.call(func(now core.Time) { h.peer.HandleDescription(now, id, description) })
+		},
+		HandleOpen:   func() { h.call(func(now core.Time) { h.peer.HandleLinkOpen(now, id) }) },
+		HandlePacket: func(packet []byte) { h.call(func(now core.Time) { h.peer.HandlePacket(now, id, packet) }) },
+		HandleClosed: func() {
+			h.call(func(now core.Time) {
+				delete(h.links, id)
+				h.peer.HandleLinkClosed(now, id)
+			})
+		},
+	}
+}
+
+func (h host) ConnectTracker() {
+	h.DisconnectTracker()
+	var client *tracker.Client
+	callIfCurrent := func(action func(now core.Time)) {
+		h.call(func(now core.Time) {
+			if h.tracker == client {
+				action(now)
+			}
+		})
+	}
+	client = tracker.Connect(tracker.ClientOptions{
+		URLs:          h.options.Trackers,
+		Codec:         wire.NewCodec(h.options.Peer.Namespace, h.peer.ID()),
+		HTTPClient:    h.options.TrackerClient,
+		Logger:        h.options.Logger,
+		HandleOpen:    func() { callIfCurrent(h.peer.HandleTrackerOpen) },
+		HandleMessage: func(message wire.Message) { callIfCurrent(func(now core.Time) { message.Deliver(now, h.peer) }) },
+		HandleClosed: func() {
+			callIfCurrent(func(now core.Time) {
+				h.DisconnectTracker()
+				h.peer.HandleTrackerClosed(now)
+			})
+		},
+	})
+	h.tracker = client
+}
+
+func (h host) DisconnectTracker() {
+	if h.tracker != nil {
+		h.tracker.Close()
+		h.tracker = nil
+	}
+}
+
+func (h host) AnnounceToTracker(offers []core.Signal) {
+	for _, offer := range offers {
+		h.observeSent(offer.Payload)
+	}
+	if h.tracker != nil {
+		h.tracker.Announce(offers)
+	}
+}
+
+func (h host) AnswerThroughTracker(answer core.Signal) {
+	h.observeSent(answer.Payload)
+	if h.tracker != nil {
+		h.tracker.Answer(answer)
+	}
+}
+
+func (h host) CompleteGet(request core.RequestID, record *core.Record) {
+	if result := h.gets[request]; result != nil {
+		delete(h.gets, request)
+		result <- record
+	}
+}
+
+func (h host) ReportEvent(event core.Event) {
+	if h.options.ObserveEvent == nil {
+		return
+	}
+	var feed *provider.Feed
+	if w := h.watches[event.Feed]; w != nil {
+		feed = w.feed.Feed
+	}
+	h.options.ObserveEvent(event, feed)
+}

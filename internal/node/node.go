@@ -1,0 +1,252 @@
+// Package node is the native driver of the protocol core: it connects one
+// core.Peer to the clock, pion, the trackers, HTTP and the state directory. The
+// root package wraps it as the public Go API; test harnesses use it directly,
+// for its fault injection and its hooks.
+//
+// One mutex guards the peer. Every source of events takes it through Node.call,
+// and nothing waits for the network or the disk while holding it.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/tracker"
+	"github.com/fetchmesh/fetchmesh/internal/webrtc"
+)
+
+// sleepThreshold is the advance of the wall clock over the monotonic clock that counts as a sleep.
+const sleepThreshold = time.Second
+
+// Errors of a Node's methods.
+var (
+	ErrClosed   = errors.New("mesh or subscription is closed")
+	ErrNotFound = errors.New("no holder returned the version in time")
+)
+
+// Options configures a Node.
+type Options struct {
+	// Peer is passed to the core. New sets its WallClock, and its Seed if that is zero.
+	Peer     core.Options
+	Trackers []string
+	// Network's Logger is set by New.
+	Network webrtc.Options
+	// StateDirectory keeps the last displayed version of each feed. If it is
+	// empty, versions can go backward across a restart.
+	StateDirectory string
+	// Logger may be nil.
+	Logger *slog.Logger
+
+	// The remaining fields are hooks, and may be nil.
+
+	// TrackerClient performs the WebSocket handshakes.
+	TrackerClient *http.Client
+	// GetClockOffset returns what is added to the system's wall clock.
+	GetClockOffset func() time.Duration
+	// ObserveEvent is called with the node locked, so it must not block or call the node.
+	// feed is nil unless the node subscribes to the event's feed.
+	ObserveEvent func(event core.Event, feed *provider.Feed)
+	// ObserveSent is called like ObserveEvent, with every packet and signal that the peer sends.
+	ObserveSent func(data []byte)
+}
+
+// readWallClock returns the wall clock part of reading.
+func (o *Options) readWallClock(reading time.Time) time.Time {
+	if o.GetClockOffset != nil {
+		reading = reading.Add(o.GetClockOffset())
+	}
+	return reading.Round(0)
+}
+
+// Node is one native peer. It is safe for concurrent use.
+type Node struct {
+	options   Options
+	network   *webrtc.Network
+	store     store
+	transport *warmTransport
+	startedAt time.Time
+	// ctx ends at Close. workers counts the goroutines that Close waits for.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+	// subscriptionMutex orders subscribing and unsubscribing, which read the store without mutex.
+	subscriptionMutex sync.Mutex
+	hasPendingWrite   chan struct{}
+
+	mutex    sync.Mutex
+	peer     *core.Peer
+	isClosed bool
+	timer    *time.Timer
+	// now and wallClock come from readAt, the one reading of the clock in the latest call.
+	readAt       time.Time
+	now          core.Time
+	wallClock    time.Time
+	tracker      *tracker.Client
+	links        map[core.LinkID]*webrtc.Link
+	fetches      map[core.RequestID]context.CancelFunc
+	gets         map[core.RequestID]chan *core.Record
+	watches      map[core.FeedID]*watch
+	requestTimes map[string][]core.Time
+	directCount  uint64
+	sleepCount   int
+}
+
+// New starts a peer, which joins the mesh in the background.
+func New(options Options) (*Node, error) {
+	if options.Peer.Namespace == "" {
+		return nil, errors.New(`namespace is empty: name the deployment, such as "shop-production"`)
+	}
+	if len(options.Trackers) == 0 {
+		return nil, errors.New("trackers is empty: first contact needs at least one ws:// or wss:// URL")
+	}
+	for _, address := range options.Trackers {
+		if err := tracker.ValidateURL(address); err != nil {
+			return nil, err
+		}
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Peer.Seed == [32]byte{} {
+		_, _ = rand.Read(options.Peer.Seed[:]) // It never returns an error.
+	}
+	startedAt := time.Now()
+	options.Network.Logger, options.Peer.WallClock = options.Logger, options.readWallClock(startedAt)
+	n := &Node{
+		options:         options,
+		transport:       newWarmTransport(),
+		startedAt:       startedAt,
+		hasPendingWrite: make(chan struct{}, 1),
+		wallClock:       options.Peer.WallClock,
+		links:           map[core.LinkID]*webrtc.Link{},
+		fetches:         map[core.RequestID]context.CancelFunc{},
+		gets:            map[core.RequestID]chan *core.Record{},
+		watches:         map[core.FeedID]*watch{},
+		requestTimes:    map[string][]core.Time{},
+	}
+	var err error
+	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
+		return nil, err
+	}
+	if n.network, err = webrtc.NewNetwork(options.Network); err != nil {
+		return nil, err
+	}
+	if n.store, err = openStore(options.StateDirectory); err != nil {
+		return nil, err
+	}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.workers.Go(n.writePendingValues)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.timer = time.AfterFunc(0, func() { n.call(func(core.Time) {}) })
+	return n, nil
+}
+
+// call runs action with the node locked, and reports false instead if the node is closed.
+// It first runs the timers that are due, so that action never sees the state from before a pause.
+func (n *Node) call(action func(now core.Time)) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.isClosed {
+		return false
+	}
+	n.readAt = time.Now()
+	now, wallClock := n.readAt.Sub(n.startedAt), n.options.readWallClock(n.readAt)
+	hasSlept := wallClock.Sub(n.wallClock)-(now-n.now) > sleepThreshold
+	n.now, n.wallClock = now, wallClock
+	if hasSlept {
+		n.sleepCount++
+		for _, w := range n.watches {
+			w.liveUntil = 0
+		}
+		n.peer.HandleSleep(now)
+	}
+	if now >= n.peer.NextDeadline() {
+		n.peer.HandleTimer(now)
+	}
+	action(now)
+	n.timer.Reset(min(n.peer.NextDeadline(), n.refreshWatches()) - now)
+	return true
+}
+
+// GetID returns the peer's id.
+func (n *Node) GetID() core.PeerID {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.peer.ID()
+}
+
+// GetStats returns the core's counters. PaidRequestCount includes FetchDirect.
+func (n *Node) GetStats() core.Stats {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	stats := n.peer.GetStats()
+	stats.PaidRequestCount += n.directCount
+	return stats
+}
+
+// SetFaults replaces the injected faults.
+func (n *Node) SetFaults(faults core.Faults) {
+	n.call(func(core.Time) { n.peer.SetFaults(faults) })
+}
+
+// SetTimersThrottled passes on what a browser would report of a hidden tab.
+func (n *Node) SetTimersThrottled(isThrottled bool) {
+	n.call(func(now core.Time) { n.peer.SetTimersThrottled(now, isThrottled) })
+}
+
+// Get asks the holders for one version, and never pays.
+func (n *Node) Get(ctx context.Context, feed *provider.Feed, version uint64) (*core.Record, error) {
+	if feed.Source.IsPrivate {
+		return nil, errors.New("a private feed has no holders, and asking for it would reveal its name")
+	}
+	result, err := make(chan *core.Record, 1), ErrClosed
+	n.call(func(now core.Time) {
+		var request core.RequestID
+		if request, err = n.peer.Get(now, feed.Descriptor, version); err == nil {
+			n.gets[request] = result
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case record := <-result:
+		if record == nil {
+			return nil, ErrNotFound
+		}
+		return record, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-n.ctx.Done():
+		return nil, ErrClosed
+	}
+}
+
+// Close leaves the mesh, waits for the sockets to close and unlocks the state directory.
+func (n *Node) Close() error {
+	wasOpen := n.call(func(now core.Time) {
+		n.cancel()
+		n.peer.Close(now)
+		n.isClosed = true
+		host{n}.DisconnectTracker()
+		for _, link := range n.links {
+			link.Close()
+		}
+	})
+	if !wasOpen {
+		return nil
+	}
+	n.timer.Stop()
+	n.network.Wait()
+	n.workers.Wait()
+	n.transport.close()
+	return n.store.close()
+}

@@ -1,0 +1,189 @@
+package node
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bboltErrors "go.etcd.io/bbolt/errors"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// A state directory has one bbolt database. Its bucket "meta" has the key
+// "format", and "records" maps each big-endian FeedID to core.Record.Encoded.
+const (
+	databaseName = "state.db"
+	stateFormat  = "1"
+	// lockTimeout covers a previous process that is still exiting.
+	lockTimeout = time.Second
+)
+
+var (
+	metaBucket    = []byte("meta")
+	formatKey     = []byte("format")
+	recordsBucket = []byte("records")
+)
+
+// store keeps the last displayed record of each feed. It is safe for concurrent use.
+type store interface {
+	// load returns nil for an unknown feed.
+	load(feed core.FeedID) ([]byte, error)
+	// save returns when all records are durable.
+	save(records map[core.FeedID][]byte) error
+	close() error
+}
+
+// openStore locks directory against other processes. With an empty name the store is in memory.
+func openStore(directory string) (store, error) {
+	if directory == "" {
+		return &memoryStore{records: map[core.FeedID][]byte{}}, nil
+	}
+	database, err := openDatabase(directory)
+	if errors.Is(err, bboltErrors.ErrTimeout) {
+		return nil, fmt.Errorf("state directory %s is in use by another peer", directory)
+	} else if err != nil {
+		return nil, fmt.Errorf("state directory %s: %w", directory, err)
+	}
+	return diskStore{database}, nil
+}
+
+func openDatabase(directory string) (*bbolt.DB, error) {
+	path := filepath.Join(directory, databaseName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := createDatabase(directory); err != nil {
+			return nil, err
+		}
+	}
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", databaseName, err)
+	}
+	err = database.View(func(transaction *bbolt.Tx) error {
+		var format []byte
+		if meta := transaction.Bucket(metaBucket); meta != nil && transaction.Bucket(recordsBucket) != nil {
+			format = meta.Get(formatKey)
+		}
+		if string(format) != stateFormat {
+			return fmt.Errorf("%s has format %q, and this release reads format %q", databaseName, format, stateFormat)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	return database, nil
+}
+
+// createDatabase gives the file its name only when it is complete, because bbolt's first write is not atomic.
+func createDatabase(directory string) error {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return err
+	}
+	existing := directory
+	for _, err := os.Stat(existing); errors.Is(err, fs.ErrNotExist); _, err = os.Stat(existing) {
+		existing = filepath.Dir(existing)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(directory, databaseName+".new")
+	if err != nil {
+		return err
+	}
+	file.Close()
+	defer os.Remove(file.Name())
+	database, err := bbolt.Open(file.Name(), 0o600, nil)
+	if err != nil {
+		return err
+	}
+	err = database.Update(func(transaction *bbolt.Tx) error {
+		if _, err := transaction.CreateBucket(recordsBucket); err != nil {
+			return err
+		}
+		meta, err := transaction.CreateBucket(metaBucket)
+		if err != nil {
+			return err
+		}
+		return meta.Put(formatKey, []byte(stateFormat))
+	})
+	if err = errors.Join(err, database.Close()); err != nil {
+		return err
+	}
+	// Unlike a rename, a link cannot replace a database that another process has just created.
+	if err := os.Link(file.Name(), filepath.Join(directory, databaseName)); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	for ; directory != existing; directory = filepath.Dir(directory) {
+		if err := syncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return syncDirectory(existing)
+}
+
+func syncDirectory(path string) error {
+	if runtime.GOOS == "windows" { // It cannot sync a directory.
+		return nil
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+type diskStore struct{ database *bbolt.DB }
+
+func encodeKey(feed core.FeedID) []byte { return binary.BigEndian.AppendUint64(nil, uint64(feed)) }
+
+func (s diskStore) load(feed core.FeedID) (record []byte, err error) {
+	err = s.database.View(func(transaction *bbolt.Tx) error {
+		record = bytes.Clone(transaction.Bucket(recordsBucket).Get(encodeKey(feed)))
+		return nil
+	})
+	return record, err
+}
+
+func (s diskStore) save(records map[core.FeedID][]byte) error {
+	return s.database.Update(func(transaction *bbolt.Tx) error {
+		for feed, record := range records {
+			if err := transaction.Bucket(recordsBucket).Put(encodeKey(feed), record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s diskStore) close() error { return s.database.Close() }
+
+type memoryStore struct {
+	mutex   sync.Mutex
+	records map[core.FeedID][]byte
+}
+
+func (s *memoryStore) load(feed core.FeedID) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.records[feed], nil
+}
+
+func (s *memoryStore) save(records map[core.FeedID][]byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.Copy(s.records, records)
+	return nil
+}
+
+func (s *memoryStore) close() error { return nil }

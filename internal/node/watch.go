@@ -1,0 +1,255 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+const writeRetryInterval = time.Second
+
+// State is what a subscriber may show of a feed.
+type State struct {
+	// Record is nil until the feed has a value.
+	Record *core.Record
+	Origin core.Origin
+	Status core.Status
+	// LiveUntil is when a live value turns stale if nothing more arrives.
+	LiveUntil time.Time
+	// Err is ErrClosed, a failure to store a newer version or, if IsProviderErr,
+	// the cause of a provider status, which only the peer that sent the request knows.
+	Err           error
+	IsProviderErr bool
+	// sequence grows with each change of the other fields but LiveUntil.
+	sequence uint64
+}
+
+// watch is one subscribed feed. A value from the core is pending until it is
+// stored. Meanwhile subscribers see the previous one, under that value's own
+// lease, so a slow disk makes a feed stale and never wrong.
+type watch struct {
+	feed            Feed
+	subscriberCount int
+	// status is the core's status of the newest value, which is pending if there is one.
+	status  core.Status
+	pending *core.Value
+	shown   core.Value
+	// liveUntil is the end of the lease of shown.
+	liveUntil          core.Time
+	fetchErr, storeErr error
+
+	state State
+	// hasChanged is closed and replaced when state changes.
+	hasChanged chan struct{}
+}
+
+func (h host) Display(value core.Value) {
+	w := h.watches[value.Feed]
+	w.status = value.Status
+	if value.Origin == core.OriginStorage {
+		w.shown = value
+		return
+	}
+	w.pending = &value
+	select {
+	case h.hasPendingWrite <- struct{}{}:
+	default:
+	}
+}
+
+func (h host) SetStatus(id core.FeedID, status core.Status) {
+	if w := h.watches[id]; w != nil {
+		w.status = status
+	}
+}
+
+// refreshWatches updates the state of every feed, and returns the earliest end of a lease that the core does not track.
+func (n *Node) refreshWatches() core.Time {
+	deadline := core.Time(math.MaxInt64)
+	for id, w := range n.watches {
+		if w.pending == nil {
+			w.liveUntil = getStaleTime(n.peer, id)
+		} else if w.liveUntil > n.now {
+			deadline = min(deadline, w.liveUntil)
+		}
+		state := State{Record: w.shown.Record, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		switch {
+		case w.status >= core.StatusProviderThrottled && state.Err == nil:
+			state.Err, state.IsProviderErr = w.fetchErr, w.fetchErr != nil
+		case w.status != core.StatusLive:
+		case state.Record == nil:
+			state.Status = core.StatusUnconfirmed
+		case w.liveUntil > n.now:
+			state.LiveUntil = n.readAt.Add(w.liveUntil - n.now)
+		case w.state.Status != core.StatusLive:
+			state.Status = w.state.Status
+		default:
+			state.Status = core.StatusExpired
+		}
+		if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) {
+			state.sequence++
+			close(w.hasChanged)
+			w.hasChanged = make(chan struct{})
+		}
+		w.state = state
+	}
+	return deadline
+}
+
+// writePendingValues stores all pending values in one transaction, shows them, and repeats.
+func (n *Node) writePendingValues() {
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.hasPendingWrite:
+		case <-retry:
+		}
+		type write struct {
+			value     *core.Value
+			liveUntil core.Time
+		}
+		writes, records := map[*watch]write{}, map[core.FeedID][]byte{}
+		var sleepCount int
+		n.call(func(core.Time) {
+			sleepCount = n.sleepCount
+			for id, w := range n.watches {
+				if w.pending != nil {
+					writes[w], records[id] = write{w.pending, getStaleTime(n.peer, id)}, w.pending.Record.Encoded
+				}
+			}
+		})
+		if len(records) == 0 {
+			continue
+		}
+		err := n.store.save(records)
+		if retry = nil; err != nil {
+			err = fmt.Errorf("write to the state directory: %w", err)
+			n.options.Logger.Error("new versions are withheld", "error", err)
+			retry = time.After(writeRetryInterval)
+		}
+		n.call(func(core.Time) {
+			for w, written := range writes {
+				if w.storeErr = err; err != nil {
+					continue
+				}
+				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != sleepCount {
+					w.liveUntil = 0
+				}
+				if w.pending == written.value {
+					w.pending = nil
+				}
+			}
+		})
+	}
+}
+
+// Subscription is one subscriber's view of a feed. Its methods compute the
+// status when they return, so a slow or suspended caller never gets an old "live".
+type Subscription struct {
+	node   *Node
+	id     core.FeedID
+	watch  *watch
+	ctx    context.Context
+	cancel context.CancelFunc
+	// nextSequence is the lowest sequence that Next has not returned. Node.mutex guards it.
+	nextSequence uint64
+}
+
+// Subscribe starts to watch feed. Subscriptions to one feed share the functions and the URL of the first.
+func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
+	id := feed.Descriptor.ComputeID(n.options.Peer.Namespace)
+	n.subscriptionMutex.Lock()
+	defer n.subscriptionMutex.Unlock()
+	restored, err := n.store.load(id)
+	if n.ctx.Err() != nil {
+		return nil, ErrClosed
+	} else if err != nil {
+		return nil, fmt.Errorf("read the state directory: %w", err)
+	}
+	subscription := &Subscription{node: n, id: id}
+	err = ErrClosed
+	n.call(func(now core.Time) {
+		w := n.watches[id]
+		if w == nil {
+			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
+			n.watches[id] = w
+			if _, err = n.peer.Subscribe(now, feed.Descriptor, feed.BuildSubscribeOptions(restored)); err != nil {
+				delete(n.watches, id)
+				return
+			}
+		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
+			err = errors.New("feed is already subscribed with the other scope")
+			return
+		}
+		w.subscriberCount++
+		subscription.watch, err = w, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	subscription.ctx, subscription.cancel = context.WithCancel(n.ctx)
+	return subscription, nil
+}
+
+// GetState returns the current state. After Close that is the last value, stale, with ErrClosed.
+func (s *Subscription) GetState() State {
+	s.node.call(func(core.Time) {})
+	s.node.mutex.Lock()
+	defer s.node.mutex.Unlock()
+	return s.getStateLocked()
+}
+
+func (s *Subscription) getStateLocked() State {
+	state := s.watch.state
+	if s.ctx.Err() != nil {
+		state = State{Record: state.Record, Origin: state.Origin, Status: core.StatusIsolated, Err: ErrClosed}
+	}
+	return state
+}
+
+// Next waits until the state differs from the one that it last returned. The
+// first call returns at once. A slow caller skips intermediate states.
+func (s *Subscription) Next(ctx context.Context) (State, error) {
+	for {
+		s.node.call(func(core.Time) {})
+		s.node.mutex.Lock()
+		state, hasChanged := s.getStateLocked(), s.watch.hasChanged
+		isNew := state.sequence >= s.nextSequence
+		s.nextSequence = state.sequence + 1
+		s.node.mutex.Unlock()
+		if errors.Is(state.Err, ErrClosed) {
+			return state, ErrClosed
+		} else if isNew {
+			return state, nil
+		}
+		select {
+		case <-hasChanged:
+		case <-s.ctx.Done():
+		case <-ctx.Done():
+			return s.GetState(), ctx.Err()
+		}
+	}
+}
+
+// Close ends the subscription. It may be called more than once.
+func (s *Subscription) Close() {
+	n := s.node
+	n.subscriptionMutex.Lock()
+	defer n.subscriptionMutex.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.cancel()
+	n.call(func(now core.Time) {
+		if s.watch.subscriberCount--; s.watch.subscriberCount == 0 {
+			n.peer.Unsubscribe(now, s.id)
+			delete(n.watches, s.id)
+		}
+	})
+}

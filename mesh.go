@@ -1,0 +1,176 @@
+// Package fetchmesh lets processes and browser tabs that watch the same feeds
+// share paid fetches: one peer buys each update and the others receive it over WebRTC.
+//
+// Describe a provider with NewHTTPSource or NewEthereumSource, choose a feed
+// with NewFeed, start a peer with New, and read the feed through Subscribe.
+// docs/go.md has a complete example.
+package fetchmesh
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/node"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/webrtc"
+)
+
+const eventQueueLength = 1024
+
+// Errors to test with errors.Is.
+var (
+	// ErrClosed means that the mesh or the subscription is closed.
+	ErrClosed = node.ErrClosed
+	// ErrNotFound means that no holder answered Get within 30 seconds.
+	ErrNotFound = node.ErrNotFound
+	// ErrRateLimited means that FetchDirect would exceed the source's MaxRequestsPerMinute.
+	ErrRateLimited = node.ErrRateLimited
+)
+
+// ICEServer is a STUN or TURN server.
+type ICEServer struct {
+	URLs       []string
+	Username   string
+	Credential string
+}
+
+// Options configures a Mesh. Namespace and Trackers are required.
+type Options struct {
+	// Namespace separates deployments, such as staging and production.
+	Namespace string
+	// Trackers are the ws:// or wss:// URLs of WebTorrent trackers, for first contact.
+	Trackers []string
+	// ICEServers has no default. Without STUN only peers on one network can link.
+	ICEServers []ICEServer
+	// StateDirectory keeps the last value of each feed, so that it shows at once
+	// after a restart and no older one follows it. Only one Mesh can use a
+	// directory at a time. If it is empty, that holds only until Close.
+	StateDirectory string
+	// BindAddress restricts links to one local address. The zero value means every interface.
+	BindAddress netip.Addr
+	// IncludeLoopback adds loopback addresses, for a host with no other interface.
+	IncludeLoopback bool
+	// ReceiveOnly makes the peer a leaf that never pays for a public feed.
+	ReceiveOnly bool
+	// DirectFallback lets a peer that cannot reach the mesh pay for the sources that
+	// have MaxRequestsPerMinute. It keeps such a peer live, and is off by default
+	// because 1% of peers doing so cost several times the whole budget. Turn it
+	// on where few peers are cut off; see journal/joining.md.
+	DirectFallback bool
+	// OnEvent receives telemetry in order, on one goroutine. If it falls 1,024
+	// events behind, further ones are dropped and counted in Stats. It may be nil.
+	OnEvent func(Event)
+	// Logger may be nil. No record contains a source's URL or headers.
+	Logger *slog.Logger
+}
+
+// Event is one item of telemetry.
+type Event struct {
+	// Type is joined, isolated, fetched, stored, held, saved or rejected.
+	Type string
+	// FeedID is 16 hex digits. It and Version are not set for joined and isolated.
+	FeedID  string
+	Version uint64
+	// Source and Feed are the source's key and the feed's name, if this peer subscribes to it.
+	Source, Feed string
+}
+
+// Stats is a snapshot of a peer's counters and gauges.
+type Stats struct {
+	// PeerID is 16 hex digits, and differs at every start.
+	PeerID            string  `json:"peerId"`
+	IsJoined          bool    `json:"isJoined"`
+	IsRouter          bool    `json:"isRouter"`
+	LinkCount         int     `json:"linkCount"`
+	PeerCountEstimate float64 `json:"peerCountEstimate"`
+	WatchedFeedCount  int     `json:"watchedFeedCount"`
+	RelayedFeedCount  int     `json:"relayedFeedCount"`
+	HeldVersionCount  int     `json:"heldVersionCount"`
+	// PaidRequestCount counts every request that this peer sent to a provider.
+	PaidRequestCount uint64 `json:"paidRequestCount"`
+	DisplayCount     uint64 `json:"displayCount"`
+	// SharedDisplayCount counts the versions in DisplayCount that another peer bought.
+	SharedDisplayCount uint64 `json:"sharedDisplayCount"`
+	SentBytes          uint64 `json:"sentBytes"`
+	ReceivedBytes      uint64 `json:"receivedBytes"`
+	DroppedEventCount  uint64 `json:"droppedEventCount"`
+}
+
+// Mesh is one peer. It is safe for concurrent use.
+type Mesh struct {
+	node              *node.Node
+	events            chan Event
+	droppedEventCount atomic.Uint64
+	isClosed          atomic.Bool
+}
+
+// New validates options and starts a peer, which joins the mesh in the background.
+func New(options Options) (*Mesh, error) {
+	m := &Mesh{events: make(chan Event, eventQueueLength)}
+	nodeOptions := node.Options{
+		Peer: core.Options{
+			Config: core.DefaultConfig(), Namespace: options.Namespace,
+			IsReceiveOnly: options.ReceiveOnly, HasDirectFallback: options.DirectFallback,
+		},
+		Trackers:       append([]string{}, options.Trackers...),
+		Network:        webrtc.Options{BindAddress: options.BindAddress, IncludesLoopback: options.IncludeLoopback},
+		StateDirectory: options.StateDirectory,
+		Logger:         options.Logger,
+	}
+	for _, server := range options.ICEServers {
+		nodeOptions.Network.ICEServers = append(nodeOptions.Network.ICEServers, webrtc.ICEServer(server))
+	}
+	if options.OnEvent != nil {
+		nodeOptions.ObserveEvent = m.queueEvent
+	}
+	var err error
+	if m.node, err = node.New(nodeOptions); err != nil {
+		return nil, err
+	}
+	go func() {
+		for event := range m.events {
+			options.OnEvent(event)
+		}
+	}()
+	return m, nil
+}
+
+func (m *Mesh) queueEvent(event core.Event, feed *provider.Feed) {
+	converted := Event{Type: event.Kind.String(), Version: event.Version}
+	if event.Feed != 0 {
+		converted.FeedID = fmt.Sprintf("%016x", uint64(event.Feed))
+	}
+	if feed != nil {
+		converted.Source, converted.Feed = feed.Descriptor.Source, feed.Descriptor.Name
+	}
+	select {
+	case m.events <- converted:
+	default:
+		m.droppedEventCount.Add(1)
+	}
+}
+
+// Stats returns the current counters.
+func (m *Mesh) Stats() Stats {
+	stats := m.node.GetStats()
+	return Stats{
+		PeerID:   fmt.Sprintf("%016x", uint64(m.node.GetID())),
+		IsJoined: stats.IsJoined, IsRouter: stats.IsRouter, LinkCount: stats.LinkCount, PeerCountEstimate: stats.PeerCountEstimate,
+		WatchedFeedCount: stats.WatchedFeedCount, RelayedFeedCount: stats.RelayedFeedCount, HeldVersionCount: stats.HeldVersionCount,
+		PaidRequestCount: stats.PaidRequestCount, DisplayCount: stats.DisplayCount, SharedDisplayCount: stats.SharedDisplayCount,
+		SentBytes: stats.SentBytes, ReceivedBytes: stats.ReceivedBytes, DroppedEventCount: m.droppedEventCount.Load(),
+	}
+}
+
+// Close leaves the mesh, ends all subscriptions and unlocks the state directory.
+// It may be called more than once. OnEvent still receives the events that are queued.
+func (m *Mesh) Close() error {
+	if m.isClosed.Swap(true) {
+		return nil
+	}
+	defer close(m.events)
+	return m.node.Close()
+}

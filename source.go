@@ -1,0 +1,218 @@
+package fetchmesh
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// Source describes a provider's feeds. The types in this file are the source
+// document of docs/sources.md, which defines every field, as Go values.
+type Source struct{ parsed *provider.Source }
+
+// Scope says whether a source is shared. It has no default.
+type Scope string
+
+// The scopes.
+const (
+	// ScopePublic shares the names and contents of the feeds with any peer.
+	ScopePublic Scope = "public"
+	// ScopePrivate fetches the feeds alone and sends nothing about them.
+	ScopePrivate Scope = "private"
+)
+
+// Trust says why content from another peer can be believed. A public source sets exactly one field.
+type Trust struct {
+	// PublicKey is the provider's Ed25519 key.
+	PublicKey []byte `json:"publicKey,omitempty"`
+	// TrustPeers accepts that any peer can forge the content.
+	TrustPeers bool `json:"trustPeers,omitempty"`
+}
+
+// TimingMode is what a source knows about its publish times.
+type TimingMode string
+
+// The timing modes.
+const (
+	TimingNone     TimingMode = "none"
+	TimingDeclared TimingMode = "declared"
+	TimingHint     TimingMode = "hint"
+	TimingLongPoll TimingMode = "long_poll"
+	TimingSampled  TimingMode = "sampled"
+)
+
+// Timing is a source's contract. Durations are whole milliseconds.
+type Timing struct {
+	Mode                     TimingMode
+	Period, Jitter           time.Duration
+	MinInterval, MaxInterval time.Duration
+	// AfterParameter is the query parameter that gives a long poll the known version. Default "after".
+	AfterParameter string
+}
+
+// MarshalJSON returns the timing object of a source document.
+func (t Timing) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		Mode           TimingMode `json:"mode,omitempty"`
+		Period         float64    `json:"periodMs"`
+		Jitter         float64    `json:"jitterMs"`
+		MinInterval    float64    `json:"minIntervalMs"`
+		MaxInterval    float64    `json:"maxIntervalMs"`
+		AfterParameter string     `json:"afterParameter,omitempty"`
+	}{t.Mode, toMilliseconds(t.Period), toMilliseconds(t.Jitter), toMilliseconds(t.MinInterval), toMilliseconds(t.MaxInterval), t.AfterParameter})
+}
+
+// toMilliseconds keeps a fraction, so that validation refuses a duration that lacks its unit.
+func toMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
+
+// Field locates one value of a response, by a path in the body or by a header name.
+type Field struct {
+	Path   string `json:"path,omitempty"`
+	Header string `json:"header,omitempty"`
+	// Format is decimal, hex, unixMs, unixSeconds or rfc3339. The default is decimal for a version and unixMs for a time.
+	Format string `json:"format,omitempty"`
+}
+
+// Response says where the parts of a response are. The zero value makes the whole body the content, with no version.
+type Response struct {
+	Version Field  `json:"version,omitzero"`
+	Content string `json:"content,omitempty"`
+	// Encoding is json (the default), base64 or text.
+	Encoding    string   `json:"encoding,omitempty"`
+	Select      []string `json:"select,omitempty"`
+	Omit        []string `json:"omit,omitempty"`
+	PublishedAt Field    `json:"publishedAt,omitzero"`
+	AsOf        Field    `json:"asOf,omitzero"`
+	NextAt      Field    `json:"nextAt,omitzero"`
+	Signature   Field    `json:"signature,omitzero"`
+	Unchanged   Field    `json:"unchanged,omitzero"`
+	Error       Field    `json:"error,omitzero"`
+}
+
+// EnvelopeResponse returns the layout that `"response": "envelope"` stands for, which the mock provider uses.
+func EnvelopeResponse() Response {
+	return Response{
+		Version: Field{Path: "version"}, Content: "content", Encoding: "base64",
+		PublishedAt: Field{Path: "published_at"}, AsOf: Field{Path: "as_of"}, NextAt: Field{Path: "next_at"},
+		Signature: Field{Path: "signature"}, Unchanged: Field{Path: "unchanged"},
+	}
+}
+
+// HTTPSource describes a JSON API. Key, Scope, URL and, for a public source, Trust are required.
+// Feed, URL, the strings in Body and the paths in Response may have {name} placeholders.
+type HTTPSource struct {
+	Key      string            `json:"key,omitempty"`
+	Scope    Scope             `json:"scope,omitempty"`
+	Trust    Trust             `json:"trust,omitzero"`
+	Provider string            `json:"provider,omitempty"`
+	Feed     string            `json:"feed,omitempty"`
+	URL      string            `json:"url,omitempty"`
+	Method   string            `json:"method,omitempty"`
+	Headers  map[string]string `json:"headers,omitempty"`
+	// Body is sent as JSON.
+	Body                 any      `json:"body,omitempty"`
+	Response             Response `json:"response,omitzero"`
+	Timing               Timing   `json:"timing,omitzero"`
+	HasReorgs            bool     `json:"hasReorgs,omitempty"`
+	MaxRequestsPerMinute int      `json:"maxRequestsPerMinute,omitempty"`
+	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
+}
+
+// EthereumQuery is what an EthereumSource reads.
+type EthereumQuery string
+
+// The queries, whose contents decode into Block, CallResult and Balances.
+const (
+	QueryBlock    EthereumQuery = "block"
+	QueryCall     EthereumQuery = "call"
+	QueryBalances EthereumQuery = "balances"
+)
+
+// EthereumSource describes one read from a JSON-RPC node, versioned by block number.
+// Query, ChainID, Scope, URL and, for a public source, Trust are required.
+type EthereumSource struct {
+	Query    EthereumQuery     `json:"query,omitempty"`
+	ChainID  uint64            `json:"chainId,omitempty"`
+	Key      string            `json:"key,omitempty"`
+	Scope    Scope             `json:"scope,omitempty"`
+	Trust    Trust             `json:"trust,omitzero"`
+	Provider string            `json:"provider,omitempty"`
+	URL      string            `json:"url,omitempty"`
+	Headers  map[string]string `json:"headers,omitempty"`
+	// BlockTime or Timing is required, except on chain 1.
+	BlockTime time.Duration `json:"-"`
+	Timing    Timing        `json:"timing,omitzero"`
+	// BlockTag is latest (the default), safe or finalized.
+	BlockTag string `json:"blockTag,omitempty"`
+	// Multicall is the address of Multicall3 if it is not the usual one, or "deployless" for a chain without it.
+	Multicall string `json:"multicall,omitempty"`
+	// To and Data belong to QueryCall.
+	To   string `json:"to,omitempty"`
+	Data string `json:"data,omitempty"`
+	// Addresses and Token belong to QueryBalances. Without Token the balances are in wei.
+	Addresses            []string `json:"addresses,omitempty"`
+	Token                string   `json:"token,omitempty"`
+	MaxRequestsPerMinute int      `json:"maxRequestsPerMinute,omitempty"`
+	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
+}
+
+// Block is the content of QueryBlock. Amounts are decimal text, and timestamps are Unix seconds.
+type Block struct {
+	Number        uint64 `json:"number"`
+	Timestamp     int64  `json:"timestamp"`
+	Hash          string `json:"hash"`
+	ParentHash    string `json:"parentHash"`
+	GasUsed       string `json:"gasUsed"`
+	GasLimit      string `json:"gasLimit"`
+	BaseFeePerGas string `json:"baseFeePerGas"`
+}
+
+// CallResult is the content of QueryCall. Result is the returned data in hex.
+type CallResult struct {
+	BlockNumber uint64 `json:"blockNumber"`
+	Timestamp   int64  `json:"timestamp"`
+	Result      string `json:"result"`
+}
+
+// Balances is the content of QueryBalances. It maps lower-case addresses to decimal text.
+type Balances struct {
+	BlockNumber uint64            `json:"blockNumber"`
+	Timestamp   int64             `json:"timestamp"`
+	Balances    map[string]string `json:"balances"`
+}
+
+// NewHTTPSource validates definition.
+func NewHTTPSource(definition HTTPSource) (*Source, error) { return encodeSource(definition) }
+
+// NewEthereumSource validates definition.
+func NewEthereumSource(definition EthereumSource) (*Source, error) {
+	return encodeSource(struct {
+		EthereumSource
+		Kind        string  `json:"kind"`
+		BlockTimeMs float64 `json:"blockTimeMs"`
+	}{definition, "ethereum", toMilliseconds(definition.BlockTime)})
+}
+
+func encodeSource(definition any) (*Source, error) {
+	document, err := json.Marshal(definition)
+	if err != nil {
+		return nil, fmt.Errorf("encode source: %w", err)
+	}
+	return ParseSource(document)
+}
+
+// ParseSource validates a source document, such as one that a web application also uses.
+func ParseSource(document []byte) (*Source, error) {
+	parsed, err := provider.ParseSource(append([]byte{}, document...))
+	if err != nil {
+		return nil, err
+	}
+	return &Source{parsed}, nil
+}
+
+// Key returns the source's key.
+func (s *Source) Key() string { return s.parsed.Key }

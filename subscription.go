@@ -1,0 +1,133 @@
+package fetchmesh
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/node"
+)
+
+// Status says whether a feed's value can be shown as current.
+type Status string
+
+// The statuses.
+const (
+	// StatusLoading means that the feed has no value yet.
+	StatusLoading Status = "loading"
+	// StatusLive means that no newer version was published more than 5 seconds ago.
+	StatusLive Status = "live"
+	// StatusStale means that the value may be out of date.
+	StatusStale Status = "stale"
+	// StatusError means that the provider rejected the request, the newest value is invalid,
+	// the state directory cannot be written, or the subscription is closed.
+	StatusError Status = "error"
+)
+
+var errRejected = errors.New("provider rejected the request")
+
+// State is a feed as of the call that returned it.
+type State[T any] struct {
+	Status Status
+	// Value is the last valid value, if HasValue. States with the same value share its memory.
+	Value[T]
+	HasValue bool
+	// StaleReason is set for StatusStale and StatusLoading: unconfirmed, expired,
+	// tracker_unreachable, isolated, provider_throttled or provider_failed.
+	StaleReason string
+	// Err is set for StatusError, and with a provider's failure if this peer sent the request.
+	Err error
+	// LiveUntil is set for StatusLive: the value is live at least until then.
+	LiveUntil time.Time
+}
+
+// IsLive reports whether a state that the caller has kept is still certain to
+// be live. If not, Subscription.State tells whether the lease was extended.
+func (s State[T]) IsLive() bool {
+	// The wall clock is checked too, because the monotonic one stops while the host sleeps.
+	now := time.Now()
+	return s.Status == StatusLive && now.Before(s.LiveUntil) && now.Round(0).Before(s.LiveUntil)
+}
+
+// Subscription watches one feed. It has no queue: each method returns the state at the time of its
+// return, so a caller that is slow or was suspended skips versions and never gets an outdated status.
+type Subscription[T any] struct {
+	feed  *Feed[T]
+	inner *node.Subscription
+
+	mutex sync.Mutex
+	// record is the newest decoded record, and decodeErr the result. value is the newest valid one.
+	record    *core.Record
+	decodeErr error
+	value     *Value[T]
+}
+
+// Subscribe starts to watch feed, until Subscription.Close or Mesh.Close.
+func Subscribe[T any](mesh *Mesh, feed *Feed[T]) (*Subscription[T], error) {
+	inner, err := mesh.node.Subscribe(feed.inner)
+	if err != nil {
+		return nil, err
+	}
+	return &Subscription[T]{feed: feed, inner: inner}, nil
+}
+
+// State returns the current state.
+func (s *Subscription[T]) State() State[T] {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.inner.GetState()
+	if current.Record != s.record {
+		value, err := s.feed.decodeValue(current.Record, current.Origin)
+		if s.record, s.decodeErr = current.Record, err; err == nil {
+			s.value = &value
+		}
+		// The application's functions may have taken a long time.
+		if latest := s.inner.GetState(); latest.Record == current.Record {
+			current = latest
+		} else if current.Status == core.StatusLive && !time.Now().Before(current.LiveUntil) {
+			current.Status = core.StatusExpired
+		}
+	}
+	state := State[T]{HasValue: s.value != nil, Err: cmp.Or(current.Err, s.decodeErr)}
+	if state.HasValue {
+		state.Value = *s.value
+	}
+	switch {
+	case current.Status == core.StatusProviderRejected:
+		state.Status, state.Err = StatusError, cmp.Or(state.Err, errRejected)
+	case s.decodeErr != nil || current.Err != nil && !current.IsProviderErr:
+		state.Status = StatusError
+	case current.Status == core.StatusLive:
+		state.Status, state.LiveUntil = StatusLive, current.LiveUntil
+	case state.HasValue:
+		state.Status, state.StaleReason = StatusStale, current.Status.String()
+	default:
+		state.Status, state.StaleReason = StatusLoading, current.Status.String()
+	}
+	return state
+}
+
+// Next waits for a new value or status, and returns the state. The first call
+// returns at once. The error is ErrClosed or that of ctx.
+func (s *Subscription[T]) Next(ctx context.Context) (State[T], error) {
+	_, err := s.inner.Next(ctx)
+	return s.State(), err
+}
+
+// Updates yields the results of Next until it fails.
+func (s *Subscription[T]) Updates(ctx context.Context) iter.Seq[State[T]] {
+	return func(yield func(State[T]) bool) {
+		for {
+			if state, err := s.Next(ctx); err != nil || !yield(state) {
+				return
+			}
+		}
+	}
+}
+
+// Close ends the subscription. It may be called more than once.
+func (s *Subscription[T]) Close() { s.inner.Close() }
