@@ -65,7 +65,7 @@ func parseNode(raw []byte, kind jsonparser.ValueType, depth int) (*node, error) 
 	case jsonparser.String:
 		result.text, err = jsonparser.ParseString(raw)
 	case jsonparser.Number:
-		if result.text = string(raw); strings.Trim(result.text, "0123456789+-.eE") != "" {
+		if result.text = string(raw); !isJSONNumber(result.text) {
 			err = errInvalidJSON
 		}
 	case jsonparser.Boolean:
@@ -78,6 +78,22 @@ func parseNode(raw []byte, kind jsonparser.ValueType, depth int) (*node, error) 
 		return nil, errInvalidJSON
 	}
 	return result, nil
+}
+
+// isJSONNumber checks the grammar of a number, which jsonparser leaves to its caller.
+func isJSONNumber(text string) bool {
+	isDigits := func(digits string) bool { return digits != "" && strings.Trim(digits, "0123456789") == "" }
+	if index := strings.IndexAny(text, "eE"); index >= 0 {
+		exponent, isNegative := strings.CutPrefix(text[index+1:], "-")
+		if !isNegative {
+			exponent = strings.TrimPrefix(exponent, "+")
+		}
+		if text = text[:index]; !isDigits(exponent) {
+			return false
+		}
+	}
+	whole, fraction, hasFraction := strings.Cut(strings.TrimPrefix(text, "-"), ".")
+	return isDigits(whole) && (whole == "0" || whole[0] != '0') && (!hasFraction || isDigits(fraction))
 }
 
 // isAbsent reports whether n is missing or null.

@@ -129,7 +129,7 @@ func (s *Source) readEndpoint(root section) {
 	s.url = s.addTemplate(url)
 	scheme, remainder, _ := strings.Cut(s.url[0], "://")
 	isAbsolute := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https")
-	isRelative := len(s.url[0]) > 1 && url[0] == '/' && url[1] != '/' && url[1] != '\\'
+	isRelative := len(url) > 1 && url[0] == '/' && url[1] != '/' && url[1] != '\\'
 	switch {
 	case url == "":
 		root.fail("url", "is missing")

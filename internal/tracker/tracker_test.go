@@ -1,0 +1,247 @@
+package tracker
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
+)
+
+const testTimeout = 20 * time.Second
+
+func startServer(t testing.TB, options ServerOptions) (*Server, string) {
+	server := NewServer(options)
+	listener := httptest.NewServer(server)
+	t.Cleanup(listener.Close)
+	t.Cleanup(server.Close)
+	return server, "ws" + strings.TrimPrefix(listener.URL, "http")
+}
+
+func waitUntil(t testing.TB, what string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", what)
+		}
+	}
+}
+
+// testClient queues a Client's events: "open", "closed" and each wire.Message.
+type testClient struct {
+	*Client
+	t      *testing.T
+	events chan any
+}
+
+func connectClient(t *testing.T, namespace string, peer core.PeerID, urls ...string) testClient {
+	c := testClient{t: t, events: make(chan any, 100)}
+	c.Client = Connect(ClientOptions{
+		URLs: urls, Codec: wire.NewCodec(namespace, peer), Logger: slog.New(slog.DiscardHandler),
+		HandleOpen:    func() { c.events <- "open" },
+		HandleMessage: func(message wire.Message) { c.events <- message },
+		HandleClosed:  func() { c.events <- "closed" },
+	})
+	t.Cleanup(c.Close)
+	return c
+}
+
+func (c testClient) receiveEvent() any {
+	c.t.Helper()
+	select {
+	case event := <-c.events:
+		return event
+	case <-time.After(testTimeout):
+		c.t.Fatal("timeout waiting for an event")
+		return nil
+	}
+}
+
+func (c testClient) expectEvent(expected any) {
+	c.t.Helper()
+	if event := c.receiveEvent(); !reflect.DeepEqual(event, expected) {
+		c.t.Fatalf("got %+v, expected %+v", event, expected)
+	}
+}
+
+func (c testClient) join(expectedCount int, offers ...core.Signal) testClient {
+	c.t.Helper()
+	c.expectEvent("open")
+	c.Announce(offers)
+	c.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: expectedCount})
+	return c
+}
+
+func TestOffersReachDistinctPeersAndAnswersReturn(t *testing.T) {
+	server, url := startServer(t, DefaultServerOptions())
+	waiting := []testClient{connectClient(t, "a", 1, url).join(1), connectClient(t, "a", 2, url).join(2)}
+	connectClient(t, "other", 9, url).join(1)
+	newcomer := connectClient(t, "a", 3, url).join(3,
+		core.Signal{OfferID: 10, Payload: []byte{10}}, core.Signal{OfferID: 11, Payload: []byte{11}}, core.Signal{OfferID: 12, Payload: []byte{12}})
+	var offerIDSum uint64
+	for index, client := range waiting {
+		offer := client.receiveEvent().(wire.Message)
+		if offer.Kind != wire.KindOffer || offer.Signal.Peer != 3 || uint64(offer.Signal.Payload[0]) != offer.Signal.OfferID {
+			t.Fatalf("got %+v", offer)
+		}
+		offerIDSum += offer.Signal.OfferID
+		client.Answer(core.Signal{Peer: 3, OfferID: offer.Signal.OfferID, Payload: []byte("answer")})
+		client.Close() // The queued answer is still sent.
+		newcomer.expectEvent(wire.Message{Kind: wire.KindAnswer, Signal: core.Signal{Peer: core.PeerID(index + 1), OfferID: offer.Signal.OfferID, Payload: []byte("answer")}})
+	}
+	if offerIDSum != 21 {
+		t.Errorf("the sum of the delivered offer ids is %d, expected 10 + 11", offerIDSum)
+	}
+	waitUntil(t, "two connections are left", func() bool { return server.GetStats().ConnectionCount == 2 })
+	newcomer.Announce(nil)
+	newcomer.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: 1})
+}
+
+func TestClientReportsTheHighestCountAndClosesWithTheLastTracker(t *testing.T) {
+	empty, emptyURL := startServer(t, DefaultServerOptions())
+	busy, busyURL := startServer(t, DefaultServerOptions())
+	refusing := httptest.NewServer(http.NotFoundHandler())
+	defer refusing.Close()
+	refusingURL := "ws" + strings.TrimPrefix(refusing.URL, "http")
+	connectClient(t, "a", 1, refusingURL).expectEvent("closed")
+
+	connectClient(t, "a", 1, busyURL).join(1)
+	client := connectClient(t, "a", 2, refusingURL, emptyURL, busyURL).join(2)
+	busy.Close()
+	waitUntil(t, "one session is left", func() bool {
+		client.mutex.Lock()
+		defer client.mutex.Unlock()
+		return len(client.sessions) == 1
+	})
+	client.Announce(nil)
+	client.expectEvent(wire.Message{Kind: wire.KindCount, PeerCount: 1})
+	empty.Close()
+	client.expectEvent("closed")
+}
+
+func TestReconnectingPeerIsCountedOnce(t *testing.T) {
+	_, url := startServer(t, DefaultServerOptions())
+	connectClient(t, "a", 1, url).join(1)
+	connectClient(t, "a", 1, url).join(1)
+}
+
+func dialSocket(t testing.TB, url string) *websocket.Conn {
+	socket, _, err := websocket.Dial(t.Context(), url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = socket.CloseNow() })
+	return socket
+}
+
+func exchangeMessage(t testing.TB, socket *websocket.Conn, message string) string {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_ = socket.Write(ctx, websocket.MessageText, []byte(message)) // Read reports a closed socket.
+	_, reply, err := socket.Read(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	return string(reply)
+}
+
+func formatAnnounce(swarm, peer int) string {
+	return fmt.Sprintf(`{"action":"announce","info_hash":"%020d","peer_id":"%020d","left":0}`, swarm, peer)
+}
+
+func TestServerExplainsRefusedMessages(t *testing.T) {
+	server, url := startServer(t, DefaultServerOptions())
+	socket := dialSocket(t, url)
+	for swarm := range maxSwarmsPerConnection {
+		if reply := exchangeMessage(t, socket, formatAnnounce(swarm, 1)); !strings.Contains(reply, `"complete":1,"incomplete":0`) {
+			t.Fatalf("got %s", reply)
+		}
+	}
+	for _, test := range [][2]string{
+		{"{", "not a valid JSON"},
+		{`{"action":"scrape"}`, "action is"},
+		{`{"action":"announce","info_hash":"short"}`, "20 characters"},
+		{formatAnnounce(0, 2), "another peer_id"},
+		{formatAnnounce(99, 1), "limit of 8 swarms"},
+		{strings.Repeat(" ", wire.MaxMessageBytes+2), "StatusMessageTooBig"},
+	} {
+		if reply := exchangeMessage(t, socket, test[0]); !strings.Contains(reply, test[1]) {
+			t.Errorf("%.40s: got %s, expected %q", test[0], reply, test[1])
+		}
+	}
+	_ = socket.CloseNow()
+	waitUntil(t, "the swarms are removed", func() bool { return server.GetStats().SwarmCount == 0 })
+}
+
+func TestServerLimitsConnectionsAndMessages(t *testing.T) {
+	for _, options := range []ServerOptions{
+		{MaxConnectionCount: 1, MessagesPerSecond: 1, PingInterval: time.Minute},
+		{MaxConnectionCount: 9, MaxConnectionsPerAddress: 1, MessagesPerSecond: 1, PingInterval: time.Minute},
+	} {
+		_, url := startServer(t, options)
+		socket := dialSocket(t, url)
+		if _, response, err := websocket.Dial(t.Context(), url, nil); err == nil || response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("%+v: got error %v, expected status 503", options, err)
+		}
+		waitUntil(t, "messages are refused", func() bool {
+			return strings.Contains(exchangeMessage(t, socket, formatAnnounce(1, 1)), "messages per second")
+		})
+	}
+}
+
+func TestServerRemovesAPeerThatDoesNotAnswerPings(t *testing.T) {
+	options := DefaultServerOptions()
+	options.PingInterval = 500 * time.Millisecond
+	server, url := startServer(t, options)
+	exchangeMessage(t, dialSocket(t, url), formatAnnounce(1, 1)) // A socket answers pings only while it is read.
+	waitUntil(t, "the peer is removed", func() bool { return server.GetStats().ConnectionCount == 0 })
+}
+
+var (
+	benchmarkURL             = flag.String("tracker", "", "URL of a running `fetchmesh tracker` for BenchmarkAnnounce; default: one in this process")
+	benchmarkConnectionCount = flag.Int("connections", 400, "connections of BenchmarkAnnounce")
+)
+
+// BenchmarkAnnounce sends announces of 5 offers from a full swarm.
+func BenchmarkAnnounce(b *testing.B) {
+	url := *benchmarkURL
+	if url == "" {
+		_, url = startServer(b, ServerOptions{MaxConnectionCount: *benchmarkConnectionCount, MessagesPerSecond: 1e6, PingInterval: time.Minute})
+	}
+	offers := make([]core.Signal, 5)
+	for index := range offers {
+		offers[index].Payload = make([]byte, 200)
+	}
+	hasReply := make(chan bool, 1024)
+	sockets := make([]*websocket.Conn, *benchmarkConnectionCount)
+	for index := range sockets {
+		sockets[index] = dialSocket(b, url)
+		exchangeMessage(b, sockets[index], string(wire.NewCodec("a", core.PeerID(index+1)).EncodeAnnounce(nil)))
+		go func() {
+			for _, message, err := sockets[index].Read(b.Context()); err == nil; _, message, err = sockets[index].Read(b.Context()) {
+				if strings.Contains(string(message), `"complete"`) {
+					hasReply <- true
+				}
+			}
+		}()
+	}
+	for index := 0; b.Loop(); index++ {
+		position := index % len(sockets)
+		if err := sockets[position].Write(b.Context(), websocket.MessageText, wire.NewCodec("a", core.PeerID(position+1)).EncodeAnnounce(offers)); err != nil {
+			b.Fatal(err)
+		}
+		if index >= 256 { // That many announces are in flight.
+			<-hasReply
+		}
+	}
+}
