@@ -1,88 +1,262 @@
 package core
 
-import "time"
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+)
 
-const messageTypeCount = 1
+const (
+	// clockBase is added to the driver's clock, so that zero means "unset" and
+	// times before the peer's start are positive.
+	clockBase = 10000 * time.Hour
+	never     = Time(1) << 62
 
-// MessageNames returns the name of each message type, for Stats.
-func MessageNames() []string { return []string{"ack"} }
+	tickInterval = time.Second
+	// pauseThreshold is the gap between calls that shows that the peer was paused.
+	pauseThreshold = 2500 * time.Millisecond
+)
 
-// GetTimeout is the time after which a Get completes without a record.
-const GetTimeout = 30 * time.Second
+// role is a peer's part in the overlay.
+type role uint8
 
-// Peer is the protocol state of one tab. This file fixes the signatures that
-// drivers compile against; the mechanisms follow in their own files.
-type Peer struct{}
+const (
+	// roleLeaf attaches to a few routers and carries nothing for others.
+	roleLeaf role = iota
+	// roleJoining is a leaf that is building a routing table.
+	roleJoining
+	roleRouter
+)
+
+// Peer is the protocol state of one tab.
+type Peer struct {
+	host      Host
+	id        PeerID
+	now       Time // Includes clockBase.
+	deadline  Time
+	tickAt    Time
+	role      role
+	isClosed  bool
+	transport transport
+	links     linkSet
+	feeds     feedSet
+	loopback  []*routed // Messages to this peer, delivered at the end of the call.
+	clocks    []providerClock
+	faults    Faults
+	stats     Stats
+
+	areTimersThrottled bool
+	random             rand.PCG
+	table              table
+	join               joinState
+	gossip             gossipState
+	fetcher            fetcherState
+	gets               []*pendingGet
+	lastRequestID      RequestID
+	heldBytes          int
+	bannedSigners      []bannedSigner
+	signingKey         ed25519.PrivateKey // Derived on first use.
+	startedAt          Time
+	options            Options
+}
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
 func NewPeer(now Time, options Options, host Host) (*Peer, error) {
-	return &Peer{}, options.Config.Validate()
+	if err := options.Config.Validate(); err != nil {
+		return nil, err
+	}
+	if options.VerifyRecord == nil {
+		options.VerifyRecord = VerifyRecord
+	}
+	now += clockBase
+	p := &Peer{host: host, options: options, now: now, startedAt: now, tickAt: now, deadline: now}
+	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
+	p.id = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
+	p.random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
+	p.role = p.getInitialRole()
+	p.transport.bulkWindow = initialBulkWindow
+	p.table.maintainAt = never
+	p.table.nearDistance = maxDistance
+	p.feeds.deadline = never
+	return p, nil
+}
+
+func (p *Peer) getInitialRole() role {
+	if p.options.IsMobile || p.options.IsReceiveOnly {
+		return roleLeaf
+	}
+	return roleJoining
 }
 
 // ID returns the peer's id.
-func (p *Peer) ID() PeerID { return 1 }
+func (p *Peer) ID() PeerID { return p.id }
 
-// NextDeadline returns the time at which the driver must call HandleTimer. It is at most a second away.
-func (p *Peer) NextDeadline() Time { return 1 << 62 }
+// NextDeadline returns the time at which the driver must call HandleTimer. It
+// is at most a second away until the peer is closed.
+func (p *Peer) NextDeadline() Time { return p.deadline - clockBase }
 
 // HandleTimer runs what is due. Calling it early is harmless. A driver calls it first after a pause.
-func (p *Peer) HandleTimer(now Time) {}
+func (p *Peer) HandleTimer(now Time) {
+	if p.beginCall(now) {
+		p.finishCall()
+	}
+}
 
-// HandleSleep tells the peer that the monotonic clock may have stopped, because the wall clock advanced
-// over a second more than it did. The peer marks every feed stale and joins again.
-func (p *Peer) HandleSleep(now Time) {}
+// HandleSleep tells the peer that the monotonic clock may have stopped, because
+// the wall clock advanced over a second more than it did. The peer marks every
+// feed stale and joins again.
+func (p *Peer) HandleSleep(now Time) {
+	if !p.beginCall(now) {
+		return
+	}
+	p.clocks = nil
+	p.cancelFetches()
+	for _, entry := range p.feeds.entries {
+		p.forgetTimes(entry.feed)
+	}
+	p.closeAllLinks()
+	p.restartJoin()
+	p.finishCall()
+}
 
 // SetTimersThrottled tells the peer that HandleTimer may be up to a second late.
-func (p *Peer) SetTimersThrottled(now Time, isThrottled bool) {}
+func (p *Peer) SetTimersThrottled(now Time, isThrottled bool) {
+	if !p.beginCall(now) {
+		return
+	}
+	p.areTimersThrottled = isThrottled
+	p.updateAllStatuses()
+	p.finishCall()
+}
 
 // SetFaults replaces the injected faults.
-func (p *Peer) SetFaults(faults Faults) {}
-
-// Subscribe starts to watch a feed. The Peer keeps descriptor, which must not change. It may call Host.Display.
-func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOptions) (FeedID, error) {
-	return 0, nil
-}
-
-// Unsubscribe stops watching a feed.
-func (p *Peer) Unsubscribe(now Time, feed FeedID) {}
-
-// Get asks the holders for one version and never pays. Host.CompleteGet is called once, by a later call.
-func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID, error) {
-	return 0, nil
-}
+func (p *Peer) SetFaults(faults Faults) { p.faults = faults }
 
 // Close leaves the mesh gracefully, closing all links. The Peer ignores later calls.
-func (p *Peer) Close(now Time) {}
+func (p *Peer) Close(now Time) {
+	if !p.beginCall(now) {
+		return
+	}
+	p.cancelFetches()
+	for _, entry := range p.feeds.entries {
+		p.resign(entry.feed)
+	}
+	p.isClosed = true
+	p.closeAllLinks()
+	p.disconnectTracker()
+	for _, get := range p.gets {
+		p.host.CompleteGet(get.id, nil)
+	}
+	p.deadline = never
+}
 
 // GetStats returns a snapshot of the counters.
-func (p *Peer) GetStats() Stats { return Stats{} }
+func (p *Peer) GetStats() Stats {
+	stats := p.stats
+	stats.IsJoined = p.join.joinedAt != 0
+	stats.IsRouter = p.role == roleRouter
+	stats.PeerCountEstimate = p.estimatePeerCount()
+	for _, l := range p.links.all {
+		if l.state >= linkOpen && l.via == nil {
+			stats.LinkCount++
+		}
+	}
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if f.isWatched {
+			stats.WatchedFeedCount++
+		} else if len(f.children) > 0 {
+			stats.RelayedFeedCount++
+		}
+		if f.holding != nil {
+			stats.HeldVersionCount += len(f.holding.history)
+		}
+	}
+	return stats
+}
 
-// HandlePacket processes a packet, which is valid only during the call.
-func (p *Peer) HandlePacket(now Time, link LinkID, packet []byte) {}
+// beginCall advances the clock and reports whether the peer still runs.
+func (p *Peer) beginCall(now Time) bool {
+	if p.isClosed {
+		return false
+	}
+	gap := now + clockBase - p.now
+	p.now += max(gap, 0)
+	if gap > pauseThreshold {
+		p.recoverFromPause()
+	}
+	return true
+}
 
-// HandleDescription passes in the local offer or answer of a link.
-func (p *Peer) HandleDescription(now Time, link LinkID, description []byte) {}
+// recoverFromPause discards what other peers have had time to invalidate.
+func (p *Peer) recoverFromPause() {
+	p.cancelFetches()
+	p.updateAllStatuses()
+	p.transport.discardQueued(p.links.all)
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		f.membership, f.root = nil, nil
+		p.scheduleFeed(f)
+	}
+	for _, l := range p.links.all {
+		if l.state == linkReady {
+			p.sendReliable(l, message{kind: msgPing})
+		}
+	}
+	p.invalidateTable()
+}
 
-// HandleLinkOpen reports that a link can carry packets.
-func (p *Peer) HandleLinkOpen(now Time, link LinkID) {}
+// finishCall runs every due timer and local message, and sets the next deadline.
+// Timers run on every call, so that a peer with throttled timers keeps time by its traffic.
+func (p *Peer) finishCall() {
+	if p.now >= p.transport.deadline {
+		p.retransmitDue()
+	}
+	if p.now >= p.tickAt {
+		p.tickAt = p.now + tickInterval
+		p.runTick()
+	}
+	if p.now >= p.table.maintainAt {
+		p.maintainTable()
+	}
+	for {
+		if p.table.hasChanged {
+			p.table.hasChanged = false
+			p.reviewAllFeeds()
+		}
+		if p.now >= p.feeds.getDeadline() {
+			p.runFeedTimers()
+		}
+		if len(p.loopback) == 0 {
+			break
+		}
+		pending := p.loopback
+		p.loopback = nil
+		for _, m := range pending {
+			p.deliverRouted(m)
+		}
+	}
+	p.pumpBulk()
+	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.table.maintainAt, p.feeds.getDeadline()))
+}
 
-// HandleLinkClosed reports that a link failed or that the remote side closed it.
-func (p *Peer) HandleLinkClosed(now Time, link LinkID) {}
+func (p *Peer) runTick() {
+	p.expireLinks()
+	p.runJoin()
+	p.runGossip()
+	p.expireFetches()
+	p.retryGets()
+	p.removeIdleFeeds()
+}
 
-// HandleTrackerOpen reports that Host.ConnectTracker succeeded.
-func (p *Peer) HandleTrackerOpen(now Time) {}
+// drawFraction returns a uniform number in [0, 1).
+func (p *Peer) drawFraction() float64 { return float64(p.random.Uint64()>>11) / (1 << 53) }
 
-// HandleTrackerClosed reports that the tracker connection failed or ended.
-func (p *Peer) HandleTrackerClosed(now Time) {}
+func (p *Peer) drawIndex(count int) int { return int(p.random.Uint64() % uint64(count)) }
 
-// HandleTrackerCount passes in the number of peers in the tracker's swarm, this one included.
-func (p *Peer) HandleTrackerCount(now Time, peerCount int) {}
-
-// HandleTrackerOffer passes in another peer's offer.
-func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {}
-
-// HandleTrackerAnswer passes in the answer to an offer of this peer.
-func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {}
-
-// HandleFetchResult passes in a response or a heartbeat.
-func (p *Peer) HandleFetchResult(now Time, request RequestID, result FetchResult) {}
+// addJitter returns a duration between 0.75 and 1.25 times base.
+func (p *Peer) addJitter(base time.Duration) time.Duration {
+	return time.Duration(float64(base) * (0.75 + p.drawFraction()/2))
+}

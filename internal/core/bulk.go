@@ -1,0 +1,173 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// Messages over one packet, and history copies, are sent as fragments under a
+// window that follows the queueing delay, so that they do not delay small updates.
+const (
+	fragmentHeaderBytes = 7
+	fragmentBytes       = maxBodyBytes - fragmentHeaderBytes
+	maxFragmentCount    = (MaxContentBytes+8192)/fragmentBytes + 1
+
+	// initialBulkWindow, in packets, fills 1 Mbit/s at a round trip of 200 ms.
+	initialBulkWindow = 22.0
+	minBulkWindow     = 12.0
+	maxBulkWindow     = 256.0
+	initialLinkWindow = 8
+	targetQueueDelay  = 70 * time.Millisecond
+
+	maxBulkTransfers     = 512
+	maxAssembliesPerLink = 16
+	maxAssemblyBytes     = 8 << 20
+	bulkTimeout          = 15 * time.Second
+)
+
+type bulkTransfer struct {
+	link      *link
+	feed      FeedID // Set for updates, so that a newer one replaces this.
+	queuedAt  Time
+	id        uint16
+	nextIndex int
+	message
+}
+
+// assembly collects the fragments of one incoming message.
+type assembly struct {
+	id           uint16
+	startedAt    Time
+	fragments    [][]byte
+	missingCount int
+	size         int
+}
+
+// queueBulk queues m. Smaller messages go first, and copies last.
+func (p *Peer) queueBulk(l *link, m message, replacedFeed FeedID) {
+	t := &p.transport
+	if replacedFeed != 0 {
+		t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool {
+			return b.link == l && b.feed == replacedFeed && b.nextIndex == 0
+		})
+	}
+	if len(t.bulk) >= maxBulkTransfers {
+		return
+	}
+	getPriority := func(m message) int {
+		if m.kind == msgCopy {
+			return MaxContentBytes
+		}
+		return m.size() / (4 * fragmentBytes)
+	}
+	index := len(t.bulk)
+	for index > 0 && getPriority(t.bulk[index-1].message) > getPriority(m) {
+		index--
+	}
+	l.nextSequence++
+	t.bulk = slices.Insert(t.bulk, index, &bulkTransfer{link: l, feed: replacedFeed, queuedAt: p.now, id: l.nextSequence, message: m})
+}
+
+// pumpBulk sends queued fragments while the windows allow.
+func (p *Peer) pumpBulk() {
+	t := &p.transport
+	if len(t.bulk) == 0 || t.bulkInFlight >= int(t.bulkWindow) {
+		return
+	}
+	t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool {
+		l := b.link
+		count := max(1, (b.size()+fragmentBytes-1)/fragmentBytes)
+		for b.nextIndex < count && t.bulkInFlight < int(t.bulkWindow) && l.health == healthGood &&
+			l.bulkInFlight < max(l.bulkWindow, initialLinkWindow) && len(t.unacknowledged) < maxUnacknowledged {
+			p.sendReliable(l, b.buildFragment(count))
+			packet := &t.unacknowledged[len(t.unacknowledged)-1]
+			packet.isBulk = true
+			packet.retryAt += l.roundTrip * time.Duration(l.bulkInFlight/4)
+			b.nextIndex++
+			l.bulkInFlight++
+			t.bulkInFlight++
+		}
+		return b.nextIndex == count || p.now-b.queuedAt > bulkTimeout
+	})
+}
+
+func (b *bulkTransfer) buildFragment(count int) message {
+	start := b.nextIndex * fragmentBytes
+	end := min(start+fragmentBytes, b.size())
+	head := make([]byte, 0, fragmentHeaderBytes)
+	for _, value := range [...]uint16{b.id, uint16(b.nextIndex), uint16(count)} {
+		head = binary.BigEndian.AppendUint16(head, value)
+	}
+	head = append(head, byte(b.kind))
+	split := len(b.head)
+	head = append(head, b.head[min(start, split):min(end, split)]...)
+	return message{kind: msgFragment, head: head, record: b.record[max(start, split)-split : max(end, split)-split]}
+}
+
+func (t *transport) releaseBulk(packet *unacknowledged) {
+	if packet.isBulk {
+		packet.link.bulkInFlight--
+		t.bulkInFlight--
+	}
+}
+
+// finishBulkPacket adapts both windows to one acknowledged fragment.
+func (p *Peer) finishBulkPacket(l *link, roundTrip time.Duration) {
+	t := &p.transport
+	if roundTrip-l.clockRoundTrip > 2*targetQueueDelay {
+		t.bulkWindow = max(minBulkWindow, t.bulkWindow-0.25)
+	} else if roundTrip-l.clockRoundTrip < targetQueueDelay && t.bulkInFlight >= int(t.bulkWindow)-1 {
+		t.bulkWindow = min(maxBulkWindow, t.bulkWindow+1)
+	}
+	t.bulkInFlight--
+	l.bulkInFlight--
+	l.bulkWindow = min(max(l.bulkWindow, initialLinkWindow)+1, maxBulkWindow)
+	if l.bulkInFlight == 0 {
+		l.bulkWindow = initialLinkWindow
+	}
+}
+
+func (p *Peer) handleFragment(l *link, r *reader) {
+	t := &p.transport
+	header := r.getRaw(fragmentHeaderBytes)
+	if r.hasFailed {
+		return
+	}
+	id, kind := binary.BigEndian.Uint16(header), messageType(header[6])
+	index, count := int(binary.BigEndian.Uint16(header[2:])), int(binary.BigEndian.Uint16(header[4:]))
+	if index >= count || count > maxFragmentCount || kind <= msgHello || len(r.bytes) == 0 {
+		return
+	}
+	if t.assemblyBytes+len(r.bytes) > maxAssemblyBytes {
+		for _, other := range p.links.all {
+			p.expireAssemblies(other, 0)
+		}
+	}
+	position := slices.IndexFunc(l.assemblies, func(a *assembly) bool { return a.id == id })
+	if position < 0 {
+		p.expireAssemblies(l, maxAssembliesPerLink-1)
+		position = len(l.assemblies)
+		l.assemblies = append(l.assemblies, &assembly{id: id, startedAt: p.now, fragments: make([][]byte, count), missingCount: count})
+	}
+	a := l.assemblies[position]
+	if count != len(a.fragments) || a.fragments[index] != nil {
+		return
+	}
+	a.fragments[index] = slices.Clone(r.bytes)
+	a.size += len(r.bytes)
+	t.assemblyBytes += len(r.bytes)
+	if a.missingCount--; a.missingCount == 0 {
+		t.assemblyBytes -= a.size
+		l.assemblies = slices.Delete(l.assemblies, position, position+1)
+		p.dispatchMessage(l, kind, slices.Concat(a.fragments...))
+	}
+}
+
+// expireAssemblies drops l's timed-out assemblies, and the oldest beyond keptCount.
+func (p *Peer) expireAssemblies(l *link, keptCount int) {
+	for len(l.assemblies) > 0 && (len(l.assemblies) > keptCount || p.now-l.assemblies[0].startedAt > bulkTimeout) {
+		p.transport.assemblyBytes -= l.assemblies[0].size
+		l.assemblies = slices.Delete(l.assemblies, 0, 1)
+	}
+}

@@ -1,0 +1,141 @@
+package core
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+)
+
+const (
+	clockSampleCount = 9
+	// robustSampleCount samples are enough for their median to be trusted over their maximum.
+	robustSampleCount = 7
+	// independentSourceCount neighbors must report a provider's clock before a new tab shows a value as live.
+	independentSourceCount = 3
+	// clockSettleTime ends that wait in a mesh with fewer sources.
+	clockSettleTime   = 2 * time.Second
+	clockSampleMaxAge = 5 * time.Minute
+)
+
+// providerKey is a hash of Descriptor.Provider. The lowest bit marks the
+// private feeds of that provider, whose state is never gossiped.
+type providerKey uint32
+
+func computeProviderKey(descriptor *Descriptor, isPrivate bool) providerKey {
+	hash := fnv.New32a()
+	_, _ = hash.Write([]byte(descriptor.Provider))
+	// A provider's key is part of its clock's name, so that no unsigned feed can move a signed feed's clock.
+	_, _ = hash.Write(descriptor.PublicKey)
+	key := providerKey(hash.Sum32() << 1)
+	if isPrivate {
+		key++
+	}
+	return key
+}
+
+func (k providerKey) isPrivate() bool { return k&1 != 0 }
+
+type clockSample struct {
+	source  PeerID // Zero for this peer's own request.
+	offset  time.Duration
+	takenAt Time
+}
+
+// providerClock estimates a provider's clock minus this peer's, from the latest
+// sample of each of several sources. A replayed or lagging response gives too
+// low a sample, and a higher offset ends leases earlier.
+type providerClock struct {
+	provider providerKey
+	count    int
+	// median times requests; safe bounds leases.
+	median, safe time.Duration
+	hasOwnSample bool
+	samples      [clockSampleCount]clockSample
+}
+
+func (p *Peer) getClock(provider providerKey) *providerClock {
+	for index := range p.clocks {
+		if p.clocks[index].provider == provider {
+			return &p.clocks[index]
+		}
+	}
+	return nil
+}
+
+// addClockSample records that the provider's clock read providerTime at localTime.
+func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime int64, localTime Time) {
+	c := p.getClock(provider)
+	if c == nil {
+		if len(p.clocks) == 4*maxProviders {
+			p.clocks = slices.Delete(p.clocks, 0, 1)
+		}
+		p.clocks = append(p.clocks, providerClock{provider: provider})
+		c = &p.clocks[len(p.clocks)-1]
+	}
+	wasTrusted := p.isClockTrusted(c)
+	samples := slices.DeleteFunc(c.samples[:c.count], func(s clockSample) bool {
+		return (s.source == source && source != 0) || p.now-s.takenAt > clockSampleMaxAge
+	})
+	if len(samples) == clockSampleCount {
+		samples = slices.Delete(samples, 0, 1)
+	}
+	samples = append(samples, clockSample{source, time.Duration(providerTime)*time.Millisecond - localTime, p.now})
+	c.count, c.hasOwnSample = len(samples), c.hasOwnSample || source == 0
+	var offsets [clockSampleCount]time.Duration
+	for index, s := range samples {
+		offsets[index] = s.offset
+	}
+	slices.Sort(offsets[:c.count])
+	c.median, c.safe = offsets[c.count/2], offsets[c.count-1]
+	if c.count >= robustSampleCount {
+		c.safe = c.median
+	}
+	if !wasTrusted && p.isClockTrusted(c) {
+		p.updateAllStatuses()
+	}
+}
+
+func (p *Peer) isClockTrusted(c *providerClock) bool {
+	if c == nil || c.count == 0 {
+		return false
+	}
+	return c.count >= independentSourceCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
+}
+
+func (c *providerClock) toLocal(providerTime int64) Time {
+	return time.Duration(providerTime)*time.Millisecond - c.median
+}
+
+// encodeClocks writes this peer's reading of each provider's clock.
+func (p *Peer) encodeClocks(w *writer) {
+	var shared []*providerClock
+	for index := range p.clocks {
+		c := &p.clocks[index]
+		if !c.provider.isPrivate() && len(shared) < maxProviders && p.now-c.samples[c.count-1].takenAt < clockSampleMaxAge {
+			shared = append(shared, c)
+		}
+	}
+	w.putUint32(toStamp(p.now))
+	w.putByte(byte(len(shared)))
+	for _, c := range shared {
+		w.putUint32(uint32(c.provider))
+		w.putUvarint(uint64(max(0, (p.now + c.median).Milliseconds())))
+	}
+}
+
+// mergeClocks uses a neighbor's readings only while samples from requests are
+// few, so that errors do not accumulate from reading to reading.
+func (p *Peer) mergeClocks(l *link, r *reader) {
+	readAt := p.fromStamp(r.getUint32(), l.clockOffset)
+	for range min(int(r.getByte()), maxProviders) {
+		provider, reading := providerKey(r.getUint32()), r.getUvarint()
+		if r.hasFailed || provider.isPrivate() || reading > maxUnixMilliseconds {
+			return
+		}
+		c := p.getClock(provider)
+		if c == nil || (c.count < clockSampleCount && !c.hasOwnSample &&
+			!slices.ContainsFunc(c.samples[:c.count], func(s clockSample) bool { return s.source == l.peer })) {
+			p.addClockSample(provider, l.peer, int64(reading), readAt)
+		}
+	}
+}

@@ -1,0 +1,266 @@
+package core
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	findTimeout = 2 * time.Second
+	// emptySlotInterval is the time between searches of a slot that had no router.
+	emptySlotInterval = 90 * time.Second
+	findSelfInterval  = 60 * time.Second
+	maxFoundPeers     = 8
+	// prefixExact in a find asks for the closest router, not the first one in a region.
+	prefixExact = 64
+	// prefixNeighbor asks the first router that receives the find.
+	prefixNeighbor = 65
+	// mergeFanOut is how many neighbors are introduced to a newly seen overlay.
+	mergeFanOut = 4
+)
+
+// search is the retry state of one vacant slot.
+type search struct {
+	slot         int
+	attemptCount uint8
+	isEmpty      bool
+	retryAt      Time
+}
+
+// discovery is the state of finding routers to link to.
+type discovery struct {
+	searches     []search
+	hasFoundSelf bool
+	findSelfAt   Time
+	// askNearAt is when to ask the nearest routers for theirs, or zero.
+	askNearAt   Time
+	nearLostAt  Time
+	mergedAt    Time
+	unreachable []unreachablePeer
+}
+
+// sendFind looks for a router that shares prefixBits with key. The find never
+// returns to its origin, so it can test whether another router is closer.
+func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID) {
+	if firstHop == nil {
+		return
+	}
+	m := p.newRouted(msgFind, feed, []byte{byte(prefixBits), byte(p.role)})
+	m.key, m.origin = key, address{p.id, p.id}
+	p.sendRoutedOver(firstHop, m)
+}
+
+func (p *Peer) findSelf(firstHop *link) {
+	if p.role != roleLeaf {
+		p.sendFind(firstHop, uint64(p.id), prefixExact, 0)
+	}
+}
+
+// answerFind answers at the end of the route, or earlier at a router in the
+// region that has room for the link. It reports whether the find ends here.
+func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
+	if len(m.payload) < 2 || len(m.path) == 0 || m.origin.peer == p.id {
+		return true
+	}
+	prefixBits, originRole := int(m.payload[0]), role(m.payload[1])
+	isLastHop = isLastHop || prefixBits == prefixNeighbor
+	var peers []PeerID
+	if isLastHop {
+		for _, r := range p.listClosest(m.key, maxFoundPeers+2) {
+			if r.peer != m.origin.peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers {
+				peers = append(peers, r.peer)
+			}
+		}
+	} else {
+		if p.role != roleRouter || bits.LeadingZeros64(uint64(p.id)^m.key) < prefixBits || p.links.getByPeer(m.origin.peer) != nil {
+			return false
+		}
+		_, slotLinkCount := p.rateNeed(m.origin.peer)
+		if !p.hasLinkCapacity(reserveFind) || (originRole != roleLeaf && slotLinkCount >= 2) {
+			return false
+		}
+	}
+	p.forwardRouted(p.newReply(m, msgFound, encodeFound(m.key, prefixBits, peers)))
+	return true
+}
+
+func encodeFound(key uint64, prefixBits int, peers []PeerID) []byte {
+	w := newWriter()
+	w.putUint64(key)
+	w.putByte(byte(prefixBits))
+	w.putPeers(peers)
+	return w.bytes
+}
+
+// handleFound dials the responder and those of its neighbors that the table needs.
+func (p *Peer) handleFound(m *routed, r *reader) {
+	key, prefixBits, peers := r.getUint64(), int(r.getByte()), r.getPeers(maxFoundPeers)
+	if r.hasFailed || m.mode != routeAlongPath || p.join.joinedAt == 0 {
+		return
+	}
+	responder := m.origin.peer
+	path := slices.Clone(m.path)
+	slices.Reverse(path)
+	peers = slices.DeleteFunc(append(peers, responder), func(peer PeerID) bool { return peer == p.id || peer == 0 })
+	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
+	hasMatch := false
+	for _, peer := range peers {
+		hasMatch = hasMatch || bits.LeadingZeros64(uint64(peer)^key) >= prefixBits
+		if peer == responder {
+			p.considerPeer(peer, path)
+		} else {
+			p.considerPeer(peer, append(slices.Clip(path), peer))
+		}
+	}
+	switch {
+	case m.feed != 0:
+		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.id)^key })
+		p.handleRootProbe(m.feed, isClosest)
+	case prefixBits == prefixExact && key == uint64(p.id):
+		p.table.hasFoundSelf = true
+		p.table.findSelfAt = p.now + p.addJitter(findSelfInterval)
+	case prefixBits < prefixExact && !hasMatch:
+		s := p.getSearch(p.getSlot(PeerID(key)))
+		s.isEmpty, s.retryAt = true, p.now+min(findTimeout<<min(2*s.attemptCount, 8), p.addJitter(emptySlotInterval))
+	}
+	p.invalidateTable()
+}
+
+func (p *Peer) getSearch(slot int) *search {
+	d := &p.table.discovery
+	index := slices.IndexFunc(d.searches, func(s search) bool { return s.slot == slot })
+	if index < 0 {
+		index = len(d.searches)
+		d.searches = append(d.searches, search{slot: slot})
+	}
+	return &d.searches[index]
+}
+
+// seekLinks searches for the nearest routers and for every vacant slot. It
+// reports whether each bucket has a link or is known to be empty.
+func (p *Peer) seekLinks() (isComplete bool) {
+	t := &p.table
+	p.seekNearRouters()
+	var isFilled, isReady [slotCount]bool
+	var distances []uint64
+	for _, l := range p.links.all {
+		if l.fillsSlot() && (l.state < linkReady || l.role == roleRouter) {
+			slot := p.getSlot(l.peer)
+			isFilled[slot] = true
+			isReady[slot] = isReady[slot] || l.state == linkReady
+			distances = append(distances, p.distanceTo(l.peer))
+		}
+	}
+	t.searches = slices.DeleteFunc(t.searches, func(s search) bool { return isReady[s.slot] })
+	slices.Sort(distances)
+	isComplete = len(distances) > 0 && len(t.routers) > 0 && distances[0] == p.distanceTo(t.routers[0].peer)
+	soughtCount := leafSlotCount
+	if p.role != roleLeaf {
+		if len(distances) < nearCount || !t.hasFoundSelf {
+			return isComplete && len(distances) == len(t.routers)
+		}
+		soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket
+	}
+	for slot := range soughtCount {
+		isBucketReady := isReady[slot] || isReady[slot^1]
+		if isFilled[slot] {
+			isComplete = isComplete && isBucketReady
+			continue
+		}
+		s := p.getSearch(slot)
+		isComplete = isComplete && (isBucketReady || s.isEmpty)
+		if p.now >= s.retryAt && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) {
+			key, prefixBits := p.drawSlotKey(slot)
+			firstHop := p.selectNextHop(key, 0)
+			if firstHop == nil || s.attemptCount > 0 {
+				firstHop = p.selectRandomRouter()
+			}
+			p.sendFind(firstHop, key, prefixBits, 0)
+			s.retryAt = p.now + p.addJitter(min(findTimeout<<min(s.attemptCount/2, 8), emptySlotInterval))
+			s.attemptCount = min(s.attemptCount+1, 32)
+		}
+		if s.retryAt > p.now {
+			t.maintainAt = min(t.maintainAt, s.retryAt)
+		}
+	}
+	return isComplete
+}
+
+func (p *Peer) seekNearRouters() {
+	t := &p.table
+	if p.role == roleLeaf {
+		return
+	}
+	if t.askNearAt != 0 && p.now >= t.askNearAt {
+		t.askNearAt = 0
+		for _, r := range t.routers[:min(3, len(t.routers))] {
+			p.sendFind(r.link, uint64(p.id), prefixNeighbor, 0)
+		}
+		t.findSelfAt = min(t.findSelfAt, p.now+findTimeout)
+	}
+	if p.now >= t.findSelfAt {
+		t.findSelfAt = p.now + p.addJitter(findTimeout)
+		p.findSelf(p.selectRandomRouter())
+	}
+	t.maintainAt = min(t.maintainAt, t.findSelfAt, cmp.Or(t.askNearAt, never))
+}
+
+func (p *Peer) askNearRouters() {
+	p.table.askNearAt = p.now
+	p.invalidateTable()
+}
+
+// noteLostRouter starts the repair of the nearest links. It runs before l leaves the table.
+func (p *Peer) noteLostRouter(l *link) {
+	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance {
+		p.table.nearLostAt = p.now
+		p.askNearRouters()
+	}
+}
+
+// introduceRouter tells the neighbors that may need a new router about it:
+// the nearest ones, and all that share its bucket if it is the first in it.
+func (p *Peer) introduceRouter(l *link) {
+	t := &p.table
+	if p.role != roleRouter || l.via != nil {
+		return
+	}
+	distance := p.distanceTo(l.peer)
+	isNear := distance <= t.nearDistance
+	isFirstInBucket := !slices.ContainsFunc(t.routers, func(r router) bool {
+		return r.link != l && getBucket(p.distanceTo(r.peer)) == getBucket(distance)
+	})
+	// Far buckets are never empty; a link that is first in one only replaces a lost link.
+	isFirstInBucket = isFirstInBucket && getBucket(distance)+3 >= getBucket(t.nearDistance)
+	if !isNear && !isFirstInBucket {
+		return
+	}
+	found := encodeFound(uint64(l.peer), prefixNeighbor, []PeerID{l.peer})
+	for index, r := range t.routers {
+		if r.link != l && (index < nearCount || (isFirstInBucket && p.distanceTo(r.peer) < distance)) {
+			m := p.newRouted(msgFound, 0, found)
+			m.mode, m.path = routeAlongPath, []PeerID{p.id, r.peer}
+			p.sendRoutedOver(r.link, m)
+		}
+	}
+	if isNear && l.isEstablished && min(p.now-t.promotedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > findTimeout {
+		p.spreadMerge(l)
+	}
+}
+
+// spreadMerge reacts to a near router that should have been known long ago,
+// which means that it belongs to another overlay. A few distant neighbors are
+// looked up in that overlay, and repeat this if they too find a near router.
+func (p *Peer) spreadMerge(foreign *link) {
+	t := &p.table
+	t.mergedAt, t.searches = p.now, nil
+	for range mergeFanOut {
+		if neighbor := p.selectRandomRouter(); neighbor != foreign {
+			m := p.newRouted(msgFind, 0, []byte{prefixExact, byte(roleRouter)})
+			m.key, m.origin, m.path = uint64(neighbor.peer), address{neighbor.peer, neighbor.peer}, []PeerID{neighbor.peer}
+			p.sendRoutedOver(foreign, m)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package core
+
+import "time"
+
+const (
+	// leaseMargin ends every lease early, to cover the error of clock estimates.
+	leaseMargin = 130 * time.Millisecond
+	// throttledTimerDelay is the latest that a throttled timer fires.
+	throttledTimerDelay = time.Second
+)
+
+// display is what the application has been told about a watched feed.
+type display struct {
+	displayed *Record
+	status    Status
+	staleAt   Time // When the status must be evaluated again, or zero.
+}
+
+// computeLeaseStart returns the earliest time, on the provider's clock, at which
+// a version after record can exist. It uses only signed fields.
+func computeLeaseStart(contract *Contract, record *Record) int64 {
+	start := record.AsOf
+	if record.PublishedAt != 0 {
+		interval := contract.MinInterval
+		if contract.Timing == TimingDeclared {
+			interval = contract.Period
+		}
+		start = max(start, record.PublishedAt+(interval-contract.Jitter).Milliseconds())
+	}
+	switch contract.Timing {
+	case TimingHint:
+		start = max(start, record.NextAt)
+	case TimingSampled:
+		start = max(start, record.AsOf+contract.Period.Milliseconds())
+	}
+	return start
+}
+
+// startDisplay shows the restored value, then the one that the peer already relays if that is not older.
+func (p *Peer) startDisplay(f *feed, restored []byte) {
+	if len(restored) > 0 {
+		if record, err := p.options.VerifyRecord(f.id, f.descriptor, restored); err == nil && record.HasContent {
+			f.displayed = record
+			p.stats.DisplayCount++
+			p.host.Display(Value{Feed: f.id, Record: record, Status: StatusUnconfirmed, Origin: OriginStorage})
+		}
+	}
+	p.showRecord(f, OriginPeer)
+}
+
+// showRecord displays f.record if it is newer than the displayed one, and otherwise updates the status.
+func (p *Peer) showRecord(f *feed, origin Origin) {
+	if !f.isWatched {
+		return
+	}
+	if compareRecords(f.record, f.displayed) <= 0 {
+		p.updateStatus(f)
+		return
+	}
+	f.displayed = f.record
+	f.status, f.staleAt = p.evaluateStatus(f)
+	p.stats.DisplayCount++
+	if origin == OriginPeer {
+		p.stats.SharedDisplayCount++
+	}
+	p.host.Display(Value{Feed: f.id, Record: f.record, Status: f.status, Origin: origin})
+}
+
+func (p *Peer) updateStatus(f *feed) {
+	if !f.isWatched {
+		return
+	}
+	previous := f.status
+	if f.status, f.staleAt = p.evaluateStatus(f); f.status != previous {
+		p.host.SetStatus(f.id, f.status)
+	}
+}
+
+func (p *Peer) updateAllStatuses() {
+	for _, entry := range p.feeds.entries {
+		p.updateStatus(entry.feed)
+		p.scheduleFeed(entry.feed)
+	}
+}
+
+// evaluateStatus returns f's status, and when it changes if nothing arrives.
+func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
+	status = StatusUnconfirmed
+	if f.proof != nil && compareRecords(f.displayed, f.record) == 0 {
+		leaseAt, isTrusted := f.notice.leaseAt, true
+		if f.proof.AsOf != 0 {
+			clock := p.getClock(f.provider)
+			if isTrusted = p.isClockTrusted(clock); isTrusted {
+				leaseAt = time.Duration(computeLeaseStart(&f.descriptor.Contract, f.proof))*time.Millisecond - clock.safe
+			}
+		}
+		staleAt := leaseAt + FreshnessBound - leaseMargin
+		if p.areTimersThrottled {
+			staleAt -= throttledTimerDelay
+		}
+		switch {
+		case !isTrusted:
+			changeAt = p.now + clockSettleTime/4
+		case p.now < staleAt:
+			return StatusLive, staleAt
+		default:
+			status = StatusExpired
+		}
+	}
+	switch j := &p.join; {
+	case j.joinedAt == 0 && !p.isBuyingAlone(f) && j.failureCount > 0 && j.attemptCount == 0:
+		status = StatusTrackerUnreachable
+	case j.joinedAt == 0 && !p.isBuyingAlone(f) && (j.failureCount > 0 || j.isolatedAt != 0):
+		status = StatusIsolated
+	case f.notice.failure != StatusLive:
+		status = f.notice.failure
+	}
+	return status, changeAt
+}
+
+// GetStaleTime returns when a live, watched feed turns stale if nothing more
+// arrives, or zero if it is not live. It lets a driver mark the feed stale even
+// if it cannot run the Peer in time.
+func (p *Peer) GetStaleTime(id FeedID) Time {
+	if f := p.feeds.get(id); f != nil && f.isWatched && f.status == StatusLive {
+		return f.staleAt - clockBase
+	}
+	return 0
+}

@@ -1,0 +1,250 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+)
+
+// maxFeedCount bounds the feeds that a peer watches, relays and holds together.
+const maxFeedCount = 8192
+
+// feed is what a peer knows about one feed that it watches, relays or holds.
+type feed struct {
+	id         FeedID
+	descriptor *Descriptor
+	provider   providerKey
+	isWatched  bool
+	isPrivate  bool
+	// record is the newest version with content; proof is its latest announcement.
+	record, proof *Record
+	notice        notice
+	subscription
+	display
+
+	membership *membership // Set on the feed's shortlist.
+	holding    *holding    // Set while the peer stores versions.
+	root       *rootState  // Set while no neighbor is closer to the feed.
+	// volunteerAt is the earliest time of the next registration.
+	volunteerAt          Time
+	maxRequestsPerMinute int
+}
+
+type feedEntry struct {
+	id       FeedID
+	deadline Time
+	feed     *feed
+}
+
+// feedSet holds the feeds sorted by id, each with the earliest of its timers.
+type feedSet struct {
+	entries  []feedEntry
+	deadline Time // Zero when it must be recomputed.
+	// hasIdle means that some feed may have lost its last reason to exist.
+	hasIdle bool
+}
+
+func (s *feedSet) search(id FeedID) (int, bool) {
+	low, high := 0, len(s.entries)
+	for low < high {
+		if middle := (low + high) / 2; s.entries[middle].id < id {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(s.entries) && s.entries[low].id == id
+}
+
+func (s *feedSet) get(id FeedID) *feed {
+	if index, isFound := s.search(id); isFound {
+		return s.entries[index].feed
+	}
+	return nil
+}
+
+// getPublic returns a feed that other peers may know about.
+func (s *feedSet) getPublic(id FeedID) *feed {
+	if f := s.get(id); f != nil && !f.isPrivate {
+		return f
+	}
+	return nil
+}
+
+// getFor returns the feed of a routed message; only local messages reach a private feed.
+func (s *feedSet) getFor(m *routed) *feed {
+	if m.isLocal {
+		return s.get(m.feed)
+	}
+	return s.getPublic(m.feed)
+}
+
+func (s *feedSet) getDeadline() Time {
+	if s.deadline == 0 {
+		s.deadline = never
+		for index := range s.entries {
+			s.deadline = min(s.deadline, s.entries[index].deadline)
+		}
+	}
+	return s.deadline
+}
+
+func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
+	index, _ := p.feeds.search(id)
+	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate)}
+	f.status, f.deliveryDelay = StatusUnconfirmed, initialDeliveryDelay
+	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
+	p.feeds.hasIdle = true
+	return f
+}
+
+// openFeed returns the public feed that another peer named, creating it if the descriptor hashes to id.
+func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed {
+	if f := p.feeds.get(id); f != nil {
+		if f.isPrivate && !isLocal {
+			return nil
+		}
+		return f
+	}
+	descriptor := decodeDescriptor(encodedDescriptor)
+	if descriptor == nil || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
+		return nil
+	}
+	return p.addFeed(id, descriptor, false)
+}
+
+func (w *writer) putDescriptor(descriptor *Descriptor) {
+	inner := writer{bytes: make([]byte, 0, 96)}
+	descriptor.encode(&inner)
+	w.putBytes(inner.bytes)
+}
+
+// scheduleFeed recomputes the earliest of f's timers. It follows every change to one.
+func (p *Peer) scheduleFeed(f *feed) {
+	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never))
+	if f.membership != nil {
+		deadline = min(deadline, f.membership.actAt)
+	}
+	if f.holding != nil {
+		deadline = min(deadline, f.holding.maintainAt)
+	}
+	if f.root != nil {
+		deadline = min(deadline, f.root.actAt)
+	}
+	s := &p.feeds
+	if index, isFound := s.search(f.id); isFound {
+		if entry := &s.entries[index]; entry.deadline != deadline {
+			if entry.deadline == s.deadline {
+				s.deadline = 0
+			}
+			entry.deadline, s.deadline = deadline, min(s.deadline, deadline)
+		}
+	}
+}
+
+func (p *Peer) runFeedTimers() {
+	for _, entry := range p.feeds.entries {
+		if p.now < entry.deadline {
+			continue
+		}
+		f := entry.feed
+		if f.staleAt != 0 && p.now >= f.staleAt {
+			p.updateStatus(f)
+		}
+		if f.reviewAt != 0 && p.now >= f.reviewAt {
+			f.reviewAt = 0
+			p.reviewFeed(f)
+		}
+		if f.repairAt != 0 && p.now >= f.repairAt {
+			p.repairFeed(f)
+		}
+		if f.membership != nil && p.now >= f.membership.actAt {
+			p.runMemberTimer(f)
+		}
+		if f.holding != nil && p.now >= f.holding.maintainAt {
+			p.maintainHolding(f)
+		}
+		if f.root != nil && p.now >= f.root.actAt {
+			p.runRootTimer(f)
+		}
+		p.scheduleFeed(f)
+	}
+}
+
+func (p *Peer) reviewAllFeeds() {
+	for _, entry := range p.feeds.entries {
+		p.reviewFeed(entry.feed)
+	}
+}
+
+func (p *Peer) removeIdleFeeds() {
+	if s := &p.feeds; s.hasIdle {
+		s.hasIdle = false
+		s.entries = slices.DeleteFunc(s.entries, func(entry feedEntry) bool {
+			f := entry.feed
+			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.root == nil || len(f.root.members) == 0)
+		})
+		s.deadline = 0
+	}
+}
+
+// Subscribe starts to watch a feed. The Peer keeps descriptor, which must not
+// change. It may call Host.Display. Subscribing to a watched feed does nothing.
+func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOptions) (FeedID, error) {
+	if err := descriptor.Validate(); err != nil {
+		return 0, err
+	}
+	if !p.beginCall(now) {
+		return 0, ErrClosed
+	}
+	defer p.finishCall()
+	id := descriptor.ComputeID(p.options.Namespace)
+	f := p.feeds.get(id)
+	switch {
+	case f == nil && len(p.feeds.entries) >= maxFeedCount:
+		return 0, errors.New("the peer already has its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
+	case f == nil:
+		f = p.addFeed(id, descriptor, options.IsPrivate)
+	case f.isPrivate != options.IsPrivate:
+		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is used as both public and private")
+	case f.isWatched:
+		return id, nil
+	}
+	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, StatusUnconfirmed
+	p.startDisplay(f, options.Restored)
+	p.reviewFeed(f)
+	return id, nil
+}
+
+// Unsubscribe stops watching a feed. No later Host call names the feed, except ReportEvent.
+func (p *Peer) Unsubscribe(now Time, id FeedID) {
+	if !p.beginCall(now) {
+		return
+	}
+	if f := p.feeds.get(id); f != nil && f.isWatched {
+		p.resign(f)
+		f.isWatched, f.staleAt, f.displayed = false, 0, nil
+		if f.isPrivate {
+			p.dropHolding(f)
+			f.root = nil
+		}
+		p.reviewFeed(f)
+	}
+	p.finishCall()
+}
+
+// isBuyingAlone reports whether the peer is f's only holder and fetcher.
+func (p *Peer) isBuyingAlone(f *feed) bool {
+	return f.isPrivate || (p.join.isFallback && f.maxRequestsPerMinute > 0)
+}
+
+// forgetTimes discards every time of f, after the clock stopped for an unknown duration.
+func (p *Peer) forgetTimes(f *feed) {
+	f.notice, f.proof, f.membership, f.root = notice{}, nil, nil, nil
+	if f.holding != nil {
+		f.holding.schedule = schedule{}
+	}
+	p.updateStatus(f)
+	p.scheduleFeed(f)
+}

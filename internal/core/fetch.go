@@ -1,0 +1,284 @@
+package core
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+)
+
+const (
+	requestTimeout = 6 * time.Second
+	// connectionLifetime is how long a provider connection is assumed to stay open.
+	connectionLifetime = 50 * time.Second
+	// connectionSetupTime is the time after which a preconnect is assumed complete.
+	connectionSetupTime = 700 * time.Millisecond
+)
+
+type request struct {
+	id          RequestID
+	feed        *feed
+	seed        ticketSeed
+	sentAt      Time
+	heartbeatAt Time
+	isWarm      bool
+	isLongPoll  bool
+}
+
+// report is an observation with its record, as sent to the holders.
+type report struct {
+	observation
+	seed       ticketSeed
+	encoded    []byte
+	isRepeated bool
+}
+
+// connection is what the peer knows about its connection to one provider.
+type connection struct {
+	provider         providerKey
+	openedAt, usedAt Time
+	roundTrip        time.Duration // The fastest recent one, or zero.
+}
+
+// requestWindow holds the times of one source's requests in the last minute.
+type requestWindow struct {
+	source string
+	times  []Time
+}
+
+type fetcherState struct {
+	requests    []*request
+	connections []connection
+	windows     []requestWindow
+}
+
+func (p *Peer) getConnection(f *feed) *connection {
+	s := &p.fetcher
+	index := slices.IndexFunc(s.connections, func(c connection) bool { return c.provider == f.provider })
+	if index < 0 {
+		index = len(s.connections)
+		s.connections = append(s.connections, connection{provider: f.provider})
+	}
+	return &s.connections[index]
+}
+
+// useConnection notes a use of the provider connection, and reports whether it was closed.
+func (p *Peer) useConnection(c *connection) (wasClosed bool) {
+	if wasClosed = p.now-c.usedAt > connectionLifetime; wasClosed {
+		c.openedAt = p.now
+	}
+	c.usedAt = p.now
+	return wasClosed
+}
+
+func (p *Peer) preconnect(f *feed) {
+	if c := p.getConnection(f); p.now-c.usedAt > connectionLifetime/2 {
+		p.useConnection(c)
+		p.host.Preconnect(f.id)
+	}
+}
+
+// takeRequestToken reports whether the source's per-minute cap allows a request, and counts it if so.
+func (p *Peer) takeRequestToken(f *feed) bool {
+	if f.maxRequestsPerMinute <= 0 {
+		return true
+	}
+	s := &p.fetcher
+	index := slices.IndexFunc(s.windows, func(w requestWindow) bool { return w.source == f.descriptor.Source })
+	if index < 0 {
+		index = len(s.windows)
+		s.windows = append(s.windows, requestWindow{source: f.descriptor.Source})
+	}
+	w := &s.windows[index]
+	w.times = slices.DeleteFunc(w.times, func(t Time) bool { return p.now-t > time.Minute })
+	if len(w.times) >= f.maxRequestsPerMinute {
+		return false
+	}
+	w.times = append(w.times, p.now)
+	return true
+}
+
+func (p *Peer) startFetch(f *feed) {
+	own := f.membership
+	if !p.takeRequestToken(f) {
+		p.resign(f)
+		f.volunteerAt = p.now + maxCallInterval
+		return
+	}
+	c := p.getConnection(f)
+	p.useConnection(c)
+	p.lastRequestID++
+	// The holders must have the version too, or they could not store a confirmation of it.
+	hasKnownVersion := f.record != nil && own.hasVersion && f.record.Version == own.seed.version
+	own.request = &request{
+		id: p.lastRequestID, feed: f, seed: own.seed, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
+		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == TimingLongPoll,
+	}
+	own.actAt = p.now + progressDelay
+	p.fetcher.requests = append(p.fetcher.requests, own.request)
+	p.stats.PaidRequestCount++
+	fetch := FetchRequest{ID: own.request.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
+	if hasKnownVersion {
+		fetch.KnownVersion = f.record.Version
+	}
+	p.host.Fetch(fetch)
+}
+
+func (p *Peer) endRequest(q *request) {
+	p.fetcher.requests = slices.DeleteFunc(p.fetcher.requests, func(other *request) bool { return other == q })
+	if own := q.feed.membership; own != nil {
+		own.request, own.actAt = nil, p.now+askInterval
+		if p.options.Config.Election == ElectionOpen {
+			own.actAt = never
+		}
+	}
+}
+
+func (p *Peer) cancelFetch(f *feed) {
+	if q := f.membership.request; q != nil {
+		p.endRequest(q)
+		p.host.CancelFetch(q.id)
+	}
+}
+
+func (p *Peer) cancelFetches() {
+	for len(p.fetcher.requests) > 0 {
+		p.cancelFetch(p.fetcher.requests[0].feed)
+	}
+}
+
+func (p *Peer) expireFetches() {
+	for _, q := range slices.Clone(p.fetcher.requests) {
+		if p.now-max(q.sentAt, q.heartbeatAt) > requestTimeout && (!q.isLongPoll || q.heartbeatAt != 0 || p.now-q.sentAt > 10*requestTimeout) {
+			p.host.CancelFetch(q.id)
+			p.completeFetch(q, &FetchResult{Outcome: OutcomeFailed})
+		}
+	}
+}
+
+// HandleFetchResult passes in a response or a heartbeat.
+func (p *Peer) HandleFetchResult(now Time, id RequestID, result FetchResult) {
+	if !p.beginCall(now) {
+		return
+	}
+	if index := slices.IndexFunc(p.fetcher.requests, func(q *request) bool { return q.id == id }); index >= 0 {
+		p.completeFetch(p.fetcher.requests[index], &result)
+	}
+	p.finishCall()
+}
+
+// completeFetch reports a response to the holders, then displays it.
+func (p *Peer) completeFetch(q *request, result *FetchResult) {
+	f, own := q.feed, q.feed.membership
+	defer p.scheduleFeed(f)
+	record := p.buildRecord(f, result)
+	last := &report{observation: p.buildObservation(q, result), seed: q.seed}
+	if record != nil {
+		last.encoded = record.Encoded
+	} else if last.outcome <= OutcomeUnchanged || last.outcome > OutcomeRejected {
+		last.outcome = OutcomeFailed
+	}
+	if last.isHeartbeat = result.IsHeartbeat && record != nil; last.isHeartbeat {
+		q.heartbeatAt = p.now
+	} else {
+		p.endRequest(q)
+		if result.IsHeartbeat {
+			p.host.CancelFetch(q.id)
+		}
+	}
+	own.lastReport = last
+	p.sendReport(f, last)
+	if record == nil {
+		return
+	}
+	if record.AsOf != 0 {
+		p.addClockSample(f.provider, 0, record.AsOf, last.servedAt)
+	}
+	if compareRecords(record, f.record) > 0 {
+		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: record.Version})
+		n := notice{checkedAt: last.sentAt, leaseAt: last.sentAt}
+		if record.AsOf != 0 {
+			n.checkedAt = last.servedAt
+		}
+		p.acceptUpdate(f, record, n, nil, OriginProvider)
+	}
+}
+
+func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
+	c, elapsed := p.getConnection(q.feed), p.now-q.sentAt
+	c.usedAt = p.now
+	if q.isWarm && !q.isLongPoll && result.Outcome <= OutcomeUnchanged {
+		c.roundTrip = min(elapsed, cmp.Or(c.roundTrip, elapsed)+c.roundTrip/64)
+	}
+	oneWay := min(elapsed/2, cmp.Or(c.roundTrip/2, q.feed.membership.lead, defaultLead))
+	o := observation{
+		id: uint32(p.random.Uint64()) | 1, outcome: result.Outcome, sentAt: q.sentAt, servedAt: p.now - oneWay,
+		retryAfter: min(max(result.RetryAfter, 0), maxRetryAfter), lead: c.roundTrip / 2,
+	}
+	if q.isLongPoll {
+		// A held request is answered when there is news; allow for one retransmission on the way.
+		o.sentAt = max(q.sentAt, o.servedAt-2*oneWay-300*time.Millisecond)
+	}
+	return o
+}
+
+// buildRecord turns a response into a verified record, or returns nil. The
+// record has content only if the holders may lack it.
+func (p *Peer) buildRecord(f *feed, result *FetchResult) *Record {
+	known, own := f.record, f.membership
+	record := Record{
+		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
+		Signature: result.Signature, HasContent: true, Content: result.Content,
+	}
+	switch {
+	case result.Outcome == OutcomeContent && len(result.Content) <= MaxContentBytes:
+		record.Hash = sha256.Sum256(result.Content)
+	case result.Outcome == OutcomeUnchanged && known != nil && (result.Version == known.Version || f.descriptor.Contract.IsUnversioned):
+		record.Hash, record.Content = known.Hash, known.Content
+	default:
+		return nil
+	}
+	if !f.descriptor.isSigned() {
+		p.orderRecord(f, &record)
+		p.signRecord(f, &record)
+	}
+	seed := newTicketSeed(&record, own.seed.attempt)
+	record.HasContent = !own.hasVersion || seed != own.seed || compareRecords(&record, known) > 0
+	return p.verifyRecord(f, record.Encode(), p.id)
+}
+
+// orderRecord gives changed content a later position than the known content
+// where the provider's version does not: by the time at which it was fetched.
+func (p *Peer) orderRecord(f *feed, record *Record) {
+	known := f.record
+	if compareRecords(f.displayed, known) > 0 {
+		known = f.displayed
+	}
+	wallClock := uint64(max(0, p.options.WallClock.Add(p.now-p.startedAt).UnixMilli()))
+	isUnversioned := f.descriptor.Contract.IsUnversioned
+	switch {
+	case known == nil && isUnversioned:
+		record.Version = max(wallClock, f.membership.seed.version+1)
+	case known == nil || (!isUnversioned && record.Version != known.Version):
+	case record.Hash == known.Hash:
+		record.Version, record.Revision = known.Version, known.Revision
+	case isUnversioned:
+		record.Version = max(wallClock, known.Version+1, f.membership.seed.version+1)
+	default:
+		record.Revision = max(wallClock, known.Revision+1)
+	}
+}
+
+// sendReport sends a result to the root and, on the fast path, to each replica,
+// which starts its own subtree without waiting for the root.
+func (p *Peer) sendReport(f *feed, last *report) {
+	w := writer{bytes: make([]byte, 0, 128)}
+	last.observation.encode(&w, p.now)
+	w.putDescriptor(f.descriptor)
+	p.sendToRoot(f, msgPublish, w.bytes, last.encoded)
+	if own := f.membership; p.options.Config.Delivery == DeliveryStandingPull && (own.isPopular || last.isRepeated) {
+		for _, replica := range own.replicas {
+			p.sendToPeer(address{replica, replica}, msgPublish, f.id, w.bytes, last.encoded)
+		}
+	}
+}

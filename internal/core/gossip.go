@@ -1,0 +1,118 @@
+package core
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	gossipInterval = 2 * time.Second
+	// idleLinkInterval bounds how long a silent neighbor goes untested.
+	idleLinkInterval = 40 * time.Second
+	// localEstimateWeight is the share of the estimate that each round takes from
+	// the peer's own table. A higher value follows changes faster, with more noise.
+	localEstimateWeight = 0.15
+)
+
+// gossipState holds the quantities that neighbors average.
+type gossipState struct {
+	nextAt Time
+	// spacing is the mean distance between adjacent routers as a fraction of the
+	// id space, so its inverse estimates their number. Zero means unknown.
+	spacing float64
+	budgets []budget
+}
+
+// estimatePeerCount returns the gossiped estimate of the number of routers.
+func (p *Peer) estimatePeerCount() float64 {
+	count := 1.0
+	if p.gossip.spacing > 0 {
+		count = 1 / p.gossip.spacing
+	}
+	return p.distortEstimate(count)
+}
+
+func (p *Peer) distortEstimate(count float64) float64 {
+	if p.faults.EstimateFactor > 0 {
+		return count * p.faults.EstimateFactor
+	}
+	return count
+}
+
+// runGossip exchanges estimates with the neighbor that has been silent longest,
+// which also tests idle links in turn.
+func (p *Peer) runGossip() {
+	g := &p.gossip
+	if p.now < g.nextAt {
+		return
+	}
+	g.nextAt = p.now + gossipInterval - tickInterval/2
+	if p.role == roleRouter {
+		local := 1 / float64(len(p.table.routers)+1)
+		if len(p.table.routers) >= nearCount {
+			local = float64(p.table.nearDistance) / math.MaxUint64 / nearCount
+		}
+		// A table that is being repaired overstates the spacing by orders of magnitude.
+		if g.spacing == 0 || len(p.table.routers) < nearCount {
+			g.spacing = local
+		} else {
+			g.spacing += localEstimateWeight * (min(local, 4*g.spacing) - g.spacing)
+		}
+	}
+	var quietest *link
+	for _, l := range p.links.all {
+		if l.state != linkReady || l.health != healthGood {
+			continue
+		}
+		if quietest == nil || l.heardAt < quietest.heardAt {
+			quietest = l
+		}
+	}
+	for _, l := range p.links.all {
+		if l != quietest && l.state == linkReady && l.health == healthGood && p.now-l.heardAt > idleLinkInterval {
+			p.sendReliable(l, message{kind: msgPing})
+		}
+	}
+	if quietest != nil {
+		p.sendReliable(quietest, p.buildGossip(true))
+	}
+}
+
+func (p *Peer) buildGossip(isRequest bool) message {
+	w := newWriter()
+	w.putFlags(isRequest)
+	p.encodeEstimates(&w)
+	return message{kind: msgGossip, head: w.bytes}
+}
+
+func (p *Peer) handleGossip(l *link, r *reader) {
+	var isRequest bool
+	if r.getFlags(&isRequest); isRequest {
+		l.nextSequence++
+		p.sendUnreliable(l, p.buildGossip(false), l.nextSequence)
+	}
+	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
+}
+
+func (p *Peer) encodeEstimates(w *writer) {
+	w.putFloat(p.gossip.spacing)
+	p.encodeClocks(w)
+	p.encodeBudgets(w)
+}
+
+// mergeEstimates takes in a neighbor's estimates. isExchange means that the
+// neighbor does the same with this peer's, so that averaging conserves sums.
+func (p *Peer) mergeEstimates(l *link, r *reader, isExchange bool) {
+	g := &p.gossip
+	if spacing := min(r.getFloat(), 1); spacing > 0 && l.role == roleRouter {
+		if g.spacing == 0 {
+			g.spacing = spacing
+		} else if isExchange || p.role != roleRouter {
+			g.spacing = (g.spacing + min(spacing, 8*g.spacing)) / 2
+		}
+	}
+	p.mergeClocks(l, r)
+	if isExchange {
+		p.mergeBudgets(r)
+	}
+}

@@ -1,0 +1,165 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	replicaCount = HolderCount - 1
+	// retentionSlack is added to Config.Retention, because holders learn of a version at different times.
+	retentionSlack = 40 * time.Second
+	// maxHeldBytes and maxHeldVersions bound the store; the oldest versions go first.
+	maxHeldBytes    = 96 << 20
+	maxHeldVersions = 8192
+	// holderWatchInterval is the longest silence between the holders of an active feed before a ping.
+	holderWatchInterval = 1500 * time.Millisecond
+	// savedReportWindow keeps a new root from reporting old versions again.
+	savedReportWindow = 60 * time.Second
+)
+
+type heldVersion struct {
+	record   *Record
+	storedAt Time
+	// acknowledgers are the replicas that confirmed the version to this peer as the root.
+	acknowledgers [replicaCount]PeerID
+}
+
+// holding is the stored history of a feed, and the state that its holders replicate.
+type holding struct {
+	history  []heldVersion // Oldest first, one revision per version.
+	proof    *Record       // The latest announcement of the last version in history.
+	schedule schedule
+	// sampledAt is the fetcher's estimate of the local time of proof.AsOf.
+	sampledAt      Time
+	callLevel      uint8
+	observationIDs [4]uint32
+	// members is the root's last shortlist, for a replica that takes over.
+	members []member
+	// supersededAt is when the peer learned that the root has a newer version than history.
+	supersededAt            Time
+	activeAt                Time
+	maintainAt, inventoryAt Time
+}
+
+func (h *holding) getLatest() *Record {
+	if len(h.history) == 0 {
+		return nil
+	}
+	return h.history[len(h.history)-1].record
+}
+
+func (h *holding) search(version uint64) (int, bool) {
+	return slices.BinarySearchFunc(h.history, version, func(v heldVersion, version uint64) int { return cmp.Compare(v.record.Version, version) })
+}
+
+func (h *holding) rememberObservation(id uint32) {
+	copy(h.observationIDs[1:], h.observationIDs[:])
+	h.observationIDs[0] = id
+}
+
+func (p *Peer) openHolding(f *feed) *holding {
+	if f.holding == nil {
+		f.holding = &holding{maintainAt: p.now + 200*time.Millisecond}
+	}
+	f.holding.activeAt = p.now
+	return f.holding
+}
+
+func (p *Peer) dropHolding(f *feed) {
+	if f.holding != nil {
+		p.dropOldest(f.holding, len(f.holding.history))
+		f.holding, p.feeds.hasIdle = nil, true
+	}
+}
+
+func (p *Peer) dropOldest(h *holding, count int) {
+	for _, v := range h.history[:count] {
+		p.heldBytes -= len(v.record.Encoded)
+	}
+	h.history = slices.Delete(h.history, 0, count)
+}
+
+// storeRecord adds a verified record with content to the history.
+func (p *Peer) storeRecord(f *feed, record *Record, storedAt Time) {
+	h := f.holding
+	index, isFound := h.search(record.Version)
+	if isFound {
+		if compareRecords(record, h.history[index].record) <= 0 {
+			return
+		}
+		p.heldBytes -= len(h.history[index].record.Encoded)
+		h.history[index] = heldVersion{record: record, storedAt: storedAt}
+	} else {
+		h.history = slices.Insert(h.history, index, heldVersion{record: record, storedAt: storedAt})
+	}
+	p.heldBytes += len(record.Encoded)
+	if index == len(h.history)-1 {
+		h.supersededAt = 0
+		if compareRecords(record, h.proof) > 0 {
+			// The schedule describes an older version, so it must not be announced with this one.
+			h.proof, h.schedule.checkedAt = record, 0
+		}
+	}
+	if len(h.history) > maxHeldVersions || (p.heldBytes > maxHeldBytes && len(h.history) > 1) {
+		p.dropOldest(h, 1)
+	}
+	if !f.isPrivate {
+		p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: record.Version})
+	}
+}
+
+// getExpiry returns when the version at index may be dropped.
+func (p *Peer) getExpiry(h *holding, index int) Time {
+	supersededAt := h.supersededAt
+	if index+1 < len(h.history) {
+		supersededAt = max(h.history[index+1].storedAt, h.history[index].storedAt)
+	}
+	if supersededAt == 0 {
+		return never
+	}
+	return supersededAt + p.options.Config.Retention + retentionSlack
+}
+
+// maintainHolding expires old versions, watches the other holders and reports to the root.
+func (p *Peer) maintainHolding(f *feed) {
+	h := f.holding
+	count := 0
+	for count < len(h.history) && p.now >= p.getExpiry(h, count) {
+		count++
+	}
+	p.dropOldest(h, count)
+	isActive := p.now-h.activeAt < p.options.Config.Retention+retentionSlack
+	if len(h.history) == 0 && (count > 0 || !isActive) {
+		p.dropHolding(f)
+		p.reviewFeed(f)
+		return
+	}
+	h.maintainAt = p.now + p.addJitter(holderWatchInterval)
+	if !isActive {
+		h.maintainAt = p.now + p.addJitter(inventoryInterval)
+	}
+	if p.isBuyingAlone(f) || len(h.history) == 0 {
+		return
+	}
+	if f.root != nil {
+		for _, replica := range f.root.replicas {
+			p.watchLink(replica.link)
+		}
+		return
+	}
+	if p.now-h.activeAt < 30*time.Second {
+		p.watchLink(p.selectNextHop(uint64(f.id), 0))
+	}
+	if p.now >= h.inventoryAt {
+		h.inventoryAt = p.now + inventoryInterval
+		p.sendInventory(f)
+	}
+}
+
+func (p *Peer) watchLink(l *link) {
+	if l != nil && l.state == linkReady && l.health == healthGood && p.now-l.heardAt > holderWatchInterval {
+		p.sendReliable(l, message{kind: msgPing})
+	}
+}

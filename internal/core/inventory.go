@@ -1,0 +1,175 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// Every holder, wherever it sits, routes the list of its versions to the root.
+// The root copies what it lacks, fills its replicas, and knows where to send a Get.
+const (
+	inventoryInterval = 3 * time.Second
+	maxKnownHolders   = 12
+	// maxCopyBytes bounds the copies that answer one inventory or one request.
+	maxCopyBytes = 96 << 10
+	maxWanted    = 128
+	// inventoryCutoff leaves out versions that are about to expire.
+	inventoryCutoff = retentionSlack / 2
+)
+
+type knownHolder struct {
+	address
+	seenAt Time
+}
+
+// putVersions writes ascending versions as runs of consecutive numbers.
+func (w *writer) putVersions(versions []uint64) {
+	var previous uint64
+	for len(versions) > 0 {
+		length := 1
+		for length < len(versions) && versions[length] == versions[0]+uint64(length) {
+			length++
+		}
+		w.putUvarint(uint64(length))
+		w.putUvarint(versions[0] - previous)
+		previous, versions = versions[length-1], versions[length:]
+	}
+	w.putUvarint(0)
+}
+
+func (r *reader) getVersions(limit int) []uint64 {
+	var versions []uint64
+	var previous uint64
+	for length := r.getCount(limit); length > 0; length = r.getCount(limit - len(versions)) {
+		first := previous + r.getUvarint()
+		for offset := range uint64(length) {
+			versions = append(versions, first+offset)
+		}
+		previous = versions[len(versions)-1]
+	}
+	return versions
+}
+
+func (p *Peer) sendInventory(f *feed) {
+	h := f.holding
+	versions := make([]uint64, 0, len(h.history))
+	for index, v := range h.history {
+		if p.getExpiry(h, index)-p.now > inventoryCutoff {
+			versions = append(versions, v.record.Version)
+		}
+	}
+	if len(versions) == 0 {
+		return
+	}
+	w := writer{bytes: make([]byte, 0, 128)}
+	w.putDescriptor(f.descriptor)
+	w.putFlags(h.supersededAt != 0)
+	w.putVersions(versions)
+	p.sendToRoot(f, msgInventory, w.bytes, nil)
+}
+
+func (p *Peer) handleInventory(m *routed, r *reader) {
+	descriptor := r.getBytes()
+	var isSuperseded bool
+	r.getFlags(&isSuperseded)
+	versions := r.getVersions(maxHeldVersions)
+	if r.hasFailed || len(versions) == 0 || m.isLocal {
+		return
+	}
+	f := p.openFeed(m.feed, descriptor, false)
+	if f == nil {
+		return
+	}
+	if f.holding == nil {
+		p.openHolding(f)
+		p.reviewFeed(f)
+	}
+	h, root := f.holding, f.root
+	if root == nil {
+		return
+	}
+	root.holders = slices.DeleteFunc(root.holders, func(k knownHolder) bool {
+		return k.peer == m.origin.peer || p.now-k.seenAt > 4*inventoryInterval
+	})
+	root.holders = append(root.holders[max(0, len(root.holders)-maxKnownHolders+1):], knownHolder{m.origin, p.now})
+
+	var wanted []uint64
+	for _, version := range versions {
+		if index, isFound := h.search(version); isFound {
+			p.noteAcknowledgement(f, index, m.origin.peer)
+		} else {
+			wanted = append(wanted, version)
+		}
+	}
+	isReplica := slices.ContainsFunc(root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.peer })
+	isBehind := len(h.history) > 0 && versions[len(versions)-1] < h.getLatest().Version
+	if len(wanted) > 0 || (isBehind && !isReplica && !isSuperseded) {
+		w := newWriter()
+		w.putFlags(isBehind)
+		w.putVersions(wanted[max(0, len(wanted)-maxWanted):])
+		p.forwardRouted(p.newReply(m, msgWant, w.bytes))
+	}
+	if isReplica {
+		var missing []uint64
+		for index, v := range h.history {
+			// A version stored after the inventory was sent is already on its way.
+			_, isListed := slices.BinarySearch(versions, v.record.Version)
+			if !isListed && p.getExpiry(h, index)-p.now > 3*inventoryCutoff/2 && (v.storedAt < m.stamp-time.Second || index < len(h.history)-1) {
+				missing = append(missing, v.record.Version)
+			}
+		}
+		p.sendCopies(f, m.origin, missing)
+	}
+}
+
+func (p *Peer) handleWant(m *routed, r *reader) {
+	var isBehind bool
+	r.getFlags(&isBehind)
+	versions := r.getVersions(maxWanted)
+	f := p.feeds.getPublic(m.feed)
+	if r.hasFailed || f == nil || f.holding == nil {
+		return
+	}
+	if isBehind && f.holding.supersededAt == 0 {
+		f.holding.supersededAt = p.now
+	}
+	p.sendCopies(f, m.origin, versions)
+}
+
+// sendCopies sends the newest of the ascending versions, unless earlier copies are still queued.
+func (p *Peer) sendCopies(f *feed, to address, versions []uint64) {
+	queuedCount := 0
+	for _, transfer := range p.transport.bulk {
+		if transfer.kind == msgCopy {
+			queuedCount += 1 + transfer.size()/fragmentBytes
+		}
+	}
+	if queuedCount > maxBulkTransfers/4 {
+		return
+	}
+	h, size := f.holding, 0
+	for _, version := range slices.Backward(versions[max(0, len(versions)-maxWanted):]) {
+		if index, isFound := h.search(version); isFound && size < maxCopyBytes {
+			v := h.history[index]
+			w := writer{}
+			w.putDuration(p.now - v.storedAt)
+			p.sendToPeer(to, msgCopy, f.id, w.bytes, v.record.Encoded)
+			size += len(v.record.Encoded)
+		}
+	}
+}
+
+func (p *Peer) handleCopy(m *routed, r *reader) {
+	age := r.getDuration()
+	f := p.feeds.getPublic(m.feed)
+	if r.hasFailed || f == nil || f.holding == nil {
+		return
+	}
+	if record := p.verifyRecord(f, m.record, m.origin.peer); record != nil && record.HasContent {
+		isLatest := compareRecords(record, f.holding.proof) > 0
+		p.storeRecord(f, record, m.stamp-min(max(age, 0), maxContractDuration))
+		if isLatest && f.root != nil {
+			p.replicate(f)
+		}
+	}
+}

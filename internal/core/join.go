@@ -1,0 +1,339 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	joinOfferCount = 4
+	joinInterval   = 2500 * time.Millisecond
+	// heldOfferTimeout is how long a tab that is not yet a router keeps another newcomer's offer.
+	heldOfferTimeout = 7 * time.Second
+	maxHeldOffers    = 6
+	// lingerInterval keeps a new router on the tracker, so that the number of
+	// tabs that can answer grows with the number that arrive.
+	lingerInterval = 6 * time.Second
+	// greeterCount routers are expected to stay on the tracker, each for greeterTerm.
+	greeterCount = 24
+	greeterTerm  = 60 * time.Second
+	// mergeOfferInterval is the time between a greeter's offers, which join split meshes.
+	mergeOfferInterval = 10 * time.Second
+	trackerTimeout     = 10 * time.Second
+	maxJoinBackoff     = 60 * time.Second
+	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
+	fallbackDelay = 10 * time.Second
+
+	signalFromRouter = 1
+)
+
+type trackerState uint8
+
+const (
+	trackerDisconnected trackerState = iota
+	trackerConnecting
+	trackerConnected
+)
+
+type heldOffer struct {
+	Signal
+	receivedAt Time
+}
+
+// joinState is the state of first contact through the tracker.
+type joinState struct {
+	joinedAt   Time // Zero while the peer is isolated.
+	isolatedAt Time
+	tracker    trackerState
+	// trackerAt is the connection timeout, or the earliest time of the next connection.
+	trackerAt    Time
+	failureCount int // Consecutive failures to reach the tracker or to join through it.
+	swarmSize    int // The tracker's last count; zero if unknown.
+	announceAt   Time
+	attemptCount int
+	answerCount  int
+	offers       []Signal
+	heldOffers   []heldOffer
+	greeterUntil Time
+	greeterAt    Time // The next draw.
+	isFallback   bool
+}
+
+func (p *Peer) runJoin() {
+	j := &p.join
+	if j.joinedAt != 0 && len(p.table.routers) == 0 && !p.hasRouterLink() && !p.mayStayAlone() {
+		p.restartJoin()
+	}
+	if isFallback := p.options.HasDirectFallback && j.joinedAt == 0 && p.now-max(j.isolatedAt, p.startedAt) > fallbackDelay; isFallback != j.isFallback {
+		j.isFallback, p.table.hasChanged = isFallback, true
+	}
+	if p.role == roleRouter && p.now >= j.greeterAt {
+		j.greeterAt = p.now + p.addJitter(greeterTerm)
+		if p.drawFraction()*p.estimatePeerCount() < greeterCount {
+			j.greeterUntil = j.greeterAt + 2*tickInterval
+		}
+	}
+	isLingering := p.role == roleJoining || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
+	isNeeded := j.joinedAt == 0 || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)
+	switch {
+	case !isNeeded:
+		p.disconnectTracker()
+	case j.tracker == trackerDisconnected && p.now >= j.trackerAt:
+		j.tracker, j.trackerAt = trackerConnecting, p.now+trackerTimeout
+		p.host.ConnectTracker()
+	case j.tracker == trackerConnecting && p.now >= j.trackerAt:
+		p.backOffTracker()
+	case j.tracker == trackerConnected && p.now >= j.announceAt:
+		p.announce()
+	}
+	p.flushOffers(true)
+}
+
+func (p *Peer) hasRouterLink() bool {
+	return slices.ContainsFunc(p.links.all, func(l *link) bool { return l.state == linkReady && l.role == roleRouter })
+}
+
+// mayStayAlone reports whether a router without links remains a mesh of its own.
+func (p *Peer) mayStayAlone() bool {
+	return p.role == roleRouter && (p.mayPay() || p.now-p.table.promotedAt < 2*connectTimeout)
+}
+
+// mayPay reports whether this peer's component may buy: an island far smaller
+// than the tracker's count would only repeat the purchases of the main mesh.
+func (p *Peer) mayPay() bool {
+	j := &p.join
+	routerCount := len(p.table.routers) + 1
+	if routerCount == 1 && j.tracker != trackerConnected {
+		return j.swarmSize == 1
+	}
+	return j.joinedAt != 0 && (routerCount > nearCount || 3*routerCount >= j.swarmSize ||
+		(routerCount > 1 && 3*(p.links.directCount-p.links.setupCount+1) >= j.swarmSize))
+}
+
+// restartJoin makes the peer a newcomer again.
+func (p *Peer) restartJoin() {
+	j := &p.join
+	wasJoined := j.joinedAt != 0
+	j.joinedAt, j.isolatedAt, j.attemptCount, j.answerCount, j.announceAt, j.greeterUntil = 0, p.now, 0, 0, 0, 0
+	p.closeAllLinks()
+	p.table.discovery = discovery{}
+	p.setRole(p.getInitialRole())
+	p.updateAllStatuses()
+	if wasJoined {
+		p.host.ReportEvent(Event{Kind: EventIsolated})
+	}
+}
+
+func (p *Peer) markJoined() {
+	j := &p.join
+	if j.joinedAt != 0 {
+		return
+	}
+	j.joinedAt, j.announceAt = p.now, p.now+mergeOfferInterval
+	p.table.findSelfAt = p.now + findTimeout
+	if len(p.table.routers) > 0 {
+		j.failureCount = 0
+	}
+	p.host.ReportEvent(Event{Kind: EventJoined})
+	p.updateAllStatuses()
+}
+
+// foundMesh makes this peer the first router.
+func (p *Peer) foundMesh() {
+	p.markJoined()
+	p.table.hasFoundSelf = true
+	p.join.greeterAt, p.join.announceAt = p.now, p.now+joinInterval
+	p.setRole(roleRouter)
+}
+
+func (p *Peer) disconnectTracker() {
+	j := &p.join
+	if j.tracker != trackerDisconnected {
+		j.tracker, j.trackerAt, j.heldOffers, j.offers = trackerDisconnected, 0, nil, nil
+		p.host.DisconnectTracker()
+	}
+}
+
+func (p *Peer) backOffTracker() {
+	j := &p.join
+	p.disconnectTracker()
+	j.trackerAt = p.now + p.addJitter(min(time.Second<<min(j.failureCount, 6), maxJoinBackoff))
+	j.failureCount++
+	p.updateAllStatuses()
+}
+
+// announce sends a greeter's merge offer, or makes the next attempt to join.
+// When no router answers, one expected waiting tab founds the mesh.
+func (p *Peer) announce() {
+	j := &p.join
+	offerCount := joinOfferCount
+	j.announceAt = p.now + joinInterval
+	switch {
+	case j.joinedAt != 0 && p.now >= j.greeterUntil:
+		return
+	case j.joinedAt != 0:
+		offerCount = 1
+		if len(p.table.routers) > 0 || j.swarmSize <= 1 {
+			j.announceAt = p.now + p.addJitter(mergeOfferInterval)
+		}
+		if j.swarmSize == 1 {
+			offerCount = 0
+		}
+	case j.attemptCount > 0 && !p.options.IsReceiveOnly && (j.answerCount == 0 || j.attemptCount > 2) &&
+		j.swarmSize > 0 && p.drawFraction()*float64(j.swarmSize) < min(float64(j.attemptCount), 2):
+		p.foundMesh()
+		return
+	case j.attemptCount >= 10 || (j.attemptCount >= 3 && j.answerCount >= 4):
+		j.failureCount += 3
+		p.backOffTracker()
+		return
+	}
+	j.attemptCount++
+	createdCount := 0
+	for ; createdCount < offerCount && p.hasLinkCapacity(reserveTracker); createdCount++ {
+		l := p.addLink(0, nil)
+		l.isOfferer, l.isFromTracker, l.setup.offerID = true, true, uint64(l.id)
+		p.host.CreateOffer(l.id)
+	}
+	if createdCount == 0 {
+		p.host.AnnounceToTracker(nil)
+	}
+}
+
+func (p *Peer) sendTrackerDescription(l *link, description []byte) {
+	var flags byte
+	if p.role == roleRouter {
+		flags = signalFromRouter
+	}
+	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: append([]byte{flags}, description...)}
+	switch {
+	case p.join.tracker != trackerConnected:
+		p.closeLink(l)
+	case l.isOfferer:
+		l.setup.expiresAt = p.now + heldOfferTimeout + 2*time.Second
+		p.join.offers = append(p.join.offers, signal)
+		p.flushOffers(false)
+	default:
+		p.host.AnswerThroughTracker(signal)
+	}
+}
+
+// flushOffers announces the finished offers together, so that the tracker gives them to different peers.
+func (p *Peer) flushOffers(isOverdue bool) {
+	j := &p.join
+	if len(j.offers) == 0 {
+		return
+	}
+	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.peer == 0 && l.state == linkDescribing }) {
+		p.host.AnnounceToTracker(j.offers)
+		j.offers = nil
+	}
+}
+
+// HandleTrackerOpen reports that Host.ConnectTracker succeeded.
+func (p *Peer) HandleTrackerOpen(now Time) {
+	if !p.beginCall(now) {
+		return
+	}
+	if j := &p.join; j.tracker == trackerConnecting {
+		j.tracker, j.attemptCount, j.answerCount = trackerConnected, 0, 0
+		if len(p.table.routers) > 0 {
+			j.failureCount = 0
+		}
+		p.announce()
+	}
+	p.finishCall()
+}
+
+// HandleTrackerClosed reports that the tracker connection failed or ended.
+func (p *Peer) HandleTrackerClosed(now Time) {
+	if !p.beginCall(now) {
+		return
+	}
+	if j := &p.join; j.tracker != trackerDisconnected {
+		j.tracker, j.heldOffers, j.offers = trackerDisconnected, nil, nil
+		j.failureCount = min(j.failureCount, 3)
+		j.attemptCount = 0
+		p.backOffTracker()
+	}
+	p.finishCall()
+}
+
+// HandleTrackerCount passes in the number of peers in the tracker's swarm, this one included.
+func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
+	if !p.beginCall(now) {
+		return
+	}
+	p.join.swarmSize = max(peerCount, 1)
+	if peerCount <= 1 && p.join.joinedAt == 0 && !p.options.IsReceiveOnly {
+		p.foundMesh()
+	}
+	p.finishCall()
+}
+
+// HandleTrackerOffer passes in another peer's offer.
+func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
+	if !p.beginCall(now) {
+		return
+	}
+	j := &p.join
+	switch {
+	case !p.isValidSignal(offer):
+	case p.role == roleRouter || (offer.Payload[0]&signalFromRouter != 0 && j.joinedAt == 0):
+		p.answerTrackerOffer(offer)
+	default:
+		if len(j.heldOffers) == maxHeldOffers {
+			j.heldOffers = slices.Delete(j.heldOffers, 0, 1)
+		}
+		offer.Payload = slices.Clone(offer.Payload)
+		j.heldOffers = append(j.heldOffers, heldOffer{offer, p.now})
+	}
+	p.finishCall()
+}
+
+func (p *Peer) isValidSignal(signal Signal) bool {
+	return p.join.tracker == trackerConnected && signal.Peer != 0 && signal.Peer != p.id &&
+		len(signal.Payload) > 1 && len(signal.Payload) <= MaxDescriptionBytes+1
+}
+
+func (p *Peer) answerTrackerOffer(offer Signal) {
+	existing := p.links.getByPeer(offer.Peer)
+	isLinked := existing != nil && (existing.state < linkReady || offer.Payload[0]&signalFromRouter != 0)
+	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.resolveGlare(offer.Peer) {
+		return
+	}
+	l := p.addLink(offer.Peer, nil)
+	l.isFromTracker, l.setup.offerID = true, offer.OfferID
+	p.host.AcceptOffer(l.id, offer.Payload[1:])
+}
+
+func (p *Peer) answerHeldOffers() {
+	for _, held := range p.join.heldOffers {
+		if p.now-held.receivedAt < heldOfferTimeout {
+			p.answerTrackerOffer(held.Signal)
+		}
+	}
+	p.join.heldOffers = nil
+}
+
+// HandleTrackerAnswer passes in the answer to an offer of this peer.
+func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
+	if !p.beginCall(now) {
+		return
+	}
+	l := p.links.getByID(LinkID(answer.OfferID))
+	if p.isValidSignal(answer) && l != nil && l.peer == 0 && l.state == linkAwaitingAnswer {
+		p.join.answerCount++
+		existing := p.links.getByPeer(answer.Peer)
+		if existing != nil && (existing.state == linkReady || existing.isOfferer || answer.Peer < p.id) {
+			p.closeLink(l)
+		} else {
+			if existing != nil {
+				p.closeLink(existing)
+			}
+			p.links.setPeer(l, answer.Peer)
+			p.acceptAnswer(l, answer.Payload[1:])
+		}
+	}
+	p.finishCall()
+}

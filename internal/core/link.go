@@ -1,0 +1,320 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// signalTimeout bounds candidate gathering and the exchange of descriptions.
+	signalTimeout = 10 * time.Second
+	// connectTimeout bounds the time from the answer to the hello.
+	connectTimeout  = 5 * time.Second
+	maxRelayedLinks = 12
+	// establishedAge is the time as a router after which all near peers should know a peer.
+	establishedAge = 8 * time.Second
+)
+
+type linkState uint8
+
+const (
+	linkClosed linkState = iota
+	linkDescribing
+	linkAwaitingAnswer
+	linkConnecting
+	// linkOpen carries packets, but lacks the neighbor's hello or clock offset.
+	linkOpen
+	linkReady
+)
+
+// health grades how long a neighbor has left packets unacknowledged.
+type health uint8
+
+const (
+	healthGood health = iota
+	// healthSuspect links are used only where no other link makes progress.
+	healthSuspect
+	// healthUnresponsive links are not used, and are closed unless they recover.
+	healthUnresponsive
+)
+
+// link is one connection to a neighbor, direct or relayed.
+type link struct {
+	id     LinkID
+	state  linkState
+	health health
+	role   role
+	// hasHello and hasClock are the two conditions of linkReady.
+	hasHello, hasClock bool
+	peer               PeerID // Zero until a tracker offer is answered.
+	via                *link  // The common neighbor of a relayed link.
+	heardAt            Time
+	channel
+
+	device        uint32
+	isEstablished bool
+	isOfferer     bool
+	isFromTracker bool
+	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
+	isSpare, isRemoteSpare bool
+	// pinnedUntil keeps a shortlist member's link to a holder.
+	pinnedUntil Time
+	// distrustedUntil is set when the neighbor sent an invalid record.
+	distrustedUntil Time
+	setup           *linkSetup // Nil once the link is ready.
+}
+
+// linkSetup is the state of a link that is not ready yet.
+type linkSetup struct {
+	expiresAt Time
+	offerID   uint64
+	// signal is the routed message that will carry the local description.
+	signal *routed
+}
+
+// linkSet holds all links in creation order, with the keys in parallel slices
+// so that a lookup reads a few cache lines.
+type linkSet struct {
+	ids        []LinkID
+	peers      []PeerID
+	all        []*link
+	lastID     LinkID
+	setupCount int
+	// directCount counts the links that are connections of the driver.
+	directCount int
+}
+
+func (s *linkSet) getByID(id LinkID) *link {
+	if index := slices.Index(s.ids, id); index >= 0 {
+		return s.all[index]
+	}
+	return nil
+}
+
+// getByPeer returns the link to peer in any state. There is at most one.
+func (s *linkSet) getByPeer(peer PeerID) *link {
+	if index := slices.Index(s.peers, peer); index >= 0 && peer != 0 {
+		return s.all[index]
+	}
+	return nil
+}
+
+// getUsable returns the link to peer if it is ready and responsive.
+func (s *linkSet) getUsable(peer PeerID) *link {
+	if l := s.getByPeer(peer); l != nil && l.isUsable() {
+		return l
+	}
+	return nil
+}
+
+func (s *linkSet) setPeer(l *link, peer PeerID) {
+	l.peer = peer
+	s.peers[slices.Index(s.all, l)] = peer
+}
+
+func (l *link) isUsable() bool { return l.state == linkReady && l.health < healthUnresponsive }
+
+func (p *Peer) addLink(peer PeerID, via *link) *link {
+	s := &p.links
+	s.lastID++
+	l := &link{id: s.lastID, state: linkDescribing, peer: peer, via: via, setup: &linkSetup{expiresAt: p.now + signalTimeout}}
+	l.nextSequence = uint16(p.random.Uint64())
+	l.roundTrip, l.variation = initialRoundTrip, initialRoundTrip/8
+	s.ids, s.peers, s.all = append(s.ids, l.id), append(s.peers, peer), append(s.all, l)
+	s.setupCount++
+	if via == nil {
+		s.directCount++
+	}
+	return l
+}
+
+// hasLinkCapacity reports whether a new link would leave reserve links free.
+func (p *Peer) hasLinkCapacity(reserve int) bool {
+	limit := p.options.Config.MaxLinkCount
+	return p.links.directCount < limit-min(reserve, reserve*limit/64)
+}
+
+// openRelayedLink starts a link to peer through a common neighbor, or returns nil at the limit.
+func (p *Peer) openRelayedLink(peer PeerID, via *link) *link {
+	if len(p.links.all)-p.links.directCount >= maxRelayedLinks || via.via != nil || peer == 0 || peer == p.id {
+		return nil
+	}
+	l := p.addLink(peer, via)
+	p.openLink(l)
+	return l
+}
+
+// HandleLinkOpen reports that a link can carry packets.
+func (p *Peer) HandleLinkOpen(now Time, id LinkID) {
+	if !p.beginCall(now) {
+		return
+	}
+	if l := p.links.getByID(id); l != nil && l.state == linkConnecting {
+		p.openLink(l)
+	}
+	p.finishCall()
+}
+
+// HandleLinkClosed reports that a link failed or that the remote side closed it.
+func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
+	if !p.beginCall(now) {
+		return
+	}
+	if l := p.links.getByID(id); l != nil {
+		p.noteFailedDial(l)
+		p.removeLink(l)
+	}
+	p.finishCall()
+}
+
+func (p *Peer) openLink(l *link) {
+	l.state, l.heardAt = linkOpen, p.now
+	l.setup.expiresAt = p.now + connectTimeout
+	p.sendHello(l)
+}
+
+// sendHello sends this peer's identity and role, at the start and whenever they change.
+func (p *Peer) sendHello(l *link) {
+	w := newWriter()
+	w.putByte(protocolVersion)
+	w.putUint64(uint64(p.id))
+	w.putByte(byte(p.role))
+	w.putUint32(p.options.Device)
+	l.helloCount++
+	w.putUvarint(uint64(l.helloCount))
+	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge)
+	if l.state != linkReady {
+		p.encodeEstimates(&w)
+	}
+	p.sendReliable(l, message{kind: msgHello, head: w.bytes})
+}
+
+func (p *Peer) handleHello(l *link, r *reader) {
+	version, peer, remoteRole, device := r.getByte(), PeerID(r.getUint64()), role(r.getByte()), r.getUint32()
+	count := uint32(r.getUvarint())
+	var isSpare, isEstablished bool
+	r.getFlags(&isSpare, &isEstablished)
+	if r.hasFailed || version != protocolVersion || peer != l.peer || remoteRole > roleRouter {
+		p.closeLink(l)
+		return
+	}
+	if len(r.bytes) > 0 && l.hasHello && l.via != nil && count == 1 && l.remoteHelloCount > 0 && l.state == linkReady {
+		// The other side of a relayed link started over and needs this side's hello again.
+		l.remoteHelloCount = 0
+		p.sendHello(l)
+	}
+	if count > l.remoteHelloCount {
+		wasRouter := l.hasHello && l.role == roleRouter
+		l.remoteHelloCount, l.hasHello = count, true
+		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
+		if l.state == linkReady {
+			p.rebuildRouters()
+			if !wasRouter && l.role == roleRouter {
+				p.introduceRouter(l)
+			}
+		}
+	}
+	if len(r.bytes) > 0 {
+		l.greeting = slices.Clone(r.bytes[:min(len(r.bytes), MaxPacketBytes)])
+	}
+	p.completeLink(l)
+}
+
+// completeLink makes l ready once it has both the hello and a clock offset.
+func (p *Peer) completeLink(l *link) {
+	if l.state != linkOpen || !l.hasHello || !l.hasClock {
+		return
+	}
+	l.state, l.setup = linkReady, nil
+	p.links.setupCount--
+	p.mergeEstimates(l, &reader{bytes: l.greeting}, false)
+	l.greeting = nil
+	p.rebuildRouters()
+	if l.role == roleRouter {
+		p.markJoined()
+		p.introduceRouter(l)
+		if l.isFromTracker {
+			p.findSelf(l)
+		}
+	}
+}
+
+// closeLink ends l from this side.
+func (p *Peer) closeLink(l *link) {
+	if l.state == linkClosed {
+		return
+	}
+	if l.state >= linkOpen {
+		p.transmit(l, []byte{byte(msgBye)}, nil, nil)
+	}
+	if l.via == nil {
+		p.host.CloseLink(l.id)
+	}
+	p.removeLink(l)
+}
+
+func (p *Peer) closeAllLinks() {
+	for len(p.links.all) > 0 {
+		p.closeLink(p.links.all[len(p.links.all)-1])
+	}
+}
+
+func (p *Peer) removeLink(l *link) {
+	s := &p.links
+	index := slices.Index(s.all, l)
+	s.ids, s.peers, s.all = slices.Delete(s.ids, index, index+1), slices.Delete(s.peers, index, index+1), slices.Delete(s.all, index, index+1)
+	wasReady := l.state == linkReady
+	l.state = linkClosed
+	if l.setup != nil {
+		s.setupCount--
+	}
+	if l.via == nil {
+		s.directCount--
+	}
+	if p.isClosed {
+		return
+	}
+	for _, other := range slices.Clone(s.all) {
+		if other.via == l && other.state != linkClosed {
+			p.removeLink(other)
+		}
+	}
+	if wasReady {
+		p.noteLostRouter(l)
+		p.rebuildRouters()
+		p.rerouteUnacknowledged(l)
+	}
+	p.transport.discardLink(l)
+	p.invalidateTable()
+}
+
+func (p *Peer) setHealth(l *link, value health) {
+	if l.health == value {
+		return
+	}
+	isWorse := value > l.health
+	l.health = value
+	if l.state != linkReady {
+		return
+	}
+	if value == healthUnresponsive {
+		p.noteLostRouter(l)
+	}
+	p.rebuildRouters()
+	if isWorse {
+		p.rerouteUnacknowledged(l)
+	}
+}
+
+// expireLinks closes the links whose setup took too long.
+func (p *Peer) expireLinks() {
+	if p.links.setupCount == 0 {
+		return
+	}
+	for _, l := range slices.Clone(p.links.all) {
+		if l.state != linkClosed && l.setup != nil && p.now >= l.setup.expiresAt {
+			p.noteFailedDial(l)
+			p.closeLink(l)
+		}
+	}
+}

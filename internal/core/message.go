@@ -1,0 +1,134 @@
+package core
+
+// protocolVersion is sent in every hello. Peers with different values do not link.
+const protocolVersion = 1
+
+// messageType is the low five bits of a packet's first byte.
+type messageType uint8
+
+// Messages before msgFind travel over one link; the others are routed.
+const (
+	msgAck messageType = iota
+	msgPing
+	msgBye
+	msgRelay
+	msgRelayed
+	msgFragment
+	msgHello
+	msgGossip
+	msgSubscribe
+	msgUnsubscribe
+	msgUpdate
+	msgPull
+	msgCall
+	msgStore
+	msgStoreAck
+	msgFind
+	msgFound
+	msgOffer
+	msgAnswer
+	msgClaim
+	msgRound
+	msgPublish
+	msgStored
+	msgAnnounce
+	msgHandover
+	msgInventory
+	msgWant
+	msgCopy
+	msgGet
+	msgGot
+	messageTypeCount
+)
+
+// MessageNames returns the name of each message type, for Stats.
+func MessageNames() []string {
+	return []string{
+		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "gossip", "subscribe", "unsubscribe",
+		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
+		"round", "publish", "stored", "announce", "handover", "inventory", "want", "copy", "get", "got",
+	}
+}
+
+// message is a type and a body in two immutable parts, so that one record is
+// shared by the copies sent to all children.
+type message struct {
+	kind   messageType
+	head   []byte
+	record []byte
+}
+
+func (m message) size() int { return len(m.head) + len(m.record) }
+
+func newWriter() writer { return writer{bytes: make([]byte, 0, 48)} }
+
+// dispatchMessage handles a complete message from a neighbor. Unknown types are
+// ignored, so that a later release can add some.
+func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
+	r := &reader{bytes: body}
+	switch kind {
+	case msgHello:
+		p.handleHello(from, r)
+	case msgFragment:
+		p.handleFragment(from, r)
+	case msgGossip:
+		p.handleGossip(from, r)
+	case msgSubscribe:
+		p.handleSubscribe(from, r)
+	case msgUnsubscribe:
+		p.handleUnsubscribe(from, r)
+	case msgUpdate:
+		p.handleUpdate(from, r)
+	case msgPull:
+		p.handlePull(from, r)
+	case msgCall:
+		p.handleCall(from, r)
+	case msgStore:
+		p.handleStore(from, r)
+	case msgStoreAck:
+		p.handleStoreAck(from, r)
+	default:
+		if kind >= msgFind && kind < messageTypeCount {
+			if m := p.decodeRouted(kind, r, from.clockOffset); m != nil {
+				p.receiveRouted(m)
+			}
+		}
+	}
+}
+
+// deliverRouted handles a routed message at its destination.
+func (p *Peer) deliverRouted(m *routed) {
+	r := &reader{bytes: m.payload}
+	switch m.kind {
+	case msgFind:
+		p.answerFind(m, true)
+	case msgFound:
+		p.handleFound(m, r)
+	case msgOffer:
+		p.handleOffer(m, r)
+	case msgAnswer:
+		p.handleAnswer(m, r)
+	case msgClaim:
+		p.handleClaim(m, r)
+	case msgRound:
+		p.handleRound(m, r)
+	case msgPublish:
+		p.handlePublish(m, r)
+	case msgStored:
+		p.handleStored(m, r)
+	case msgAnnounce:
+		p.handleAnnounce(m)
+	case msgHandover:
+		p.adoptState(m.feed, r, m.stamp, m.record, nil)
+	case msgInventory:
+		p.handleInventory(m, r)
+	case msgWant:
+		p.handleWant(m, r)
+	case msgCopy:
+		p.handleCopy(m, r)
+	case msgGet:
+		p.handleGet(m, r)
+	case msgGot:
+		p.handleGot(m, r)
+	}
+}

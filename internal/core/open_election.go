@@ -1,0 +1,33 @@
+package core
+
+import (
+	"math"
+	"time"
+)
+
+// Open sortition: every watcher whose ticket is under the threshold pays at the
+// due time, and the threshold doubles at each step until an announcement arrives.
+// It needs no registration, and is off by default because the lottery's noise
+// costs requests and time; see journal/election.md.
+const (
+	openWinnerCount = 0.7
+	openStep        = 2 * time.Second
+)
+
+func (p *Peer) enterOpenElection(f *feed, level uint8, dueAt Time) {
+	if f.membership == nil {
+		f.membership = &membership{}
+	}
+	own := f.membership
+	seed := newTicketSeed(f.record, 0)
+	if own.request != nil || dueAt == 0 || (own.dueAt != 0 && own.seed == seed && dueAt <= p.now && own.actAt != never) {
+		return
+	}
+	own.seed, own.dueAt, own.lead = seed, dueAt, defaultLead/2
+	own.hasVersion = f.proof != nil
+	stepCount := max(0, math.Ceil(math.Log2(drawTicket(p.id, f.id, seed)/decodeThreshold(level))))
+	own.actAt = max(dueAt-p.getLead(f), p.now) + time.Duration(stepCount)*openStep
+	if stepCount <= 1 {
+		p.preconnect(f)
+	}
+}

@@ -1,0 +1,201 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+func (o *observation) encode(w *writer, stamp Time) {
+	w.putUint32(o.id)
+	w.putByte(byte(o.outcome))
+	w.putFlags(o.isHeartbeat)
+	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, o.retryAfter, o.lead} {
+		w.putDuration(duration)
+	}
+}
+
+func decodeObservation(r *reader, stamp Time) observation {
+	o := observation{id: r.getUint32(), outcome: Outcome(r.getByte())}
+	r.getFlags(&o.isHeartbeat)
+	o.sentAt, o.servedAt = stamp-max(r.getDuration(), 0), stamp-max(r.getDuration(), 0)
+	o.retryAfter, o.lead = max(r.getDuration(), 0), min(max(r.getDuration(), 0), time.Second)
+	if o.outcome > OutcomeRejected {
+		r.fail()
+	}
+	return o
+}
+
+// handlePublish takes in a fetcher's report, as the root or as a replica.
+func (p *Peer) handlePublish(m *routed, r *reader) {
+	o := decodeObservation(r, m.stamp)
+	descriptor := r.getBytes()
+	if r.hasFailed {
+		return
+	}
+	f := p.openFeed(m.feed, descriptor, m.isLocal)
+	if f == nil || (f.isPrivate && !f.isWatched) {
+		return
+	}
+	var record *Record
+	if o.outcome <= OutcomeUnchanged {
+		if record = p.verifyRecord(f, m.record, m.origin.peer); record == nil {
+			return
+		}
+	}
+	h := p.openHolding(f)
+	if m.mode == routeToKey && f.root == nil {
+		p.reviewFeed(f)
+	}
+	if slices.Contains(h.observationIDs[:], o.id) {
+		return
+	}
+	h.rememberObservation(o.id)
+	isNew := p.applyObservation(f, record, &o, m.origin.peer)
+	isLiteral := p.options.Config.Delivery == DeliveryAnnouncePull
+	if f.root == nil {
+		if !isLiteral {
+			p.announceHolding(f)
+		}
+		p.scheduleFeed(f)
+		return
+	}
+	f.root.noteResult(m.origin, p.now-m.stamp)
+	isUnannounced := record != nil && compareRecords(h.proof, f.record) > 0 && !p.isBuyingAlone(f)
+	if isNew || (isLiteral && isUnannounced) {
+		f.root.publisher = m.origin
+	}
+	if !isLiteral || !isUnannounced {
+		p.announceHolding(f)
+		p.startRound(f)
+	}
+	p.replicate(f)
+	p.scheduleFeed(f)
+}
+
+// applyObservation stores a new version and advances the schedule. It reports whether the version is new.
+func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher PeerID) (isNew bool) {
+	h, contract := f.holding, &f.descriptor.Contract
+	s, previous := &h.schedule, h.proof
+	s.serial++
+	if o.lead > 0 && (s.lead == 0 || o.lead < s.lead) {
+		s.lead = o.lead
+	} else if o.lead > 0 {
+		s.lead += (o.lead - s.lead) / 16
+	}
+	order := compareRecords(record, previous)
+	if order > 0 && !record.HasContent {
+		// The fetcher confirmed a version that this holder lacks; the next request names no known version.
+		record, o.outcome = nil, OutcomeFailed
+	}
+	isNew = record != nil && order > 0
+	if f.root != nil {
+		p.chargeObservation(f, previous, record, o, isNew)
+	}
+	if record == nil {
+		s.observeFailure(o, float64(o.id%1024)/1024)
+		return false
+	}
+	if order >= 0 && (isNew || s.checkedAt == 0 || record.AsOf >= previous.AsOf) {
+		checkedAt := o.sentAt
+		var clock *providerClock
+		if record.AsOf != 0 {
+			if fetcher != p.id {
+				p.addClockSample(f.provider, fetcher, record.AsOf, o.servedAt)
+			}
+			if clock = p.getClock(f.provider); clock != nil {
+				checkedAt = min(clock.toLocal(record.AsOf), p.now)
+			}
+			h.sampledAt = o.servedAt
+		}
+		if isNew || s.checkedAt == 0 {
+			s.observeVersion(contract, previous, record, o, clock)
+		}
+		h.proof, s.checkedAt = record, max(s.checkedAt, checkedAt)
+	}
+	if record.HasContent {
+		p.storeRecord(f, record, p.now)
+	}
+	if !o.isHeartbeat {
+		s.requestCount = min(s.requestCount+1, 100)
+	}
+	s.plan(contract, h.proof, o)
+	if order < 0 {
+		// A lagging replica says nothing about the current version, so ask again soon.
+		s.dueAt = max(min(s.dueAt, s.leaseAt+freshPollGap), o.servedAt+getOverdueDelay(s.requestCount))
+	}
+	return isNew
+}
+
+// chargeObservation adds a request to the provider's budget, and reads the gap that the budget allows.
+func (p *Peer) chargeObservation(f *feed, previous, record *Record, o *observation, isNew bool) {
+	s, contract := &f.holding.schedule, &f.descriptor.Contract
+	if o.isHeartbeat {
+		return
+	}
+	updateCount := 0.0
+	switch {
+	case record != nil && contract.Timing == TimingSampled:
+		updateCount = 1
+	case isNew && previous != nil && s.checkedAt != 0 && p.now-s.checkedAt < 2*maxPollGap:
+		updateCount = 1
+		// Versions that were overtaken before a poll are updates too, where versions count them.
+		if skipped := record.Version - previous.Version; contract.MinInterval > 0 && skipped > 1 &&
+			skipped <= uint64((p.now-s.checkedAt)/contract.MinInterval)+1 {
+			updateCount = float64(skipped)
+		}
+	}
+	if s.checkedAt != 0 || record == nil {
+		p.chargeRequest(f.provider, updateCount, s.chargedGap)
+	}
+	s.pollGap = p.computePollGap(f.provider)
+}
+
+// announceHolding passes the holder's latest version and schedule to its own subtree and display.
+func (p *Peer) announceHolding(f *feed) {
+	h := f.holding
+	s := &h.schedule
+	if h.proof == nil || s.checkedAt == 0 {
+		if f.record == nil && f.notice.failure != s.failure {
+			f.notice.failure = s.failure
+			p.updateStatus(f)
+		}
+		return
+	}
+	if f.root != nil {
+		h.callLevel = p.computeCallLevel(f)
+	}
+	n := notice{checkedAt: s.checkedAt, leaseAt: s.leaseAt, dueAt: s.dueAt, failure: s.failure, callLevel: h.callLevel}
+	if h.proof.AsOf != 0 {
+		// The fetcher's own reading gives every watcher an independent clock sample.
+		n.checkedAt = h.sampledAt
+	}
+	if latest := h.getLatest(); !h.proof.HasContent && compareRecords(latest, f.record) > 0 {
+		f.record, f.proof = latest, nil
+	}
+	p.acceptUpdate(f, h.proof, n, nil, OriginPeer)
+}
+
+// handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
+func (p *Peer) handleStored(m *routed, r *reader) {
+	version := r.getUvarint()
+	f := p.feeds.getFor(m)
+	if r.hasFailed || f == nil {
+		return
+	}
+	p.host.ReportEvent(Event{Kind: EventStored, Feed: f.id, Version: version})
+	if p.options.Config.Delivery == DeliveryAnnouncePull {
+		p.sendToRoot(f, msgAnnounce, nil, nil)
+	}
+}
+
+func (p *Peer) handleAnnounce(m *routed) {
+	if f := p.feeds.getFor(m); f != nil && f.root != nil && f.holding != nil && compareRecords(f.holding.proof, f.record) >= 0 {
+		if f.isWatched && f.record == f.holding.proof {
+			// The root fetched the version itself and has not forwarded it.
+			f.proof = nil
+		}
+		p.announceHolding(f)
+		p.startRound(f)
+		p.scheduleFeed(f)
+	}
+}

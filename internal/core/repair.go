@@ -1,0 +1,88 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// A parent is tested only when an update is overdue: first by a repeated
+// subscription, which a dead parent does not acknowledge, then by a backup
+// parent, which gets around one that withholds.
+const (
+	initialDeliveryDelay = 800 * time.Millisecond
+	maxDeliveryDelay     = 3 * time.Second
+	overdueMargin        = 250 * time.Millisecond
+	backupDelay          = 900 * time.Millisecond
+	maxRepairInterval    = 8 * time.Second
+	// backupInterval is how long a backup is kept after it was first to deliver.
+	backupInterval   = 15 * time.Second
+	distrustInterval = 60 * time.Second
+)
+
+// scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
+func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
+	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < maxDeliveryDelay {
+		if delay < f.deliveryDelay {
+			f.deliveryDelay += (delay - f.deliveryDelay) / 2
+		} else {
+			f.deliveryDelay += (delay - f.deliveryDelay) / 8
+		}
+	}
+	f.repairCount, f.repairAt = 0, 0
+	if f.parent == nil {
+		return
+	}
+	dueAt := f.notice.dueAt
+	if dueAt == 0 {
+		dueAt = p.now
+	}
+	dueAt = min(dueAt, max(f.notice.leaseAt, p.now)+2*maxRepairInterval)
+	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + overdueMargin
+}
+
+func (p *Peer) repairFeed(f *feed) {
+	f.repairAt = 0
+	if f.parent == nil {
+		return
+	}
+	p.sendSubscribe(f, f.parent)
+	if f.repairCount > 0 && f.sumWeights() > 0 {
+		p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
+	}
+	f.repairAt = p.now + min(backupDelay<<min(f.repairCount, 4), maxRepairInterval)
+	f.repairCount = min(f.repairCount+1, 100)
+}
+
+// selectBackup takes turns among the neighbors closest to the feed. One that is
+// not closer than this peer helps too: it may be a holder, which the fetcher sends to directly.
+func (p *Peer) selectBackup(f *feed) *link {
+	candidates := slices.DeleteFunc(p.listClosest(uint64(f.id), 4), func(r router) bool { return r.link == f.parent || r.isAvoided })
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[(int(max(f.repairCount, 1))-1)%len(candidates)].link
+}
+
+// noteDelivery keeps a backup for as long as it delivers and the parent does not.
+func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
+	switch {
+	case f.backup == nil:
+	case l == f.parent:
+		p.setBackup(f, nil, 0)
+	case isFirst && f.sumWeights() > 0:
+		f.backupUntil = p.now + backupInterval
+	}
+}
+
+// distrustLink routes around a neighbor that sent an invalid record.
+func (p *Peer) distrustLink(f *feed, l *link) {
+	wasTrusted := p.now >= l.distrustedUntil
+	l.distrustedUntil = p.now + distrustInterval
+	if wasTrusted {
+		p.rebuildRouters()
+	}
+	if f.backup == nil && f.sumWeights() > 0 && p.selectNextHop(uint64(f.id), 0) == l {
+		p.setBackup(f, p.selectBackup(f), p.now+backupInterval)
+		p.scheduleFeed(f)
+	}
+}

@@ -1,0 +1,208 @@
+package core
+
+import "slices"
+
+// replica is a neighbor that the root chose as a holder.
+type replica struct {
+	link *link
+	// sent is the last version whose content it was sent.
+	sent *Record
+}
+
+func (p *Peer) isReplicaLink(l *link) bool {
+	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		root := entry.feed.root
+		return root != nil && (root.replicas[0].link == l || root.replicas[1].link == l)
+	})
+}
+
+// selectReplicas chooses the neighbors closest to the feed, each on another
+// device. It reports whether the choice changed.
+func (p *Peer) selectReplicas(f *feed) bool {
+	root := f.root
+	previous := root.replicas
+	root.replicas = [replicaCount]replica{}
+	if p.isBuyingAlone(f) {
+		return false
+	}
+	devices := []uint32{p.options.Device}
+	for _, r := range p.listClosest(uint64(f.id), len(p.table.routers)) {
+		if len(devices) == HolderCount {
+			break
+		}
+		if (r.link.device != 0 && slices.Contains(devices, r.link.device)) || p.now < r.link.distrustedUntil {
+			continue
+		}
+		chosen := replica{link: r.link}
+		if index := slices.IndexFunc(previous[:], func(old replica) bool { return old.link == r.link }); index >= 0 {
+			chosen = previous[index]
+		}
+		root.replicas[len(devices)-1] = chosen
+		devices = append(devices, r.link.device)
+	}
+	return root.replicas != previous
+}
+
+// encodeState writes what another holder needs to take over as the root.
+func (p *Peer) encodeState(w *writer, f *feed) {
+	h := f.holding
+	w.putDescriptor(f.descriptor)
+	h.schedule.encode(w, p.now)
+	w.putDuration(max(p.now-h.sampledAt, 0) % maxContractDuration)
+	w.putByte(h.callLevel)
+	w.putUint32(h.observationIDs[0])
+	w.putByte(byte(len(f.root.members)))
+	for _, m := range f.root.members {
+		w.putUint64(uint64(m.peer))
+		w.putUint64(uint64(m.gateway))
+	}
+}
+
+// replicate sends the root's latest version and state to the replicas.
+func (p *Peer) replicate(f *feed) {
+	h := f.holding
+	if h == nil || h.proof == nil {
+		return
+	}
+	if f.root.replicas[0].link == nil {
+		p.notifyPublisher(f)
+		return
+	}
+	w := writer{bytes: make([]byte, 0, 256)}
+	w.putUint64(uint64(f.id))
+	w.putUint32(toStamp(p.now))
+	p.encodeState(&w, f)
+	latest := h.getLatest()
+	for index := range f.root.replicas {
+		r := &f.root.replicas[index]
+		if r.link == nil {
+			continue
+		}
+		encoded := h.proof.announcement
+		if r.sent != latest {
+			encoded, r.sent = encodeWithContent(h.proof, latest), latest
+		}
+		if encoded = p.rewriteRecord(f.id, encoded); encoded != nil {
+			p.send(r.link, message{kind: msgStore, head: w.bytes, record: encoded})
+		}
+	}
+}
+
+// handOver sends the state of a former root to the new one.
+func (p *Peer) handOver(f *feed) {
+	if h := f.holding; h != nil && h.proof != nil && !f.isPrivate {
+		w := writer{bytes: make([]byte, 0, 256)}
+		p.encodeState(&w, f)
+		p.sendToRoot(f, msgHandover, w.bytes, encodeWithContent(h.proof, h.getLatest()))
+		h.inventoryAt, h.maintainAt = 0, p.now
+	}
+}
+
+func (p *Peer) handleStore(l *link, r *reader) {
+	id, stamp := FeedID(r.getUint64()), min(p.fromStamp(r.getUint32(), l.clockOffset), p.now)
+	if p.role == roleRouter {
+		p.adoptState(id, r, stamp, nil, l)
+	}
+}
+
+// adoptState stores a version and the state that came with it, from the root
+// over the link source, or from a former root. The record is encoded, or else follows the state.
+func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, source *link) {
+	descriptor := r.getBytes()
+	var s schedule
+	s.decode(r, stamp)
+	sampledAt, callLevel, observationID := stamp-r.getDuration(), r.getByte(), r.getUint32()
+	members := make([]member, min(int(r.getByte()), maxShortlistSize))
+	for index := range members {
+		members[index] = member{address: address{PeerID(r.getUint64()), PeerID(r.getUint64())}, isRanked: true}
+	}
+	var sender PeerID
+	if source != nil {
+		encoded, sender = r.bytes, source.peer
+	}
+	if r.hasFailed {
+		return
+	}
+	f := p.openFeed(id, descriptor, false)
+	if f == nil {
+		return
+	}
+	record := p.verifyRecord(f, encoded, sender)
+	if record == nil {
+		return
+	}
+	isFirst := f.holding == nil || p.now-f.holding.activeAt > 4*inventoryInterval
+	h := p.openHolding(f)
+	isAhead := compareRecords(record, h.proof) > 0
+	if record.HasContent {
+		p.storeRecord(f, record, p.now)
+	}
+	if compareRecords(record, h.getLatest()) == 0 {
+		if s.checkedAt != 0 && (isAhead || h.schedule.checkedAt == 0 || (f.root == nil && s.checkedAt >= h.schedule.checkedAt-confirmationSpacing)) {
+			h.proof, h.schedule, h.sampledAt, h.callLevel = record, s, sampledAt, callLevel
+			if !slices.Contains(h.observationIDs[:], observationID) {
+				h.rememberObservation(observationID)
+			}
+			if source == nil || p.options.Config.Delivery == DeliveryStandingPull {
+				p.announceHolding(f)
+			}
+		}
+		if source != nil && record.HasContent {
+			w := writer{}
+			w.putUint64(uint64(id))
+			w.putUvarint(record.Version)
+			p.sendReliable(source, message{kind: msgStoreAck, head: w.bytes})
+		}
+	}
+	h.members = members
+	if isFirst {
+		h.inventoryAt, h.maintainAt = 0, p.now
+	}
+	if source == nil {
+		p.reviewFeed(f)
+		if f.root != nil && len(f.root.members) == 0 {
+			p.inheritMembers(f)
+			p.startRound(f)
+		}
+	}
+	p.scheduleFeed(f)
+}
+
+func (p *Peer) handleStoreAck(l *link, r *reader) {
+	f, version := p.feeds.getPublic(FeedID(r.getUint64())), r.getUvarint()
+	if r.hasFailed || f == nil || f.root == nil || f.holding == nil {
+		return
+	}
+	if index, isFound := f.holding.search(version); isFound {
+		p.noteAcknowledgement(f, index, l.peer)
+	}
+}
+
+// noteAcknowledgement records that a replica holds the version at index, and reports it saved at the third holder.
+func (p *Peer) noteAcknowledgement(f *feed, index int, peer PeerID) {
+	v, replicas := &f.holding.history[index], &f.root.replicas
+	isReplica := func(peer PeerID) bool {
+		return slices.ContainsFunc(replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == peer })
+	}
+	if v.acknowledgers[1] != 0 || v.acknowledgers[0] == peer || !isReplica(peer) {
+		return
+	}
+	if !isReplica(v.acknowledgers[0]) {
+		v.acknowledgers[0] = peer
+	} else if v.acknowledgers[1] = peer; p.now-v.storedAt < savedReportWindow {
+		p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.record.Version, Holders: [...]PeerID{p.id, v.acknowledgers[0], peer}})
+	}
+	if index == len(f.holding.history)-1 && (v.acknowledgers[1] != 0 || replicas[1].link == nil) {
+		p.notifyPublisher(f)
+	}
+}
+
+// notifyPublisher tells the fetcher of the latest version that every available holder has it.
+func (p *Peer) notifyPublisher(f *feed) {
+	if publisher := f.root.publisher; publisher.peer != 0 {
+		f.root.publisher = address{}
+		w := writer{}
+		w.putUvarint(f.holding.proof.Version)
+		p.sendToPeer(publisher, msgStored, f.id, w.bytes, nil)
+	}
+}

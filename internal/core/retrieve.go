@@ -1,0 +1,147 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// GetTimeout is the time after which a Get completes without a record.
+const GetTimeout = 30 * time.Second
+
+const (
+	getRetryInterval = 1500 * time.Millisecond
+	maxPendingGets   = 256
+)
+
+// ErrClosed is returned by a Peer after Close.
+var ErrClosed = errors.New("the peer is closed")
+
+type pendingGet struct {
+	id           RequestID
+	feed         FeedID
+	descriptor   *Descriptor
+	version      uint64
+	attemptCount uint8
+	retryAt      Time
+	expiresAt    Time
+}
+
+// Get asks the holders of a public feed for one version and never pays.
+// Host.CompleteGet is called once, by a later call.
+func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID, error) {
+	if err := descriptor.Validate(); err != nil {
+		return 0, err
+	}
+	if len(p.gets) >= maxPendingGets {
+		return 0, errors.New("the peer already has its limit of " + strconv.Itoa(maxPendingGets) + " pending gets")
+	}
+	if !p.beginCall(now) {
+		return 0, ErrClosed
+	}
+	p.finishCall()
+	p.lastRequestID++
+	get := &pendingGet{
+		id: p.lastRequestID, feed: descriptor.ComputeID(p.options.Namespace), descriptor: descriptor,
+		version: version, expiresAt: p.now + GetTimeout,
+	}
+	p.gets = append(p.gets, get)
+	p.tickAt, p.deadline = p.now, p.now
+	return get.id, nil
+}
+
+// retryGets sends each due attempt. Attempts after the first take random routes and ask every known holder.
+func (p *Peer) retryGets() {
+	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
+		f := p.feeds.get(get.feed)
+		if record := f.findVersion(get.version); record != nil || p.now >= get.expiresAt {
+			p.host.CompleteGet(get.id, record)
+			return true
+		}
+		if p.now >= get.retryAt && (f == nil || !f.isPrivate) && p.join.joinedAt != 0 {
+			w := writer{}
+			w.putUvarint(get.version)
+			m := p.newRouted(msgGet, get.feed, w.bytes)
+			if m.isScattered = get.attemptCount > 0; m.isScattered && p.role != roleRouter {
+				m.origin = p.getAddress(p.random.Uint64())
+			}
+			p.forwardRouted(m)
+			get.attemptCount++
+			get.retryAt = p.now + getRetryInterval
+		}
+		return false
+	})
+}
+
+// findVersion returns the stored or relayed record of version, or nil. f may be nil.
+func (f *feed) findVersion(version uint64) *Record {
+	if f == nil {
+		return nil
+	}
+	if f.record != nil && f.record.Version == version {
+		return f.record
+	}
+	if f.holding != nil {
+		if index, isFound := f.holding.search(version); isFound {
+			return f.holding.history[index].record
+		}
+	}
+	return nil
+}
+
+func (p *Peer) answerGet(m *routed) bool {
+	r := reader{bytes: m.payload}
+	record := p.feeds.getPublic(m.feed).findVersion(r.getUvarint())
+	if r.hasFailed || record == nil {
+		return false
+	}
+	reply := p.newReply(m, msgGot, nil)
+	reply.record, reply.isScattered = record.Encoded, m.isScattered
+	p.forwardRouted(reply)
+	return true
+}
+
+// answerFirstGet lets a peer on the route answer. A retry travels on, in case that answer was withheld.
+func (p *Peer) answerFirstGet(m *routed) bool { return !m.isScattered && p.answerGet(m) }
+
+func (p *Peer) handleGet(m *routed, _ *reader) {
+	isAnswered := p.answerGet(m)
+	f := p.feeds.getPublic(m.feed)
+	if m.mode != routeToKey || (isAnswered && !m.isScattered) {
+		return
+	}
+	var holders []address
+	if f != nil && f.root != nil {
+		for _, k := range f.root.holders {
+			holders = append(holders, k.address)
+		}
+	}
+	// A new root has not heard from the holders yet; they are most likely its neighbors.
+	for _, r := range p.listClosest(uint64(m.feed), replicaCount) {
+		if neighbor := (address{r.peer, r.peer}); !slices.Contains(holders, neighbor) {
+			holders = append(holders, neighbor)
+		}
+	}
+	if isAnswered && len(holders) > 0 {
+		holders = holders[p.drawIndex(len(holders)):][:1]
+	}
+	for _, holder := range holders {
+		forwarded := *m
+		p.forwardRouted(forwarded.addressTo(holder))
+	}
+}
+
+func (p *Peer) handleGot(m *routed, _ *reader) {
+	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
+		if get.feed != m.feed {
+			return false
+		}
+		record, err := p.options.VerifyRecord(get.feed, get.descriptor, m.record)
+		isFound := err == nil && record.HasContent && record.Version == get.version && !p.isBanned(record.Signer)
+		if isFound {
+			p.host.CompleteGet(get.id, record)
+		}
+		return isFound
+	})
+}

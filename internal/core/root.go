@@ -1,0 +1,193 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// rootProbeCount lookups through distant neighbors must find no closer router before a root starts rounds.
+	rootProbeCount    = 2
+	rootProbeRetry    = 600 * time.Millisecond
+	rootProbeInterval = 20 * time.Second
+	// callInterval is the time after which an unanswered call widens its threshold.
+	callInterval    = 900 * time.Millisecond
+	maxCallInterval = 5 * time.Second
+)
+
+// rootState is kept by the router closest to a feed. The root holds the feed,
+// roots its tree and echoes its shortlist.
+type rootState struct {
+	actAt Time
+	// confirmationCount counts the consecutive probes that found no closer router.
+	confirmationCount int
+	probeAt           Time
+	probeCount        uint8
+	replicas          [replicaCount]replica
+	holders           []knownHolder
+	// publisher waits to hear that its version is stored.
+	publisher address
+	// callAt is the time of the next separate call; callCount counts the calls since the last registration.
+	callAt    Time
+	callCount int
+	shortlist
+}
+
+// updateRootRole makes the peer f's root or ends that, and otherwise reacts to a changed table.
+func (p *Peer) updateRootRole(f *feed, isRoot bool) {
+	switch {
+	case !isRoot && f.root != nil:
+		p.handOver(f)
+		f.root, p.feeds.hasIdle = nil, true
+	case isRoot && f.root == nil:
+		f.root = &rootState{}
+		f.root.roundID = uint32(p.random.Uint64())
+		p.inheritRecord(f)
+		p.inheritMembers(f)
+		fallthrough
+	case isRoot:
+		if p.selectReplicas(f) {
+			p.replicate(f)
+		}
+		p.removeFailedMembers(f)
+		f.root.actAt = p.now
+	}
+}
+
+// inheritRecord lets a new root continue from what it received as a subscriber.
+func (p *Peer) inheritRecord(f *feed) {
+	if f.proof == nil || (f.holding != nil && compareRecords(f.record, f.holding.proof) <= 0) {
+		return
+	}
+	h := p.openHolding(f)
+	p.storeRecord(f, f.record, p.now)
+	h.schedule.dueAt = f.notice.dueAt
+}
+
+func (p *Peer) isConfirmedRoot(f *feed) bool {
+	return p.isBuyingAlone(f) || (p.mayPay() && (len(p.table.routers) == 0 || f.root.confirmationCount >= rootProbeCount))
+}
+
+// handleRootProbe counts the answer to a lookup of the feed that avoided this peer.
+func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
+	f := p.feeds.getPublic(id)
+	if f == nil || f.root == nil {
+		return
+	}
+	root := f.root
+	if !isClosest {
+		root.confirmationCount = 0
+		root.probeAt = min(root.probeAt, p.now+rootProbeRetry)
+	} else if root.confirmationCount++; root.confirmationCount == rootProbeCount {
+		root.probeAt, root.probeCount = p.now+p.addJitter(rootProbeInterval), 0
+	}
+	root.actAt = p.now
+	p.scheduleFeed(f)
+}
+
+func (p *Peer) runRootTimer(f *feed) {
+	root := f.root
+	root.actAt = never
+	if f.sumWeights() == 0 && len(root.members) == 0 {
+		return
+	}
+	if p.now >= root.probeAt && !p.isBuyingAlone(f) {
+		root.probeAt = p.now + p.addJitter(rootProbeInterval)
+		for range max(1, rootProbeCount-root.confirmationCount) {
+			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
+		}
+		if root.confirmationCount < rootProbeCount {
+			root.probeAt = p.now + min(rootProbeRetry*time.Duration(2+root.probeCount/2), maxCallInterval)
+			root.probeCount = min(root.probeCount+1, 100)
+		}
+	}
+	if !p.isBuyingAlone(f) {
+		root.actAt = root.probeAt
+	}
+	if !p.isConfirmedRoot(f) {
+		root.actAt = min(root.actAt, p.now+tickInterval)
+		return
+	}
+	p.runShortlist(f)
+	if p.needsCall(f) {
+		if p.now >= root.callAt {
+			level := p.computeCallLevel(f)
+			root.callAt = p.now + min(callInterval*time.Duration(1+root.callCount/4), maxCallInterval)
+			p.spreadCall(f, level, p.getFailure(f))
+		}
+		root.actAt = min(root.actAt, root.callAt)
+	}
+}
+
+func (p *Peer) getFailure(f *feed) Status {
+	if f.holding == nil {
+		return StatusLive
+	}
+	return f.holding.schedule.failure
+}
+
+// needsCall reports whether no update will carry the call for volunteers.
+func (p *Peer) needsCall(f *feed) bool {
+	if f.sumWeights() == 0 {
+		return false
+	}
+	if p.options.Config.Election != ElectionOpen {
+		return len(f.root.members) == 0
+	}
+	// Watchers of an open election run their own timers once they have a version.
+	if f.holding != nil && p.now < f.holding.schedule.dueAt {
+		f.root.callAt = f.holding.schedule.dueAt
+	}
+	return f.holding == nil || f.holding.schedule.checkedAt == 0
+}
+
+// computeCallLevel returns the threshold at which the expected number of
+// volunteers fills the vacancies. Each unanswered call widens it fourfold.
+func (p *Peer) computeCallLevel(f *feed) uint8 {
+	root, weight := f.root, f.sumWeights()
+	watcherCount := p.distortEstimate(float64(max(weight, 1)))
+	if p.options.Config.Election == ElectionOpen {
+		return encodeThreshold(openWinnerCount / watcherCount)
+	}
+	vacancyCount := min(maxShortlistSize, int(weight)) - len(root.members)
+	if p.options.Config.Election == ElectionClaims {
+		vacancyCount = maxShortlistSize - 2
+	}
+	if vacancyCount <= 0 {
+		return 0
+	}
+	threshold := 1.5 * float64(vacancyCount) / watcherCount * float64(uint64(1)<<min(2*root.callCount, 40))
+	if weight <= maxShortlistSize {
+		// Every watcher is needed, reluctant ones too.
+		threshold = maxThreshold
+	}
+	root.callCount++
+	return encodeThreshold(threshold)
+}
+
+// spreadCall sends a call for volunteers down the tree, separately from any update.
+func (p *Peer) spreadCall(f *feed, level uint8, failure Status) {
+	w := writer{}
+	w.putUint64(uint64(f.id))
+	w.putRaw([]byte{level, byte(failure)})
+	for _, c := range f.children {
+		if c.weight > 0 && c.link.isUsable() {
+			p.sendReliable(c.link, message{kind: msgCall, head: w.bytes})
+		}
+	}
+	if f.record == nil && f.notice.failure != failure {
+		f.notice.failure = failure
+		p.updateStatus(f)
+	}
+	if level != 0 {
+		p.considerVolunteering(f, level, p.now)
+	}
+}
+
+func (p *Peer) handleCall(l *link, r *reader) {
+	f, level, failure := p.feeds.getPublic(FeedID(r.getUint64())), r.getByte(), r.getFailure()
+	if !r.hasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+		p.spreadCall(f, level, failure)
+		p.scheduleFeed(f)
+	}
+}

@@ -1,0 +1,245 @@
+package core
+
+import "slices"
+
+const maxHops = 24
+
+type routeMode uint8
+
+const (
+	// routeToKey ends at the router closest to the key.
+	routeToKey routeMode = iota
+	// routeToPeer travels toward the key, which is the target's gateway, until a neighbor is the target.
+	routeToPeer
+	// routeAlongPath follows the path, whose last element is the target.
+	routeAlongPath
+)
+
+// address reaches a peer: a router is its own gateway, and a leaf names one of its routers.
+type address struct{ peer, gateway PeerID }
+
+// routed is a message that travels over several links, acknowledged on each.
+type routed struct {
+	kind messageType
+	mode routeMode
+	// isScattered picks a random closer neighbor at each hop, so that a retry takes another route.
+	isScattered bool
+	// isLocal marks a message that never left this peer.
+	isLocal  bool
+	hopCount uint8
+	key      uint64
+	target   PeerID
+	origin   address
+	feed     FeedID
+	// stamp is when the origin sent the message, converted to each peer's clock.
+	// Times in the payload are relative to it.
+	stamp Time
+	// path is the whole route for routeAlongPath, and the route so far for msgFind.
+	path    []PeerID
+	payload []byte
+	record  []byte
+}
+
+func (m *routed) encode() message {
+	w := writer{bytes: make([]byte, 0, 56+8*len(m.path)+len(m.payload))}
+	hasGateway, hasKey := m.origin.gateway != m.origin.peer, m.key != uint64(m.feed)
+	w.putByte(byte(m.mode))
+	w.putFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0)
+	w.putByte(m.hopCount)
+	w.putUint32(toStamp(m.stamp))
+	w.putUint64(uint64(m.origin.peer))
+	for _, field := range [...]struct {
+		isPresent bool
+		value     uint64
+	}{{hasGateway, uint64(m.origin.gateway)}, {m.feed != 0, uint64(m.feed)}, {hasKey, m.key}, {m.target != 0, uint64(m.target)}} {
+		if field.isPresent {
+			w.putUint64(field.value)
+		}
+	}
+	w.putPeers(m.path)
+	w.putBytes(m.payload)
+	return message{kind: m.kind, head: w.bytes, record: m.record}
+}
+
+// decodeRouted returns a message that owns its memory, or nil if r is malformed.
+func (p *Peer) decodeRouted(kind messageType, r *reader, clockOffset uint32) *routed {
+	r.bytes = slices.Clone(r.bytes)
+	m := &routed{kind: kind, mode: routeMode(r.getByte())}
+	var hasGateway, hasKey, hasTarget, hasFeed bool
+	r.getFlags(&m.isScattered, &hasGateway, &hasKey, &hasTarget, &hasFeed)
+	m.hopCount = r.getByte()
+	m.stamp = min(p.fromStamp(r.getUint32(), clockOffset), p.now)
+	m.origin.peer = PeerID(r.getUint64())
+	getOptional := func(isPresent bool, fallback uint64) uint64 {
+		if isPresent {
+			return r.getUint64()
+		}
+		return fallback
+	}
+	m.origin.gateway = PeerID(getOptional(hasGateway, uint64(m.origin.peer)))
+	m.feed = FeedID(getOptional(hasFeed, 0))
+	m.key = getOptional(hasKey, uint64(m.feed))
+	m.target = PeerID(getOptional(hasTarget, 0))
+	m.path = r.getPeers(maxHops + 4)
+	m.payload = r.getBytes()
+	m.record = r.bytes
+	if r.hasFailed || m.mode > routeAlongPath || m.origin.peer == 0 || (m.mode == routeAlongPath && len(m.path) == 0) {
+		return nil
+	}
+	return m
+}
+
+// getAddress returns this peer's address, with a gateway close to key if it needs one.
+func (p *Peer) getAddress(key uint64) address {
+	if p.role != roleRouter {
+		if gateway := p.selectNextHop(key, 0); gateway != nil {
+			return address{p.id, gateway.peer}
+		}
+	}
+	return address{p.id, p.id}
+}
+
+func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {
+	return &routed{
+		kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)),
+		stamp: p.now, payload: payload, isLocal: true,
+	}
+}
+
+// sendToRoot sends a message to the root of f, which is this peer if it buys f alone.
+func (p *Peer) sendToRoot(f *feed, kind messageType, payload, record []byte) {
+	m := p.newRouted(kind, f.id, payload)
+	m.record = record
+	if p.isBuyingAlone(f) {
+		p.loopback = append(p.loopback, m)
+	} else {
+		p.forwardRouted(m)
+	}
+}
+
+func (p *Peer) sendToPeer(to address, kind messageType, feed FeedID, payload, record []byte) {
+	m := p.newRouted(kind, feed, payload)
+	m.record = record
+	p.forwardRouted(m.addressTo(to))
+}
+
+func (m *routed) addressTo(to address) *routed {
+	m.mode, m.target, m.key = routeToPeer, to.peer, uint64(to.gateway)
+	return m
+}
+
+// newReply returns a message back to the origin of request, on the reverse path if it has one.
+func (p *Peer) newReply(request *routed, kind messageType, payload []byte) *routed {
+	m := p.newRouted(kind, request.feed, payload)
+	if len(request.path) == 0 {
+		return m.addressTo(request.origin)
+	}
+	m.mode, m.path = routeAlongPath, slices.Clone(request.path)
+	if m.path[len(m.path)-1] != p.id {
+		m.path = append(m.path, p.id)
+	}
+	slices.Reverse(m.path)
+	return m
+}
+
+func (p *Peer) receiveRouted(m *routed) {
+	switch {
+	case m.kind == msgFind && m.mode == routeToKey && p.answerFind(m, false):
+	case m.kind == msgGet && m.mode == routeToKey && p.answerFirstGet(m):
+	default:
+		p.forwardRouted(m)
+	}
+}
+
+// forwardRouted sends m one hop further, or queues it for delivery if it ends here.
+func (p *Peer) forwardRouted(m *routed) {
+	next, isDestination := p.selectRoute(m)
+	if isDestination {
+		p.loopback = append(p.loopback, m)
+	} else if next != nil {
+		p.sendRoutedOver(next, m)
+	}
+}
+
+func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
+	switch m.mode {
+	case routeAlongPath:
+		if m.path[len(m.path)-1] == p.id {
+			return nil, true
+		}
+		for index := len(m.path) - 1; index >= 0 && m.path[index] != p.id; index-- {
+			if l := p.links.getUsable(m.path[index]); l != nil {
+				return l, false
+			}
+		}
+		return nil, false
+	case routeToPeer:
+		if m.target == p.id {
+			return nil, true
+		}
+		if l := p.links.getUsable(m.target); l != nil {
+			return l, false
+		}
+	}
+	var excluded PeerID
+	if m.kind == msgFind {
+		excluded = m.origin.peer
+	}
+	if m.isScattered {
+		next = p.selectRandomCloser(m.key)
+	} else {
+		next = p.selectNextHop(m.key, excluded)
+	}
+	return next, next == nil && m.mode == routeToKey && p.role == roleRouter
+}
+
+func (p *Peer) sendRoutedOver(l *link, m *routed) {
+	if m.hopCount >= maxHops {
+		return
+	}
+	hop := *m
+	hop.hopCount++
+	if m.kind == msgFind && m.mode == routeToKey && !slices.Contains(m.path, p.id) {
+		hop.path = append(slices.Clip(m.path), p.id)
+	}
+	if len(m.record) > 0 {
+		if hop.record = p.rewriteRecord(m.feed, m.record); hop.record == nil {
+			return
+		}
+	}
+	if m.kind == msgCopy {
+		p.queueBulk(l, hop.encode(), 0)
+	} else {
+		p.send(l, hop.encode())
+	}
+}
+
+// rerouteUnacknowledged sends the routed messages that wait on a failing link another way.
+func (p *Peer) rerouteUnacknowledged(l *link) {
+	var messages []*routed
+	for index := range p.transport.unacknowledged {
+		packet := &p.transport.unacknowledged[index]
+		if packet.link != l || packet.kind < msgFind || packet.isRerouted {
+			continue
+		}
+		m := p.decodeRouted(packet.kind, &reader{bytes: slices.Concat(packet.head, packet.record)}, 0)
+		if m == nil {
+			continue
+		}
+		if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
+			packet.isRerouted = true
+			messages = append(messages, m)
+		}
+	}
+	for _, m := range messages {
+		p.forwardRouted(m)
+	}
+}
+
+// rewriteRecord applies Faults.RewriteRecord to an outgoing record.
+func (p *Peer) rewriteRecord(feed FeedID, encoded []byte) []byte {
+	if p.faults.RewriteRecord == nil {
+		return encoded
+	}
+	return p.faults.RewriteRecord(feed, encoded)
+}

@@ -1,0 +1,253 @@
+package core
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// dueMargin delays a timed request past the latest publish time, to cover clock error.
+	dueMargin = 30 * time.Millisecond
+	// periodTolerance is how much two intervals may differ and still show a period.
+	periodTolerance = 120 * time.Millisecond
+	// heartbeatInterval is the expected time between a long poll's heartbeats.
+	heartbeatInterval = 2 * time.Second
+	maxFailureBackoff = 10 * time.Second
+	maxRetryAfter     = 10 * time.Minute
+	defaultLead       = 100 * time.Millisecond
+)
+
+// getOverdueDelay returns the wait after the given number of requests has
+// returned one version that should have been replaced. The delays keep any 10
+// minutes within 7 such requests, one under the promise.
+func getOverdueDelay(requestCount uint8) time.Duration {
+	delays := [...]time.Duration{200, 200, 350, 1500, 8000, 30000, 90000, 240000, 240000, 100000}
+	return delays[min(int(requestCount), len(delays)-1)] * time.Millisecond
+}
+
+// observation is the outcome of one request, in the local clock.
+type observation struct {
+	id          uint32
+	outcome     Outcome
+	isHeartbeat bool
+	// The provider answered between sentAt and servedAt, most likely at servedAt.
+	sentAt, servedAt Time
+	retryAfter       time.Duration
+	// lead is the fetcher's one-way delay to the provider, or zero if unknown.
+	lead time.Duration
+}
+
+// schedule decides when a feed's next request is due, and how long its version
+// is certain to be current. It is a function of the contract and the observations,
+// and every holder computes it.
+type schedule struct {
+	checkedAt Time // Zero before the first observation.
+	// The current version was published between publishedAfter and publishedBefore.
+	publishedAfter, publishedBefore Time
+	leaseAt, dueAt                  Time
+	// It was published between minDelay and maxDelay after its nominal time.
+	minDelay, maxDelay time.Duration
+	// learnedPeriod times requests, but is never evidence of freshness.
+	lastInterval, learnedPeriod time.Duration
+	// pollGap is the budgeted gap; chargedGap is that gap if it set dueAt, and otherwise zero.
+	pollGap, chargedGap time.Duration
+	lead                time.Duration
+	requestCount        uint8 // Responses with the current version.
+	failureCount        uint8
+	failure             Status
+	isPolling           bool // A long poll is open.
+	serial              uint32
+}
+
+func (s *schedule) listTimes() [5]*Time {
+	return [...]*Time{&s.checkedAt, &s.publishedAfter, &s.publishedBefore, &s.leaseAt, &s.dueAt}
+}
+
+func (s *schedule) listDurations() [7]*time.Duration {
+	return [...]*time.Duration{&s.minDelay, &s.maxDelay, &s.lastInterval, &s.learnedPeriod, &s.pollGap, &s.chargedGap, &s.lead}
+}
+
+func (s *schedule) encode(w *writer, stamp Time) {
+	for _, t := range s.listTimes() {
+		w.putDuration(*t - stamp)
+	}
+	for _, duration := range s.listDurations() {
+		w.putDuration(*duration)
+	}
+	w.putRaw([]byte{s.requestCount, s.failureCount, byte(s.failure)})
+	w.putFlags(s.isPolling, s.checkedAt != 0)
+	w.putUint32(s.serial)
+}
+
+func (s *schedule) decode(r *reader, stamp Time) {
+	for _, t := range s.listTimes() {
+		*t = stamp + r.getDuration()
+	}
+	for _, duration := range s.listDurations() {
+		*duration = max(r.getDuration(), 0)
+	}
+	s.requestCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getFailure()
+	var isChecked bool
+	if r.getFlags(&s.isPolling, &isChecked); !isChecked {
+		s.checkedAt = 0
+	}
+	s.serial = r.getUint32()
+}
+
+// observeFailure backs the whole feed off. jitter is a fraction in [0, 1) that all holders share.
+func (s *schedule) observeFailure(o *observation, jitter float64) {
+	s.failure = [...]Status{StatusProviderThrottled, StatusProviderFailed, StatusProviderRejected}[o.outcome-OutcomeThrottled]
+	delay := min(time.Second<<min(s.failureCount, 8), maxFailureBackoff)
+	if s.failureCount == 0 && o.outcome == OutcomeFailed {
+		delay = 400 * time.Millisecond
+	}
+	if o.outcome == OutcomeRejected {
+		delay = min(time.Second<<min(s.failureCount, 8), 6*maxFailureBackoff)
+	}
+	delay = time.Duration(float64(delay) * (0.6 + 0.8*jitter))
+	s.failureCount = min(s.failureCount+1, 100)
+	s.dueAt = o.servedAt + max(delay, min(o.retryAfter, maxRetryAfter)+time.Duration(jitter*float64(time.Second))*min(o.retryAfter, 1))
+	s.chargedGap, s.isPolling = 0, false
+}
+
+// observeVersion narrows down when record, which follows previous, was published.
+// clock is nil where the provider reports no time.
+func (s *schedule) observeVersion(contract *Contract, previous, record *Record, o *observation, clock *providerClock) {
+	hasPrevious := previous != nil && s.checkedAt != 0
+	var interval time.Duration
+	if hasPrevious && previous.PublishedAt != 0 && record.PublishedAt > previous.PublishedAt {
+		interval = time.Duration(record.PublishedAt-previous.PublishedAt) * time.Millisecond
+	}
+	after, before := s.checkedAt, o.servedAt
+	if !hasPrevious {
+		after = o.sentAt - cmp.Or(contract.Period+contract.Jitter, contract.MaxInterval, maxContractDuration)
+	}
+	switch {
+	case clock != nil && record.PublishedAt != 0:
+		after = min(clock.toLocal(record.PublishedAt), o.servedAt)
+		before = after
+	case interval != 0:
+		// The bounds carry over, widened by the drift of two clocks.
+		drift := interval / 5000
+		carriedAfter, carriedBefore := max(after, s.publishedAfter+interval-drift), min(before, s.publishedBefore+interval+drift)
+		if carriedAfter <= carriedBefore+contract.Jitter+periodTolerance {
+			after, before = carriedAfter, carriedBefore
+		}
+	case hasPrevious && contract.Timing == TimingDeclared:
+		after = max(after, min(s.publishedAfter+contract.Period-contract.Jitter, before))
+	}
+	s.publishedAfter, s.publishedBefore, s.requestCount = after, before, 0
+	s.observeInterval(contract, interval)
+}
+
+// observeInterval learns the period, and where in its jitter the version was published.
+func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
+	minDelay, maxDelay := time.Duration(0), contract.Jitter
+	if contract.Timing == TimingDeclared && interval != 0 {
+		shift := interval - interval.Round(contract.Period)
+		if low, high := max(0, s.minDelay+shift-time.Millisecond), min(contract.Jitter, s.maxDelay+shift+time.Millisecond); low <= high {
+			minDelay, maxDelay = low, high
+		}
+	}
+	s.minDelay, s.maxDelay = minDelay, maxDelay
+	switch {
+	case contract.Timing != TimingNone || interval == 0:
+		s.learnedPeriod = 0
+	case s.learnedPeriod != 0 && (interval-interval.Round(s.learnedPeriod)).Abs() <= periodTolerance:
+		if interval < s.learnedPeriod*3/2 {
+			s.learnedPeriod += (interval - s.learnedPeriod) / 4
+		}
+	case (interval-s.lastInterval).Abs() <= periodTolerance && interval > 2*periodTolerance:
+		s.learnedPeriod = (interval + s.lastInterval) / 2
+	default:
+		s.learnedPeriod = 0
+	}
+	s.lastInterval = interval
+}
+
+// plan sets leaseAt and dueAt after a response with record, the current version.
+func (s *schedule) plan(contract *Contract, record *Record, o *observation) {
+	s.failure, s.failureCount, s.chargedGap, s.isPolling = StatusLive, 0, 0, o.isHeartbeat
+	// The next version is published between earliest and latest.
+	earliest := s.publishedAfter + contract.MinInterval - contract.Jitter
+	latest := s.publishedBefore + cmp.Or(contract.MaxInterval, 3*defaultPollGap) + contract.Jitter
+	isTimed := true
+	switch {
+	case contract.Timing == TimingSampled:
+		s.leaseAt = s.checkedAt + contract.Period
+		s.dueAt = max(s.leaseAt, o.servedAt+contract.Period/2)
+		return
+	case contract.Timing == TimingDeclared:
+		earliest = s.publishedAfter - s.maxDelay + contract.Period
+		latest = s.publishedBefore - s.minDelay + contract.Period + contract.Jitter
+	case contract.Timing == TimingHint && record.NextAt != 0 && cmp.Or(record.PublishedAt, record.AsOf) != 0:
+		after, before, reference := s.publishedAfter, s.publishedBefore, record.PublishedAt
+		if reference == 0 {
+			after, before, reference = s.checkedAt, s.checkedAt, record.AsOf
+		}
+		wait := time.Duration(record.NextAt-reference) * time.Millisecond
+		earliest, latest = after+wait, before+wait+contract.Jitter
+	default:
+		isTimed = false
+	}
+	s.leaseAt = max(s.checkedAt, earliest)
+	switch {
+	case o.isHeartbeat:
+		s.dueAt = o.servedAt + heartbeatInterval
+	case contract.Timing == TimingLongPoll && s.requestCount <= 3:
+		s.dueAt = max(o.servedAt, s.leaseAt-time.Second)
+	case o.servedAt >= latest || s.requestCount >= 5:
+		s.planOverdue(contract, o, latest)
+	case isTimed:
+		s.planTimed(contract, latest)
+	default:
+		s.planPoll(latest)
+	}
+}
+
+// planTimed asks just after the latest publish time. While the phase is
+// uncertain it asks earlier, which halves the uncertainty at the cost of a request.
+func (s *schedule) planTimed(contract *Contract, latest Time) {
+	s.dueAt = latest + dueMargin
+	uncertainty := s.publishedBefore - s.publishedAfter
+	tolerated := max(200*time.Millisecond, contract.Jitter/4)
+	if window := latest - s.leaseAt; uncertainty > tolerated && window > tolerated && (s.requestCount <= 1 || window > freshPollGap/2) {
+		s.dueAt = s.leaseAt + min(window/2, freshPollGap)
+	} else if window > freshPollGap {
+		s.dueAt = s.leaseAt + freshPollGap
+	}
+}
+
+// planPoll asks one budgeted gap into the lease, or at the learned publish time if that comes first.
+func (s *schedule) planPoll(latest Time) {
+	gap := cmp.Or(s.pollGap, defaultPollGap)
+	s.dueAt, s.chargedGap = min(s.leaseAt+gap, latest+dueMargin), gap
+	if s.learnedPeriod == 0 {
+		return
+	}
+	predicted := s.publishedBefore + s.learnedPeriod + periodTolerance*3/4
+	if s.checkedAt >= predicted && s.checkedAt < predicted+periodTolerance {
+		predicted += 3 * periodTolerance
+	}
+	if predicted > s.checkedAt && predicted <= s.dueAt+gap/16 {
+		s.dueAt, s.chargedGap = predicted, 0
+	}
+}
+
+// planOverdue backs off from a version that should have been replaced.
+func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) {
+	delay := getOverdueDelay(s.requestCount)
+	if o.servedAt < latest {
+		// The feed is slow, not late: spread the remaining requests.
+		delay = max(min(delay, latest+dueMargin-o.servedAt), getOverdueDelay(s.requestCount-1))
+	}
+	if contract.Timing == TimingNone && s.requestCount < 4 && o.servedAt > latest+time.Second {
+		delay = max(delay, defaultPollGap)
+	}
+	s.dueAt = o.servedAt + delay
+	if contract.Timing == TimingDeclared && delay > contract.Period/2 {
+		// A skipped slot is followed by a version at the usual phase.
+		s.dueAt = latest + dueMargin + max(contract.Period, (s.dueAt-latest).Round(contract.Period))
+		s.dueAt = max(s.dueAt, o.servedAt+delay/2)
+	}
+}

@@ -1,0 +1,175 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// Each purpose leaves this many links free, so that the essential ones always fit.
+const (
+	reserveEssential = 0
+	reservePinned    = 3
+	reserveSlot      = 6
+	reserveTracker   = 6
+	reserveFind      = 12
+
+	answerTimeout       = 4 * time.Second
+	unreachableInterval = 60 * time.Second
+	maxUnreachablePeers = 32
+	// glareInterval is how long a new link counts as the result of a simultaneous dial.
+	glareInterval = 2 * time.Second
+)
+
+// unreachablePeer refused a link or could not be connected to.
+type unreachablePeer struct {
+	peer  PeerID
+	until Time
+}
+
+func (p *Peer) isUnreachable(peer PeerID) bool {
+	return slices.ContainsFunc(p.table.unreachable, func(u unreachablePeer) bool { return u.peer == peer && p.now < u.until })
+}
+
+// noteFailedDial remembers a peer that could not be linked to. If it is
+// essential, its neighbors are asked again, so that one of them relays.
+func (p *Peer) noteFailedDial(l *link) {
+	if l.setup == nil || l.peer == 0 || !l.isOfferer || l.via != nil {
+		return
+	}
+	d := &p.table.discovery
+	if l.state >= linkConnecting {
+		if len(d.unreachable) == maxUnreachablePeers {
+			d.unreachable = slices.Delete(d.unreachable, 0, 1)
+		}
+		d.unreachable = append(d.unreachable, unreachablePeer{l.peer, p.now + unreachableInterval})
+	}
+	if value, _ := p.rateNeed(l.peer); value == needEssential && !l.isFromTracker {
+		p.askNearRouters()
+	}
+}
+
+// considerPeer links to a router at the end of path if the table needs it.
+func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
+	if p.links.getByPeer(peer) != nil {
+		return
+	}
+	value, _ := p.rateNeed(peer)
+	reserve := reserveSlot
+	if value == needEssential {
+		reserve = reserveEssential
+	}
+	switch {
+	case value == needNone:
+	case !p.isUnreachable(peer) && p.hasLinkCapacity(reserve):
+		m := p.newRouted(msgOffer, 0, nil)
+		m.mode, m.path = routeAlongPath, path
+		p.dial(peer, m, reserve)
+	case value == needEssential && len(path) > 2 && getBucket(p.distanceTo(peer))+3 >= getBucket(p.table.nearDistance):
+		if via := p.links.getUsable(path[len(path)-2]); via != nil {
+			if l := p.openRelayedLink(peer, via); l != nil {
+				l.isOfferer = true
+			}
+		}
+	}
+}
+
+// dial starts a link whose offer travels in signal. reserve is the capacity that the other side must have left.
+func (p *Peer) dial(peer PeerID, signal *routed, reserve int) *link {
+	l := p.addLink(peer, nil)
+	l.isOfferer = true
+	l.setup.offerID, l.setup.signal = uint64(l.id), signal
+	w := newWriter()
+	w.putUvarint(l.setup.offerID)
+	w.putByte(byte(reserve))
+	signal.payload = w.bytes
+	p.host.CreateOffer(l.id)
+	return l
+}
+
+// HandleDescription passes in the local offer or answer of a link.
+func (p *Peer) HandleDescription(now Time, id LinkID, description []byte) {
+	if !p.beginCall(now) {
+		return
+	}
+	if l := p.links.getByID(id); l != nil && l.state == linkDescribing {
+		p.sendDescription(l, description)
+	}
+	p.finishCall()
+}
+
+func (p *Peer) sendDescription(l *link, description []byte) {
+	if len(description) == 0 || len(description) > MaxDescriptionBytes {
+		p.closeLink(l)
+		return
+	}
+	l.state, l.setup.expiresAt = linkConnecting, p.now+connectTimeout+time.Second
+	if l.isOfferer {
+		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.now+answerTimeout
+	}
+	if l.isFromTracker {
+		p.sendTrackerDescription(l, description)
+		return
+	}
+	signal := l.setup.signal
+	l.setup.signal = nil
+	signal.payload = append(signal.payload, description...)
+	p.forwardRouted(signal)
+}
+
+// resolveGlare reports whether a link offered by peer replaces the existing one,
+// and closes that one if so. Of two simultaneous offers, the lower id's survives.
+func (p *Peer) resolveGlare(peer PeerID) bool {
+	existing := p.links.getByPeer(peer)
+	if existing == nil {
+		return true
+	}
+	isSimultaneous := existing.state < linkReady || (existing.via == nil && p.now-existing.heardAt < glareInterval)
+	if isSimultaneous && (!existing.isOfferer || existing.state == linkReady || p.id < peer) {
+		return false
+	}
+	p.closeLink(existing)
+	return true
+}
+
+func (p *Peer) handleOffer(m *routed, r *reader) {
+	offerID, reserve := r.getUvarint(), int(r.getByte())
+	peer := m.origin.peer
+	if r.hasFailed || len(r.bytes) == 0 || len(r.bytes) > MaxDescriptionBytes || peer == p.id || !p.resolveGlare(peer) {
+		return
+	}
+	w := newWriter()
+	w.putUvarint(offerID)
+	answer := p.newReply(m, msgAnswer, w.bytes)
+	if value, _ := p.rateNeed(peer); value == needEssential {
+		reserve = reserveEssential
+	} else {
+		reserve = max(reserve, reservePinned)
+	}
+	if !p.hasLinkCapacity(reserve) || p.role == roleLeaf {
+		p.forwardRouted(answer)
+		return
+	}
+	l := p.addLink(peer, nil)
+	l.setup.signal = answer
+	p.host.AcceptOffer(l.id, r.bytes)
+}
+
+// handleAnswer completes a dial. An answer without a description is a refusal.
+func (p *Peer) handleAnswer(m *routed, r *reader) {
+	offerID := r.getUvarint()
+	l := p.links.getByPeer(m.origin.peer)
+	if r.hasFailed || l == nil || l.state != linkAwaitingAnswer || l.setup.offerID != offerID || len(r.bytes) > MaxDescriptionBytes {
+		return
+	}
+	p.acceptAnswer(l, r.bytes)
+}
+
+func (p *Peer) acceptAnswer(l *link, description []byte) {
+	l.state, l.setup.expiresAt = linkConnecting, p.now+connectTimeout
+	if len(description) == 0 {
+		p.noteFailedDial(l)
+		p.closeLink(l)
+		return
+	}
+	p.host.AcceptAnswer(l.id, description)
+}

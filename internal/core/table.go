@@ -1,0 +1,282 @@
+package core
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// A router keeps one link in each slot, and links to its nearest routers. A
+// slot is a bucket of XOR distance (the position of its leading bit) and the
+// bit after it, so a link fills the same slot at both ends, and one hop
+// corrects three bits on average. A leaf's slots are the quarters of the id space.
+const (
+	slotsPerBucket = 2
+	slotCount      = 64 * slotsPerBucket
+	leafSlotCount  = 4
+	nearCount      = 5
+	maxDistance    = math.MaxUint64
+
+	// maintenanceDelay batches the link changes that arrive together.
+	maintenanceDelay = 100 * time.Millisecond
+)
+
+// router is an entry of the routing table: a ready, responsive link to a router.
+type router struct {
+	peer PeerID
+	link *link
+	// isAvoided marks a suspect or distrusted link.
+	isAvoided bool
+}
+
+type table struct {
+	routers []router // Nearest first.
+	// hasChanged asks for the parent of every feed to be reviewed.
+	hasChanged bool
+	maintainAt Time
+	// nearDistance is the distance of the last of the nearCount nearest routers.
+	nearDistance uint64
+	promotedAt   Time
+	discovery
+}
+
+func (p *Peer) distanceTo(peer PeerID) uint64 { return uint64(p.id ^ peer) }
+
+func getBucket(distance uint64) int { return min(bits.LeadingZeros64(distance), 62) }
+
+func (p *Peer) getSlot(peer PeerID) int {
+	if p.role == roleLeaf {
+		return int(peer >> 62)
+	}
+	distance := p.distanceTo(peer)
+	bucket := getBucket(distance)
+	return bucket*slotsPerBucket + int(distance>>(62-bucket)&1)
+}
+
+// drawSlotKey returns a random key in slot, and the length of the prefix that all its keys share.
+func (p *Peer) drawSlotKey(slot int) (key uint64, prefixBits int) {
+	if p.role == roleLeaf {
+		return uint64(slot)<<62 | p.random.Uint64()>>2, 2
+	}
+	prefixBits = slot/slotsPerBucket + 2
+	return uint64(p.id) ^ uint64(2|slot&1)<<(64-prefixBits) ^ p.random.Uint64()>>prefixBits, prefixBits
+}
+
+func (p *Peer) rebuildRouters() {
+	t := &p.table
+	t.routers = t.routers[:0]
+	for _, l := range p.links.all {
+		if l.isUsable() && l.role == roleRouter {
+			t.routers = append(t.routers, router{l.peer, l, l.health != healthGood || p.now < l.distrustedUntil})
+		}
+	}
+	slices.SortFunc(t.routers, func(a, b router) int { return cmp.Compare(a.peer^p.id, b.peer^p.id) })
+	t.nearDistance = maxDistance
+	if len(t.routers) >= nearCount {
+		t.nearDistance = p.distanceTo(t.routers[nearCount-1].peer)
+	}
+	t.hasChanged = true
+	p.invalidateTable()
+}
+
+func (p *Peer) invalidateTable() {
+	p.table.maintainAt = min(p.table.maintainAt, p.now+maintenanceDelay)
+}
+
+// getProgressLimit returns the distance to key that a next hop must be under.
+// Nothing is routed through a leaf, so any router makes progress for it.
+func (p *Peer) getProgressLimit(key uint64) uint64 {
+	if p.role == roleRouter {
+		return uint64(p.id) ^ key
+	}
+	return maxDistance
+}
+
+// selectNextHop returns the neighbor closest to key among those that make
+// progress, preferring links that are not avoided, or nil.
+func (p *Peer) selectNextHop(key uint64, excluded PeerID) *link {
+	limit := p.getProgressLimit(key)
+	var best, bestAvoided *link
+	distance, avoidedDistance := limit, limit
+	for _, r := range p.table.routers {
+		switch d := uint64(r.peer) ^ key; {
+		case r.peer == excluded:
+		case !r.isAvoided && d < distance:
+			best, distance = r.link, d
+		case r.isAvoided && d < avoidedDistance:
+			bestAvoided, avoidedDistance = r.link, d
+		}
+	}
+	return cmp.Or(best, bestAvoided)
+}
+
+// listClosest returns up to count routers, closest to key first, whether or not they make progress.
+func (p *Peer) listClosest(key uint64, count int) []router {
+	routers := slices.Clone(p.table.routers)
+	slices.SortFunc(routers, func(a, b router) int { return cmp.Compare(uint64(a.peer)^key, uint64(b.peer)^key) })
+	return routers[:min(count, len(routers))]
+}
+
+// selectRandomCloser returns one of the three best next hops, or nil.
+func (p *Peer) selectRandomCloser(key uint64) *link {
+	limit := p.getProgressLimit(key)
+	closer := slices.DeleteFunc(p.listClosest(key, 3), func(r router) bool { return uint64(r.peer)^key >= limit || r.isAvoided })
+	if len(closer) == 0 {
+		return p.selectNextHop(key, 0)
+	}
+	return closer[p.drawIndex(len(closer))].link
+}
+
+// selectRandomRouter returns a random neighbor among the farther half, or nil.
+func (p *Peer) selectRandomRouter() *link {
+	routers := p.table.routers
+	if len(routers) == 0 {
+		return nil
+	}
+	return routers[len(routers)-1-p.drawIndex((len(routers)+1)/2)].link
+}
+
+// fillsSlot reports whether l is, or is about to be, a working link to a router.
+func (l *link) fillsSlot() bool {
+	if l.state < linkReady {
+		return l.peer != 0 && l.isOfferer
+	}
+	return l.role != roleLeaf && l.health < healthUnresponsive
+}
+
+// need is how much a link to some peer would add to the table.
+type need uint8
+
+const (
+	needNone need = iota
+	// needSlot: the link would shorten routes.
+	needSlot
+	// needEssential: without the link, routes could end at the wrong peer.
+	needEssential
+)
+
+// rateNeed returns the need for a link to peer, and the number of other links in its slot.
+func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
+	slot, distance := p.getSlot(peer), p.distanceTo(peer)
+	bucketLinkCount, nearerCount := 0, 0
+	for index, other := range p.links.peers {
+		otherSlot := p.getSlot(other)
+		isNearer := p.distanceTo(other) < distance
+		if other == peer || (otherSlot/slotsPerBucket != slot/slotsPerBucket && (!isNearer || nearerCount >= nearCount)) {
+			continue
+		}
+		if !p.links.all[index].fillsSlot() {
+			continue
+		}
+		if otherSlot == slot {
+			slotLinkCount++
+		}
+		if otherSlot/slotsPerBucket == slot/slotsPerBucket {
+			bucketLinkCount++
+		}
+		if isNearer {
+			nearerCount++
+		}
+	}
+	switch {
+	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < nearCount):
+		return needEssential, slotLinkCount
+	case slotLinkCount == 0:
+		return needSlot, 0
+	}
+	return needNone, slotLinkCount
+}
+
+// maintainTable releases spare links, seeks missing ones and updates the role.
+func (p *Peer) maintainTable() {
+	p.table.maintainAt = p.now + p.addJitter(10*time.Second)
+	if p.join.joinedAt == 0 {
+		return
+	}
+	for _, r := range p.table.routers {
+		if r.isAvoided && r.link.health == healthGood && p.now >= r.link.distrustedUntil {
+			p.rebuildRouters()
+			break
+		}
+	}
+	p.releaseSpareLinks()
+	isComplete := p.seekLinks()
+	p.updateRole(isComplete)
+}
+
+// releaseSpareLinks tells each router whether this peer needs the link to it,
+// and closes the links that neither side needs. In each slot the link to keep
+// is one that the other side needs too, and then the oldest.
+func (p *Peer) releaseSpareLinks() {
+	if p.role == roleJoining {
+		return
+	}
+	var keepers [slotCount]*link
+	getRank := func(l *link) int {
+		rank := 0
+		if l.via == nil {
+			rank += 2
+		}
+		if !l.isRemoteSpare {
+			rank++
+		}
+		return rank
+	}
+	for _, l := range p.links.all {
+		if l.isUsable() && l.role == roleRouter {
+			if keeper := &keepers[p.getSlot(l.peer)]; *keeper == nil || getRank(l) > getRank(*keeper) {
+				*keeper = l
+			}
+		}
+	}
+	var released []*link
+	for _, r := range p.table.routers {
+		l := r.link
+		isNear := p.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance
+		isRelay := len(p.links.all) > p.links.directCount && slices.ContainsFunc(p.links.all, func(other *link) bool { return other.via == l })
+		isSpare := keepers[p.getSlot(l.peer)] != l && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isReplicaLink(l)
+		if isSpare && (l.isRemoteSpare || p.role == roleLeaf) {
+			released = append(released, l)
+		} else if isSpare != l.isSpare {
+			l.isSpare = isSpare
+			p.sendHello(l)
+		}
+	}
+	for _, l := range released {
+		p.closeLink(l)
+	}
+}
+
+// updateRole makes the peer a router once its table is complete. A mobile leaf
+// that too few routers accept starts to build a table itself.
+func (p *Peer) updateRole(isTableComplete bool) {
+	age := p.now - p.join.joinedAt
+	switch {
+	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 8*time.Second):
+		p.setRole(roleRouter)
+	case p.role == roleJoining:
+		p.table.maintainAt = min(p.table.maintainAt, p.now+time.Second)
+	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
+		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
+		p.setRole(roleJoining)
+		p.table.discovery = discovery{}
+		p.join.joinedAt = p.now
+	}
+}
+
+func (p *Peer) setRole(value role) {
+	p.role = value
+	p.table.promotedAt = p.now
+	p.table.hasChanged = true
+	p.invalidateTable()
+	for _, l := range p.links.all {
+		if l.state >= linkOpen {
+			p.sendHello(l)
+		}
+	}
+	if value == roleRouter {
+		p.answerHeldOffers()
+	}
+}

@@ -1,0 +1,365 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+)
+
+// A packet is one byte of type and attempt, a 16-bit sequence number and a body.
+// Its acknowledgement repeats both and adds the receiver's clock.
+const (
+	typeMask     = 0x1f
+	attemptShift = 5
+	// attemptUnreliable marks a packet that is not acknowledged.
+	attemptUnreliable = 7
+	headerBytes       = 3
+	relayHeaderBytes  = 9
+	maxBodyBytes      = MaxPacketBytes - headerBytes - relayHeaderBytes
+	// packetOverheadBytes is what IP, UDP, DTLS and SCTP add to a packet.
+	packetOverheadBytes = 78
+
+	initialRoundTrip  = 250 * time.Millisecond
+	minRetryTimeout   = 60 * time.Millisecond
+	unresponsiveAfter = time.Second
+	linkTimeout       = 5 * time.Second
+	// maxOneWayDelay caps the share of a round trip attributed to the outward
+	// path. Queueing then makes converted times earlier, which shortens leases.
+	maxOneWayDelay = 120 * time.Millisecond
+	// byteTime is the assumed uplink: 1 Mbit/s. It only delays retransmissions.
+	byteTime       = 8 * time.Microsecond
+	maxUplinkDelay = 600 * time.Millisecond
+	// maxUnacknowledged bounds the retransmission queue; further packets are sent once.
+	maxUnacknowledged = 2048
+)
+
+// channel is the transport state of one link.
+type channel struct {
+	nextSequence uint16
+	// newestSequence and received are the window that removes duplicates.
+	newestSequence uint16
+	// clockOffset is the neighbor's clock minus this peer's, in wrapping milliseconds.
+	clockOffset uint32
+	received    uint64
+	roundTrip   time.Duration
+	variation   time.Duration
+	// clockRoundTrip is the round trip of the sample behind clockOffset.
+	clockRoundTrip time.Duration
+	clockSampledAt Time
+
+	bulkInFlight, bulkWindow     uint16
+	helloCount, remoteHelloCount uint32
+	assemblies                   []*assembly
+	greeting                     []byte // The estimates in the hello, until the clock offset is known.
+}
+
+// unacknowledged is a reliable packet in flight.
+type unacknowledged struct {
+	link       *link
+	sequence   uint16
+	attempt    uint8
+	isBulk     bool
+	isRerouted bool
+	retryAt    Time
+	// firstSentAt and sentAt are when the first and the last attempt were passed to the driver.
+	firstSentAt, sentAt Time
+	uplinkDelay         time.Duration
+	message
+}
+
+// transport is the reliability state shared by all links.
+type transport struct {
+	deadline       Time
+	unacknowledged []unacknowledged
+	uplinkFreeAt   Time
+	buffer         []byte
+	bulk           []*bulkTransfer
+	bulkInFlight   int
+	bulkWindow     float64
+	assemblyBytes  int
+}
+
+func toStamp(t Time) uint32 { return uint32(t / time.Millisecond) }
+
+// fromStamp converts a stamp of a clock that is offset ahead of this peer's.
+func (p *Peer) fromStamp(stamp, offset uint32) Time {
+	return p.now.Truncate(time.Millisecond) + time.Duration(int32(stamp-offset-toStamp(p.now)))*time.Millisecond
+}
+
+// send transmits m reliably; a message over one packet waits in the bulk queue.
+func (p *Peer) send(l *link, m message) {
+	if m.size() > maxBodyBytes {
+		p.queueBulk(l, m, 0)
+	} else {
+		p.sendReliable(l, m)
+	}
+}
+
+// sendReliable transmits a one-packet message until it is acknowledged, and returns its sequence number.
+func (p *Peer) sendReliable(l *link, m message) uint16 {
+	t := &p.transport
+	l.nextSequence++
+	packet := unacknowledged{link: l, sequence: l.nextSequence, firstSentAt: p.now, message: m}
+	p.transmitAttempt(&packet)
+	if len(t.unacknowledged) < maxUnacknowledged {
+		t.unacknowledged = append(t.unacknowledged, packet)
+		t.deadline = min(t.deadline, packet.retryAt)
+	}
+	return packet.sequence
+}
+
+// sendUnreliable transmits m once. With the sequence number of a reliable
+// packet it is a duplicate that hides one loss.
+func (p *Peer) sendUnreliable(l *link, m message, sequence uint16) {
+	header := [...]byte{byte(m.kind) | attemptUnreliable<<attemptShift, byte(sequence >> 8), byte(sequence)}
+	p.transmit(l, header[:], m.head, m.record)
+}
+
+func (p *Peer) transmitAttempt(packet *unacknowledged) {
+	l := packet.link
+	attempt := min(packet.attempt, attemptUnreliable-1)
+	header := [...]byte{byte(packet.kind) | attempt<<attemptShift, byte(packet.sequence >> 8), byte(packet.sequence)}
+	p.transmit(l, header[:], packet.head, packet.record)
+	timeout := max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
+	if packet.attempt > 2 || packet.isBulk {
+		timeout *= 2
+	}
+	packet.sentAt, packet.uplinkDelay = p.now, p.transport.uplinkFreeAt-p.now
+	packet.retryAt = p.transport.uplinkFreeAt + min(timeout, 2*time.Second)
+}
+
+// transmit passes one packet to the driver, through the relay if l has one.
+func (p *Peer) transmit(l *link, header, head, record []byte) {
+	t := &p.transport
+	packet := t.buffer[:0]
+	if l.via != nil {
+		packet = binary.BigEndian.AppendUint64(append(packet, byte(msgRelay)), uint64(l.peer))
+		l = l.via
+	}
+	packet = append(append(append(packet, header...), head...), record...)
+	t.buffer = packet
+	if l.state == linkClosed {
+		return
+	}
+	cost := float64(len(packet)+packetOverheadBytes) * float64(byteTime) * min(1, initialBulkWindow/t.bulkWindow)
+	t.uplinkFreeAt = min(max(t.uplinkFreeAt, p.now)+time.Duration(cost), p.now+maxUplinkDelay)
+	kind := header[0] & typeMask
+	p.stats.SentBytes += uint64(len(packet))
+	p.stats.SentBytesByMessage[kind] += uint64(len(packet))
+	p.stats.SentPacketsByMessage[kind]++
+	p.host.Send(l.id, packet)
+}
+
+// HandlePacket processes a packet, which is valid only during the call.
+func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
+	if !p.beginCall(now) {
+		return
+	}
+	if l := p.links.getByID(id); l != nil && len(packet) <= MaxPacketBytes {
+		p.stats.ReceivedBytes += uint64(len(packet))
+		if l.state == linkConnecting {
+			p.openLink(l)
+		}
+		if l.state >= linkOpen {
+			p.receivePacket(l, packet)
+		}
+	}
+	p.finishCall()
+}
+
+func (p *Peer) receivePacket(l *link, packet []byte) {
+	if len(packet) == 0 {
+		return
+	}
+	kind, attempt := messageType(packet[0]&typeMask), packet[0]>>attemptShift
+	l.heardAt = p.now
+	p.setHealth(l, healthGood)
+	switch {
+	case kind == msgBye:
+		if l.via == nil {
+			p.host.CloseLink(l.id)
+		}
+		p.removeLink(l)
+	case kind == msgRelay || kind == msgRelayed:
+		p.handleRelay(l, kind, packet)
+	case len(packet) < headerBytes:
+	case kind == msgAck:
+		p.handleAck(l, attempt, &reader{bytes: packet[1:]})
+	case kind == msgHello || l.state == linkReady:
+		if attempt != attemptUnreliable {
+			ack := [7]byte{byte(msgAck) | attempt<<attemptShift, packet[1], packet[2]}
+			binary.BigEndian.PutUint32(ack[headerBytes:], toStamp(p.now))
+			p.transmit(l, ack[:], nil, nil)
+		}
+		if kind != msgPing && l.markReceived(binary.BigEndian.Uint16(packet[1:])) {
+			p.dispatchMessage(l, kind, packet[headerBytes:])
+		}
+	}
+}
+
+// handleRelay forwards a packet of a relayed link, or receives one.
+func (p *Peer) handleRelay(from *link, kind messageType, packet []byte) {
+	if len(packet) <= relayHeaderBytes || from.via != nil || from.state != linkReady {
+		return
+	}
+	peer, inner := PeerID(binary.BigEndian.Uint64(packet[1:])), packet[relayHeaderBytes:]
+	l := p.links.getByPeer(peer)
+	if kind == msgRelay {
+		if l != nil && l.state == linkReady && l.via == nil {
+			header := binary.BigEndian.AppendUint64([]byte{byte(msgRelayed)}, uint64(from.peer))
+			p.transmit(l, header, inner, nil)
+		}
+		return
+	}
+	if messageType(inner[0]&typeMask) == msgHello && (l == nil || l.state < linkOpen) {
+		if l != nil {
+			p.closeLink(l)
+		}
+		l = p.openRelayedLink(peer, from)
+	}
+	if l != nil && l.via != nil {
+		l.via = from
+		p.receivePacket(l, inner)
+	}
+}
+
+// markReceived reports whether sequence is new. A number older than the window
+// counts as new, which is safe because all handlers are idempotent.
+func (c *channel) markReceived(sequence uint16) bool {
+	ahead := int16(sequence - c.newestSequence)
+	if ahead > 0 || c.received == 0 || ahead < -4096 {
+		c.received = c.received<<uint16(ahead) | 1
+		c.newestSequence = sequence
+		return true
+	}
+	bit := uint64(1) << uint16(-ahead)
+	isNew := c.received&bit == 0
+	c.received |= bit
+	return isNew
+}
+
+func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
+	t := &p.transport
+	sequence := uint16(r.getByte())<<8 | uint16(r.getByte())
+	stamp := r.getUint32()
+	index := slices.IndexFunc(t.unacknowledged, func(u unacknowledged) bool { return u.link == l && u.sequence == sequence })
+	if r.hasFailed || index < 0 {
+		return
+	}
+	packet := t.unacknowledged[index]
+	t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1)
+	if packet.retryAt <= t.deadline {
+		t.updateDeadline()
+	}
+	sentAt := packet.firstSentAt
+	if attempt == packet.attempt && attempt < attemptUnreliable-1 {
+		sentAt = packet.sentAt
+	}
+	if packet.isBulk {
+		p.finishBulkPacket(l, p.now-sentAt)
+	}
+	if attempt == 0 || sentAt == packet.sentAt {
+		p.sampleRoundTrip(l, &packet, sentAt, stamp)
+		p.completeLink(l)
+	}
+}
+
+// sampleRoundTrip updates the retransmission timeout and the clock offset. The
+// offset comes from the fastest recent round trip, which had the least queueing.
+func (p *Peer) sampleRoundTrip(l *link, packet *unacknowledged, sentAt Time, remoteStamp uint32) {
+	elapsed := p.now - sentAt
+	if !l.hasClock || elapsed <= l.clockRoundTrip+(p.now-l.clockSampledAt)/2000 {
+		l.clockRoundTrip, l.clockSampledAt = elapsed, p.now
+		l.clockOffset = remoteStamp - toStamp(sentAt+min(elapsed/2, maxOneWayDelay))
+	}
+	sample := max(elapsed-packet.uplinkDelay, min(elapsed, l.clockRoundTrip))
+	if !l.hasClock {
+		l.hasClock, l.roundTrip, l.variation = true, sample, sample/10
+	} else if !packet.isBulk {
+		l.variation += ((sample - l.roundTrip).Abs() - l.variation) / 8
+		l.roundTrip += (sample - l.roundTrip) / 8
+	}
+}
+
+func (t *transport) updateDeadline() {
+	t.deadline = never
+	for index := range t.unacknowledged {
+		t.deadline = min(t.deadline, t.unacknowledged[index].retryAt)
+	}
+}
+
+// retransmitDue resends what timed out, and grades the links that stay silent.
+func (p *Peer) retransmitDue() {
+	t := &p.transport
+	type verdict struct {
+		link    *link
+		silence time.Duration
+	}
+	var verdicts []verdict
+	kept := t.unacknowledged[:0]
+	for _, packet := range t.unacknowledged {
+		l := packet.link
+		if p.now >= packet.retryAt {
+			isSilent := l.heardAt <= packet.firstSentAt || p.now-l.heardAt > unresponsiveAfter
+			if isSilent && packet.attempt > 0 {
+				verdicts = append(verdicts, verdict{l, p.now - max(l.heardAt, packet.firstSentAt)})
+			}
+			if p.now-packet.firstSentAt > 2*linkTimeout {
+				t.releaseBulk(&packet)
+				continue
+			}
+			packet.attempt++
+			p.retransmit(&packet, isSilent)
+		}
+		kept = append(kept, packet)
+	}
+	clear(t.unacknowledged[len(kept):])
+	t.unacknowledged = kept
+	t.updateDeadline()
+	for _, v := range verdicts {
+		switch l := v.link; {
+		case l.state == linkClosed:
+		case v.silence >= linkTimeout:
+			p.closeLink(l)
+		case v.silence >= max(unresponsiveAfter, 3*l.roundTrip):
+			p.setHealth(l, healthUnresponsive)
+		default:
+			p.setHealth(l, max(l.health, healthSuspect))
+		}
+	}
+}
+
+// retransmit resends packet. A silent neighbor also gets a ping, which makes a
+// false suspicion rarer, and an unresponsive one gets only the ping.
+func (p *Peer) retransmit(packet *unacknowledged, isSilent bool) {
+	l := packet.link
+	if l.health == healthUnresponsive && packet.size() > 0 {
+		packet.retryAt = p.now + unresponsiveAfter/2
+	} else {
+		p.transmitAttempt(packet)
+	}
+	if isSilent && l.state == linkReady && !packet.isBulk {
+		header := [...]byte{byte(msgPing), byte(packet.sequence>>8) ^ 0x80, byte(packet.sequence)}
+		p.transmit(l, header[:], nil, nil)
+	}
+}
+
+// discardLink drops what is queued for a closed link.
+func (t *transport) discardLink(l *link) {
+	t.bulkInFlight -= int(l.bulkInFlight)
+	l.bulkInFlight = 0
+	for _, a := range l.assemblies {
+		t.assemblyBytes -= a.size
+	}
+	l.assemblies = nil
+	t.unacknowledged = slices.DeleteFunc(t.unacknowledged, func(u unacknowledged) bool { return u.link == l })
+	t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l })
+}
+
+// discardQueued drops what a pause made obsolete.
+func (t *transport) discardQueued(links []*link) {
+	for _, l := range links {
+		t.discardLink(l)
+	}
+	t.updateDeadline()
+}

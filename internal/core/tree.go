@@ -1,0 +1,196 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// handoverInterval keeps the former parent while the new one starts to deliver.
+	handoverInterval = 1500 * time.Millisecond
+	// weightReportDelay batches the changes of a subtree's size.
+	weightReportDelay = 300 * time.Millisecond
+	maxWeight         = 1 << 24
+)
+
+// child is a neighbor that subscribed through this peer.
+type child struct {
+	link *link
+	// weight estimates the watchers in the child's subtree. It is zero for a backup subscription.
+	weight uint32
+}
+
+// subscription is a peer's position in a feed's tree. The parent of a router is
+// closer to the feed than the router, so the tree has no loop.
+type subscription struct {
+	parent *link
+	// backup is a second parent, kept until backupUntil or until the parent delivers.
+	backup         *link
+	backupUntil    Time
+	children       []child // Heaviest first.
+	reportedWeight uint32
+	repairCount    uint8
+	repairAt       Time
+	reviewAt       Time
+	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
+	deliveryDelay time.Duration
+}
+
+func (f *feed) isCarried() bool { return f.isWatched || len(f.children) > 0 }
+
+// sumWeights returns the gossiped number of watchers in f's subtree.
+func (f *feed) sumWeights() uint32 {
+	var weight uint32
+	if f.isWatched {
+		weight = 1
+	}
+	for _, c := range f.children {
+		weight += c.weight
+	}
+	return min(weight, maxWeight)
+}
+
+// reviewFeed brings f's parent, root role and reported weight in line with the table.
+func (p *Peer) reviewFeed(f *feed) {
+	defer p.scheduleFeed(f)
+	f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link.state == linkClosed })
+	var best *link
+	if !p.isBuyingAlone(f) {
+		best = p.selectNextHop(uint64(f.id), 0)
+	}
+	isRoot := p.isBuyingAlone(f) && f.isWatched || (!f.isPrivate && best == nil && p.role == roleRouter)
+	p.updateRootRole(f, isRoot && (f.isCarried() || f.holding != nil || f.root != nil))
+	if !f.isCarried() {
+		best, f.repairAt, p.feeds.hasIdle = nil, 0, true
+		p.setBackup(f, nil, 0)
+	}
+	if f.backup != nil && (f.backup.state == linkClosed || p.now >= f.backupUntil) {
+		p.setBackup(f, nil, 0)
+	}
+	weight := f.sumWeights()
+	if best != f.parent {
+		p.changeParent(f, best)
+	} else if best != nil && (2*weight > 3*f.reportedWeight || 3*weight < 2*f.reportedWeight) {
+		p.sendSubscribe(f, best)
+	}
+	if f.backup != nil {
+		p.scheduleReview(f, f.backupUntil)
+	}
+}
+
+func (p *Peer) scheduleReview(f *feed, at Time) {
+	if f.reviewAt == 0 || at < f.reviewAt {
+		f.reviewAt = at
+	}
+}
+
+func (p *Peer) changeParent(f *feed, parent *link) {
+	former := f.parent
+	f.parent = parent
+	if parent == f.backup {
+		f.backup = nil
+	}
+	if parent != nil {
+		p.sendSubscribe(f, parent)
+		if f.repairAt == 0 {
+			f.repairAt = p.now + 2*initialDeliveryDelay
+		}
+	}
+	if former == nil || former.state == linkClosed {
+		return
+	}
+	if parent != nil && f.backup == nil {
+		f.backup, f.backupUntil = former, p.now+handoverInterval
+	} else {
+		p.sendUnsubscribe(f.id, former)
+	}
+}
+
+func (p *Peer) setBackup(f *feed, backup *link, until Time) {
+	if f.backup != nil && f.backup != backup && f.backup.state != linkClosed {
+		p.sendUnsubscribe(f.id, f.backup)
+	}
+	f.backup, f.backupUntil = backup, until
+	if backup != nil {
+		p.sendSubscribe(f, backup)
+		p.scheduleReview(f, until)
+	}
+}
+
+// sendSubscribe is the standing pull: it asks l for everything newer than what
+// the peer has, now and from now on. Repeating it tests the parent.
+func (p *Peer) sendSubscribe(f *feed, l *link) {
+	var weight uint32
+	if l == f.parent {
+		weight = f.sumWeights()
+		f.reportedWeight = weight
+	}
+	w := writer{bytes: make([]byte, 0, 128)}
+	w.putUint64(uint64(f.id))
+	w.putUvarint(uint64(weight))
+	w.putFlags(f.record != nil, f.proof != nil)
+	if f.record != nil {
+		w.putUvarint(f.record.Version)
+		w.putUvarint(f.record.Revision)
+		w.putUint32(toStamp(f.notice.checkedAt))
+	}
+	w.putDescriptor(f.descriptor)
+	p.send(l, message{kind: msgSubscribe, head: w.bytes})
+}
+
+func (p *Peer) handleSubscribe(l *link, r *reader) {
+	id, weight := FeedID(r.getUint64()), uint32(r.getCount(maxWeight))
+	var hasRecord, hasProof bool
+	var known Record
+	var checkedAt Time
+	if r.getFlags(&hasRecord, &hasProof); hasRecord {
+		known.Version, known.Revision = r.getUvarint(), r.getUvarint()
+		checkedAt = p.fromStamp(r.getUint32(), l.clockOffset)
+	}
+	descriptor := r.getBytes()
+	if r.hasFailed || p.role != roleRouter {
+		return
+	}
+	f := p.openFeed(id, descriptor, false)
+	if f == nil {
+		return
+	}
+	f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
+	index := slices.IndexFunc(f.children, func(c child) bool { return c.weight < weight })
+	if index < 0 {
+		index = len(f.children)
+	}
+	f.children = slices.Insert(f.children, index, child{l, weight})
+	if f.proof != nil {
+		known.Hash = f.record.Hash
+		order := compareRecords(f.record, &known)
+		if !hasRecord || order > 0 {
+			p.sendUpdate(f, l, p.buildUpdate(f, true))
+		} else if order == 0 && (!hasProof || f.notice.checkedAt > checkedAt+confirmationSpacing) {
+			p.sendUpdate(f, l, p.buildUpdate(f, false))
+		}
+	}
+	p.noteChildChange(f)
+}
+
+func (p *Peer) noteChildChange(f *feed) {
+	if f.parent == nil || f.reportedWeight == 0 || !f.isCarried() {
+		p.reviewFeed(f)
+	} else {
+		p.scheduleReview(f, p.now+weightReportDelay)
+		p.scheduleFeed(f)
+	}
+}
+
+func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
+	w := writer{}
+	w.putUint64(uint64(id))
+	p.sendReliable(l, message{kind: msgUnsubscribe, head: w.bytes})
+}
+
+func (p *Peer) handleUnsubscribe(l *link, r *reader) {
+	if f := p.feeds.getPublic(FeedID(r.getUint64())); f != nil {
+		f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
+		p.noteChildChange(f)
+	}
+}

@@ -1,0 +1,184 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// confirmationSpacing separates two confirmations from two copies of one, whose converted times differ slightly.
+	confirmationSpacing = 150 * time.Millisecond
+	// duplicateWeight is the subtree size from which a one-packet update is sent
+	// twice, so that one lost packet does not delay the whole subtree.
+	duplicateWeight = 8
+)
+
+// notice is the unsigned part of an update, restated by each hop in its own clock.
+type notice struct {
+	// checkedAt is when the provider last showed the version to be current.
+	checkedAt Time
+	// leaseAt is the earliest time at which a newer version can exist. A watcher
+	// uses it only where the provider reports no time.
+	leaseAt Time
+	// dueAt is when the next request reaches the provider, or zero if unknown.
+	dueAt Time
+	// failure is the status after the last request: StatusLive unless it failed.
+	failure Status
+	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
+	callLevel uint8
+}
+
+func (w *writer) putNotice(n *notice) {
+	w.putUint32(toStamp(n.checkedAt))
+	w.putDuration(n.leaseAt - n.checkedAt)
+	w.putDuration(max(n.dueAt-n.checkedAt, 0))
+	w.putByte(byte(n.failure))
+	w.putByte(n.callLevel)
+}
+
+func (p *Peer) getNotice(r *reader, clockOffset uint32) notice {
+	n := notice{checkedAt: min(p.fromStamp(r.getUint32(), clockOffset), p.now)}
+	n.leaseAt = n.checkedAt + r.getDuration()
+	if delay := r.getDuration(); delay > 0 {
+		n.dueAt = n.checkedAt + delay
+	}
+	n.failure, n.callLevel = r.getFailure(), r.getByte()
+	return n
+}
+
+func (r *reader) getFailure() Status {
+	status := Status(r.getByte())
+	if status != StatusLive && (status < StatusProviderThrottled || status > StatusProviderRejected) {
+		r.fail()
+		return StatusLive
+	}
+	return status
+}
+
+// encodeWithContent returns proof's announcement followed by record's content.
+func encodeWithContent(proof, record *Record) []byte {
+	if proof.HasContent {
+		return proof.Encoded
+	}
+	return slices.Concat(proof.announcement, record.Encoded[len(record.announcement):])
+}
+
+// buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
+func (p *Peer) buildUpdate(f *feed, hasContent bool) message {
+	w := writer{bytes: make([]byte, 0, 24)}
+	w.putUint64(uint64(f.id))
+	w.putNotice(&f.notice)
+	encoded := f.proof.announcement
+	if hasContent {
+		encoded = encodeWithContent(f.proof, f.record)
+	}
+	return message{kind: msgUpdate, head: w.bytes, record: p.rewriteRecord(f.id, encoded)}
+}
+
+func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
+	switch {
+	case m.record == nil:
+	case m.size() > maxBodyBytes:
+		p.queueBulk(l, m, f.id)
+	default:
+		sequence = p.sendReliable(l, m)
+	}
+	return sequence
+}
+
+// forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
+func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
+	if len(f.children) == 0 {
+		return
+	}
+	isStanding := p.options.Config.Delivery == DeliveryStandingPull
+	m := p.buildUpdate(f, isNewVersion && isStanding)
+	var buffer [64]uint16
+	sequences := buffer[:0]
+	for _, c := range f.children {
+		var sequence uint16
+		if c.link != source && c.link.isUsable() {
+			sequence = p.sendUpdate(f, c.link, m)
+		}
+		sequences = append(sequences, sequence)
+	}
+	if !isStanding || m.size() > maxBodyBytes {
+		return
+	}
+	for index, c := range f.children {
+		if c.weight >= duplicateWeight && sequences[index] != 0 {
+			p.sendUnreliable(c.link, m, sequences[index])
+		}
+	}
+}
+
+func (p *Peer) handleUpdate(l *link, r *reader) {
+	id := FeedID(r.getUint64())
+	n := p.getNotice(r, l.clockOffset)
+	if r.hasFailed {
+		return
+	}
+	f := p.feeds.getPublic(id)
+	if f == nil || (l != f.parent && l != f.backup) {
+		p.sendUnsubscribe(id, l)
+		return
+	}
+	record := p.verifyRecord(f, r.bytes, l.peer)
+	if record == nil {
+		p.distrustLink(f, l)
+		return
+	}
+	order := compareRecords(record, f.record)
+	if order >= 0 {
+		p.noteDelivery(f, l, order > 0)
+	}
+	if order > 0 && !record.HasContent {
+		w := writer{}
+		w.putUint64(uint64(id))
+		w.putRaw(record.Hash[:])
+		p.sendReliable(l, message{kind: msgPull, head: w.bytes})
+		f.repairAt = p.now + 2*initialDeliveryDelay
+		p.scheduleFeed(f)
+		return
+	}
+	if order >= 0 && record.AsOf != 0 && (order > 0 || f.proof == nil || record.AsOf > f.proof.AsOf) {
+		p.addClockSample(f.provider, l.peer, record.AsOf, n.checkedAt)
+	}
+	p.acceptUpdate(f, record, n, l, OriginPeer)
+}
+
+// handlePull sends the content with the requested hash, or the newer one that replaced it.
+func (p *Peer) handlePull(l *link, r *reader) {
+	f := p.feeds.getPublic(FeedID(r.getUint64()))
+	if r.getRaw(len(Record{}.Hash)); !r.hasFailed && f != nil && f.proof != nil {
+		p.sendUpdate(f, l, p.buildUpdate(f, true))
+	}
+}
+
+// acceptUpdate takes in a verified record: a newer version with its content, a
+// later confirmation, or news of the next request. It forwards and displays what is new.
+func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, origin Origin) {
+	order := compareRecords(record, f.record)
+	isLater := f.proof == nil || record.AsOf > f.proof.AsOf || (record.AsOf == 0 && n.checkedAt > f.notice.checkedAt+confirmationSpacing)
+	previousDueAt := f.notice.dueAt
+	switch {
+	case order < 0 || (order > 0 && !record.HasContent):
+		return
+	case order > 0:
+		f.record, f.proof, f.notice = record, record, n
+	case isLater:
+		n.leaseAt = max(n.leaseAt, f.notice.leaseAt)
+		f.proof, f.notice = record, n
+	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil):
+		f.notice.dueAt, f.notice.failure, f.notice.callLevel = n.dueAt, n.failure, n.callLevel
+	default:
+		return
+	}
+	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
+		p.forwardUpdate(f, source, order > 0)
+	}
+	p.showRecord(f, origin)
+	p.scheduleRepair(f, previousDueAt)
+	p.considerVolunteering(f, n.callLevel, n.dueAt)
+	p.scheduleFeed(f)
+}
