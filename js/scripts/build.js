@@ -1,6 +1,6 @@
 // Builds dist/: the WebAssembly core, the Worker, the two entry points and their types.
 import { execFileSync } from 'node:child_process';
-import { existsSync, rmSync } from 'node:fs';
+import { rmSync } from 'node:fs';
 import { createRequire } from 'node:module';
 import { join } from 'node:path';
 import process from 'node:process';
@@ -8,11 +8,25 @@ import { build } from 'esbuild';
 
 const root = join(import.meta.dirname, '../..');
 rmSync(join(root, 'dist'), { recursive: true, force: true });
-await build({ absWorkingDir: root, entryPoints: ['js/src/index.ts'], outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' });
-if (existsSync(join(root, 'cmd/wasm'))) {
-  execFileSync('go', ['build', '-buildmode=c-shared', '-trimpath', '-ldflags=-s -w', '-o', 'dist/fetchmesh.wasm', './cmd/wasm'], {
-    cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' },
-  });
+
+// A WASI reactor needs neither syscall/js nor wasm_exec.js; see journal/browser-driver.md.
+const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', '-ldflags=-s -w', '-o', 'dist/fetchmesh.wasm', './cmd/wasm'];
+try {
+  execFileSync('go', goArguments, { cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' } });
+} catch (error) {
+  if (error.code !== 'ENOENT') throw error;
+  throw new Error('building fetchmesh from source needs Go on PATH; a packed tarball does not', { cause: error });
 }
+
+await build({
+  absWorkingDir: root,
+  entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts', worker: 'js/src/worker/main.ts' },
+  outdir: 'dist',
+  bundle: true,
+  external: ['react'],
+  format: 'esm',
+  target: 'es2022',
+});
+
 const tsc = createRequire(import.meta.url).resolve('typescript/bin/tsc');
 execFileSync(process.execPath, [tsc, '-p', 'js/tsconfig.build.json'], { cwd: root, stdio: 'inherit' });

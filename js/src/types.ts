@@ -2,22 +2,29 @@
 export type Mode = 'direct' | 'shadow' | 'mesh';
 
 /**
- * Why a public source's content can be believed: the provider's Ed25519 key in hex, or an
- * explicit decision to believe any peer.
+ * Why a public source's content can be believed: the provider's Ed25519 key in hex or base64, a
+ * function that checks a proof inside the content, or an explicit decision to believe any peer.
  */
-export type Trust = { publicKey: string } | 'trustPeers';
+export type Trust =
+  | { publicKey: string }
+  | { verify: (content: Uint8Array, parameters: FeedParameters) => boolean | Promise<boolean> }
+  | 'trustPeers';
 
 /** What a source declares about its publish times. Freshness and cost both follow from it. */
-export type Timing =
+export type Timing = (
   | { mode: 'declared'; periodMs: number; jitterMs?: number }
   | { mode: 'sampled'; periodMs: number }
-  | { mode: 'none' | 'hint' | 'long_poll'; minIntervalMs?: number; maxIntervalMs?: number };
+  | { mode: 'none' | 'hint' }
+  | { mode: 'long_poll'; afterParameter?: string }
+) & { minIntervalMs?: number; maxIntervalMs?: number };
 
 /** The values of a source's `{name}` placeholders. */
 export type FeedParameters = Readonly<Record<string, string | number>>;
 
-/** One stream of versions. Two feeds with the same key and parameters are the same feed. */
+/** One stream of versions. */
 export interface Feed<T> {
+  /** Equal for two objects that are the same feed. It has no URL or header. */
+  readonly id: string;
   /** The source's key, such as `prices/v1`. */
   readonly key: string;
   readonly parameters: FeedParameters;
@@ -54,6 +61,7 @@ export type StaleReason =
   | 'isolated'
   | 'provider_throttled'
   | 'provider_failed'
+  | 'invalid_content'
   | 'offline'
   | 'suspended'
   | 'worker_unresponsive';
@@ -117,6 +125,8 @@ export interface RemoteConfig {
   sources?: Record<string, Rollout>;
   /** Each tab leaves `mesh` mode at a random time within this window. Default 60,000. */
   rollbackWindowMs?: number;
+  /** Caps each tab's polling of all public sources together, in `direct` and `shadow` mode. */
+  maxRequestsPerMinute?: number;
 }
 
 export interface MeshOptions {

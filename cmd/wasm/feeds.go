@@ -1,0 +1,167 @@
+//go:build wasip1
+
+package main
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// leaseTolerance is subtracted from a lease reported to the page, so that a
+// small correction of the clock estimate does not cost a message per feed.
+const leaseTolerance = 20 * time.Millisecond
+
+// subscription is one feed that the page watches, under the page's handle for it.
+type subscription struct {
+	handle uint32
+	id     core.FeedID
+	feed   *provider.Feed
+	status core.Status
+	// isReported is false if the page does not know status, or has a new version with no lease.
+	isReported        bool
+	reportedStaleTime core.Time
+}
+
+// parseFeedArguments reads the arguments source document and parameters.
+func parseFeedArguments() (*provider.Feed, error) {
+	source, err := provider.ParseSource(arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	parameters, err := provider.ParseParameters(arguments[1])
+	if err != nil {
+		return nil, err
+	}
+	return source.NewFeed(parameters)
+}
+
+func (d *driver) findSubscription(id core.FeedID) *subscription {
+	for _, s := range d.subscriptions {
+		if s.id == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// subscribe takes the arguments source document, parameters and restored record, which may be empty.
+//
+//go:wasmexport subscribe
+func subscribe(nowMs float64, handle uint32) {
+	if err := beginCall(nowMs).addSubscription(handle); err != nil {
+		hostFailSubscription(handle, err.Error())
+	}
+}
+
+func (d *driver) addSubscription(handle uint32) error {
+	feed, err := parseFeedArguments()
+	if err != nil {
+		return err
+	}
+	s := &subscription{handle: handle, id: feed.Descriptor.ComputeID(d.namespace), feed: feed, status: core.StatusUnconfirmed}
+	if d.findSubscription(s.id) != nil {
+		return errors.New(`two different sources have the key "` + feed.Source.Key + `"`)
+	}
+	restored := arguments[2]
+	if _, err := core.VerifyRecord(s.id, feed.Descriptor, restored); err != nil {
+		restored = nil // It was stored under another declaration of the source. The page still enforces its version.
+	}
+	d.subscriptions = append(d.subscriptions, s)
+	if _, err = d.peer.Subscribe(d.now, feed.Descriptor, feed.BuildSubscribeOptions(restored)); err != nil {
+		d.subscriptions = d.subscriptions[:len(d.subscriptions)-1]
+	}
+	return err
+}
+
+//go:wasmexport unsubscribe
+func unsubscribe(nowMs float64, handle uint32) {
+	d := beginCall(nowMs)
+	if index := slices.IndexFunc(d.subscriptions, func(s *subscription) bool { return s.handle == handle }); index >= 0 {
+		d.peer.Unsubscribe(d.now, d.subscriptions[index].id)
+		d.subscriptions = slices.Delete(d.subscriptions, index, index+1)
+	}
+}
+
+// get takes the arguments source document and parameters.
+//
+//go:wasmexport get
+func get(nowMs float64, handle uint32, version uint64) {
+	d := beginCall(nowMs)
+	feed, err := parseFeedArguments()
+	var id core.RequestID
+	if err == nil {
+		id, err = d.peer.Get(d.now, feed.Descriptor, version)
+	}
+	if err != nil {
+		hostFailGet(handle, err.Error())
+		return
+	}
+	d.gets[id] = handle
+}
+
+// CompleteGet implements core.Host.
+func (d *driver) CompleteGet(id core.RequestID, record *core.Record) {
+	handle := d.gets[id]
+	delete(d.gets, id)
+	if record == nil {
+		hostFailGet(handle, "")
+	} else {
+		deliverRecord(handle, record, core.OriginPeer)
+	}
+}
+
+// Display implements core.Host. The page stores the record before it shows it.
+func (d *driver) Display(value core.Value) {
+	if s := d.findSubscription(value.Feed); s != nil {
+		s.status, s.isReported = value.Status, false
+		deliverRecord(s.handle, value.Record, value.Origin)
+	}
+}
+
+func deliverRecord(handle uint32, record *core.Record, origin core.Origin) {
+	hostDeliverRecord(handle, record.Version, record.Revision, float64(record.PublishedAt), uint32(origin),
+		viewBytes(record.Content), viewBytes(record.Encoded))
+}
+
+// SetStatus implements core.Host.
+func (d *driver) SetStatus(feed core.FeedID, status core.Status) {
+	if s := d.findSubscription(feed); s != nil {
+		s.status, s.isReported = status, false
+	}
+}
+
+// reportFreshness gives the page each changed status and lease. With the lease,
+// the page marks a feed stale on time even if this thread stops.
+func (d *driver) reportFreshness() {
+	for _, s := range d.subscriptions {
+		var staleTime core.Time
+		if s.status == core.StatusLive {
+			staleTime = d.getStaleTime(s.id)
+		}
+		if s.isReported && staleTime >= s.reportedStaleTime && staleTime <= s.reportedStaleTime+2*leaseTolerance {
+			continue
+		}
+		s.isReported, s.reportedStaleTime = true, staleTime-leaseTolerance
+		hostReportFreshness(s.handle, s.status.String(), toMilliseconds(s.reportedStaleTime))
+	}
+}
+
+// hostDeliverRecord passes a version to the subscription or the Get with handle.
+//
+//go:wasmimport fetchmesh deliverRecord
+func hostDeliverRecord(handle uint32, version, revision uint64, publishedAt float64, origin uint32, content, encoded string)
+
+//go:wasmimport fetchmesh reportFreshness
+func hostReportFreshness(handle uint32, status string, staleTimeMs float64)
+
+//go:wasmimport fetchmesh failSubscription
+func hostFailSubscription(handle uint32, message string)
+
+// hostFailGet ends a Get. An empty message means that the version was not found.
+//
+//go:wasmimport fetchmesh failGet
+func hostFailGet(handle uint32, message string)

@@ -1,0 +1,97 @@
+//go:build wasip1
+
+package main
+
+import (
+	"unsafe"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/sdp"
+)
+
+// packetBuffer receives every packet, so that the hot path allocates nothing.
+var packetBuffer [core.MaxPacketBytes]byte
+
+//go:wasmexport getPacketAddress
+func getPacketAddress() unsafe.Pointer { return unsafe.Pointer(&packetBuffer) }
+
+//go:wasmexport getMaxPacketBytes
+func getMaxPacketBytes() uint32 { return core.MaxPacketBytes }
+
+//go:wasmexport handlePacket
+func handlePacket(nowMs float64, link, size uint32) {
+	d := beginCall(nowMs)
+	d.peer.HandlePacket(d.now, core.LinkID(link), packetBuffer[:size])
+}
+
+// handleDescription takes the local SDP as its argument.
+//
+//go:wasmexport handleDescription
+func handleDescription(nowMs float64, link uint32) {
+	d := beginCall(nowMs)
+	description, err := sdp.Compact(string(arguments[0]))
+	if err != nil {
+		hostReportError("cannot use this browser's connection description: " + err.Error())
+		d.failLink(core.LinkID(link))
+		return
+	}
+	d.peer.HandleDescription(d.now, core.LinkID(link), description)
+}
+
+//go:wasmexport handleLinkOpen
+func handleLinkOpen(nowMs float64, link uint32) {
+	d := beginCall(nowMs)
+	d.peer.HandleLinkOpen(d.now, core.LinkID(link))
+}
+
+//go:wasmexport handleLinkClosed
+func handleLinkClosed(nowMs float64, link uint32) {
+	d := beginCall(nowMs)
+	d.peer.HandleLinkClosed(d.now, core.LinkID(link))
+}
+
+func (d *driver) failLink(link core.LinkID) {
+	d.CloseLink(link)
+	d.deferred = append(d.deferred, func() { d.peer.HandleLinkClosed(d.now, link) })
+}
+
+// Send implements core.Host.
+func (d *driver) Send(link core.LinkID, packet []byte) { hostSend(uint32(link), viewBytes(packet)) }
+
+// CreateOffer implements core.Host.
+func (d *driver) CreateOffer(link core.LinkID) { hostOpenLink(uint32(link), "") }
+
+// AcceptOffer implements core.Host.
+func (d *driver) AcceptOffer(link core.LinkID, offer []byte) {
+	if text, err := sdp.Expand(offer); err == nil {
+		hostOpenLink(uint32(link), text)
+	} else {
+		d.failLink(link)
+	}
+}
+
+// AcceptAnswer implements core.Host.
+func (d *driver) AcceptAnswer(link core.LinkID, answer []byte) {
+	if text, err := sdp.Expand(answer); err == nil {
+		hostAcceptAnswer(uint32(link), text)
+	} else {
+		d.failLink(link)
+	}
+}
+
+// CloseLink implements core.Host.
+func (d *driver) CloseLink(link core.LinkID) { hostCloseLink(uint32(link)) }
+
+//go:wasmimport fetchmesh send
+func hostSend(link uint32, packet string)
+
+// hostOpenLink answers offer or, if it is empty, creates an offer.
+//
+//go:wasmimport fetchmesh openLink
+func hostOpenLink(link uint32, offer string)
+
+//go:wasmimport fetchmesh acceptAnswer
+func hostAcceptAnswer(link uint32, answer string)
+
+//go:wasmimport fetchmesh closeLink
+func hostCloseLink(link uint32)

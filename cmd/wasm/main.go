@@ -1,0 +1,161 @@
+//go:build wasip1
+
+// Command wasm is the browser driver's Go half: a WASI reactor that runs one
+// core.Peer in a Worker. js/src/worker/abi.ts declares the same functions.
+//
+// Times are milliseconds of the Worker's monotonic clock. Byte arguments are
+// written through pushArgument before the call that consumes them. The Worker
+// calls finishCall after every other export but pushArgument, and no import
+// calls an export.
+package main
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
+)
+
+// driver implements core.Host with the Worker's imports.
+type driver struct {
+	peer      *core.Peer
+	namespace string
+	now       core.Time
+	// deferred holds the results of Host calls, which must not reach the peer during those calls.
+	deferred []func()
+
+	subscriptions []*subscription
+	requests      map[core.RequestID]*request
+	// gets maps a pending Get to the page's id for it.
+	gets     map[core.RequestID]uint32
+	trackers trackerGroup
+}
+
+var (
+	instance  = driver{requests: map[core.RequestID]*request{}, gets: map[core.RequestID]uint32{}}
+	arguments [][]byte
+)
+
+func main() {}
+
+// pushArgument returns the address to which the Worker writes the next byte argument.
+//
+//go:wasmexport pushArgument
+func pushArgument(size uint32) unsafe.Pointer {
+	arguments = append(arguments, make([]byte, size))
+	return unsafe.Pointer(unsafe.SliceData(arguments[len(arguments)-1]))
+}
+
+// viewBytes passes data to an import without a copy. The import must not keep it.
+func viewBytes(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+func toMilliseconds(duration time.Duration) float64 {
+	return float64(duration) / float64(time.Millisecond)
+}
+
+func (d *driver) advanceClock(nowMs float64) {
+	d.now = max(d.now, core.Time(nowMs*float64(time.Millisecond)))
+}
+
+// beginCall advances the clock. If the Worker was paused past the deadline, the timer runs first.
+func beginCall(nowMs float64) *driver {
+	d := &instance
+	d.advanceClock(nowMs)
+	if d.now >= d.peer.NextDeadline() {
+		d.peer.HandleTimer(d.now)
+	}
+	return d
+}
+
+// start creates the peer from the arguments namespace and seed.
+//
+//go:wasmexport start
+func start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isReceiveOnly, hasDirectFallback bool) {
+	d := &instance
+	d.namespace = string(arguments[0])
+	d.advanceClock(nowMs)
+	var err error
+	d.peer, err = core.NewPeer(d.now, core.Options{
+		Config:            core.DefaultConfig(),
+		Namespace:         d.namespace,
+		Seed:              [32]byte(arguments[1]),
+		Device:            device,
+		WallClock:         time.UnixMilli(int64(wallMs)),
+		IsMobile:          isMobile,
+		IsReceiveOnly:     isReceiveOnly,
+		HasDirectFallback: hasDirectFallback,
+	}, d)
+	if err != nil {
+		panic("cannot create the peer: " + err.Error())
+	}
+	d.trackers = trackerGroup{codec: wire.NewCodec(d.namespace, d.peer.ID()), sockets: make([]trackerSocket, trackerCount)}
+}
+
+// finishCall completes the previous call, and returns the time at which to call handleTimer.
+//
+//go:wasmexport finishCall
+func finishCall() float64 {
+	d := &instance
+	clear(arguments)
+	arguments = arguments[:0]
+	for index := 0; index < len(d.deferred); index++ {
+		d.deferred[index]()
+	}
+	d.deferred = nil
+	d.reportFreshness()
+	return toMilliseconds(d.peer.NextDeadline())
+}
+
+//go:wasmexport handleTimer
+func handleTimer(nowMs float64) { beginCall(nowMs) }
+
+//go:wasmexport handleSleep
+func handleSleep(nowMs float64) {
+	// The timer must not run first: it would act on leases that the stopped clock makes look valid.
+	d := &instance
+	d.advanceClock(nowMs)
+	d.peer.HandleSleep(d.now)
+}
+
+//go:wasmexport setTimersThrottled
+func setTimersThrottled(nowMs float64, isThrottled bool) {
+	d := beginCall(nowMs)
+	d.peer.SetTimersThrottled(d.now, isThrottled)
+}
+
+//go:wasmexport closePeer
+func closePeer(nowMs float64) {
+	d := beginCall(nowMs)
+	d.peer.Close(d.now)
+}
+
+// readStats calls hostReportStats.
+//
+//go:wasmexport readStats
+func readStats(nowMs float64) {
+	d := beginCall(nowMs)
+	stats := d.peer.GetStats()
+	hostReportStats(uint64(d.peer.ID()), stats.IsJoined, stats.IsRouter, int32(stats.LinkCount), stats.PeerCountEstimate,
+		int32(stats.WatchedFeedCount), int32(stats.RelayedFeedCount), int32(stats.HeldVersionCount),
+		float64(stats.DisplayCount), float64(stats.SharedDisplayCount), float64(stats.SentBytes), float64(stats.ReceivedBytes))
+}
+
+// ReportEvent implements core.Host.
+func (d *driver) ReportEvent(event core.Event) {
+	var handle uint32
+	if s := d.findSubscription(event.Feed); s != nil {
+		handle = s.handle
+	}
+	hostReportEvent(event.Kind.String(), handle, uint64(event.Feed), event.Version)
+}
+
+//go:wasmimport fetchmesh reportStats
+func hostReportStats(peer uint64, isJoined, isRouter bool, linkCount int32, peerCountEstimate float64,
+	watchedFeedCount, relayedFeedCount, heldVersionCount int32, displayCount, sharedDisplayCount, sentBytes, receivedBytes float64)
+
+//go:wasmimport fetchmesh reportEvent
+func hostReportEvent(kind string, handle uint32, feed, version uint64)
+
+//go:wasmimport fetchmesh reportError
+func hostReportError(message string)

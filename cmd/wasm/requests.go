@@ -1,0 +1,137 @@
+//go:build wasip1
+
+package main
+
+import (
+	"strings"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// request is one provider request. The page performs it, because the application's
+// fetch function lives there, and checks new content before the peer may announce it.
+type request struct {
+	feed   *provider.Feed
+	stream *provider.Stream
+	// unchecked is the result whose content the page is checking.
+	unchecked *core.FetchResult
+}
+
+// Preconnect implements core.Host.
+func (d *driver) Preconnect(feed core.FeedID) {
+	if s := d.findSubscription(feed); s != nil {
+		hostPreconnect(s.handle)
+	}
+}
+
+// Fetch implements core.Host.
+func (d *driver) Fetch(fetch core.FetchRequest) {
+	s := d.findSubscription(fetch.Feed)
+	if s == nil {
+		panic("the core fetched a feed that is not subscribed")
+	}
+	d.requests[fetch.ID] = &request{feed: s.feed}
+	built := s.feed.BuildRequest(fetch)
+	lines := make([]string, 0, 2*len(built.Headers))
+	for _, header := range built.Headers {
+		lines = append(lines, header.Name, header.Value)
+	}
+	hostFetch(uint32(fetch.ID), s.handle, built.Method, built.URL, strings.Join(lines, "\n"), viewBytes(built.Body), built.IsStream)
+}
+
+// CancelFetch implements core.Host.
+func (d *driver) CancelFetch(id core.RequestID) {
+	delete(d.requests, id)
+	hostFinishFetch(uint32(id), "")
+}
+
+// parseHeaders reads names and values on alternating lines.
+func parseHeaders(text []byte) []provider.Header {
+	var headers []provider.Header
+	for lines := strings.Split(string(text), "\n"); len(lines) >= 2; lines = lines[2:] {
+		headers = append(headers, provider.Header{Name: lines[0], Value: lines[1]})
+	}
+	return headers
+}
+
+// handleResponse takes the arguments headers and body.
+//
+//go:wasmexport handleResponse
+func handleResponse(nowMs float64, id, status uint32) {
+	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
+		return r.feed.ParseResponse(provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
+	})
+}
+
+// handleStreamLine takes the arguments headers and line. An empty line is the end of the body.
+//
+//go:wasmexport handleStreamLine
+func handleStreamLine(nowMs float64, id uint32) {
+	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
+		if r.stream == nil {
+			r.stream = r.feed.NewStream(parseHeaders(arguments[0]))
+		}
+		if len(arguments[1]) == 0 {
+			return r.stream.Finish()
+		}
+		return r.stream.ParseLine(arguments[1])
+	})
+}
+
+func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResult, error)) {
+	r := d.requests[core.RequestID(id)]
+	if r == nil || r.unchecked != nil {
+		return
+	}
+	switch result, err := parse(r); {
+	case err != nil:
+		d.finishRequest(id, result, err.Error())
+	case result.IsHeartbeat:
+		d.peer.HandleFetchResult(d.now, core.RequestID(id), result)
+	case result.Outcome == core.OutcomeContent:
+		r.unchecked = &result
+		hostCheckContent(id, viewBytes(result.Content))
+	default:
+		d.finishRequest(id, result, "")
+	}
+}
+
+// acceptContent reports that the content of hostCheckContent is valid.
+//
+//go:wasmexport acceptContent
+func acceptContent(nowMs float64, id uint32) {
+	d := beginCall(nowMs)
+	if r := d.requests[core.RequestID(id)]; r != nil {
+		d.finishRequest(id, *r.unchecked, "")
+	}
+}
+
+// failRequest reports a network error or invalid content. Its argument is the message.
+//
+//go:wasmexport failRequest
+func failRequest(nowMs float64, id uint32) {
+	if d := beginCall(nowMs); d.requests[core.RequestID(id)] != nil {
+		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, string(arguments[0]))
+	}
+}
+
+func (d *driver) finishRequest(id uint32, result core.FetchResult, message string) {
+	delete(d.requests, core.RequestID(id))
+	hostFinishFetch(id, message)
+	d.peer.HandleFetchResult(d.now, core.RequestID(id), result)
+}
+
+//go:wasmimport fetchmesh preconnect
+func hostPreconnect(handle uint32)
+
+//go:wasmimport fetchmesh fetch
+func hostFetch(id, handle uint32, method, url, headers, body string, isStream bool)
+
+//go:wasmimport fetchmesh checkContent
+func hostCheckContent(id uint32, content string)
+
+// hostFinishFetch ends a request, and aborts it if it is still open. message is its error, or empty.
+//
+//go:wasmimport fetchmesh finishFetch
+func hostFinishFetch(id uint32, message string)

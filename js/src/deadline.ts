@@ -1,0 +1,34 @@
+/**
+ * A point in time on both clocks. The monotonic clock stops while the device sleeps and the wall
+ * clock can be set back, so a deadline has passed as soon as either clock says so.
+ */
+export class Deadline {
+  private readonly monotonicMs: number;
+  private readonly wallMs: number;
+
+  private constructor(monotonicMs: number, wallMs: number) {
+    this.monotonicMs = monotonicMs;
+    this.wallMs = wallMs;
+  }
+
+  static after(durationMs: number): Deadline {
+    return new Deadline(performance.now() + durationMs, Date.now() + durationMs);
+  }
+
+  /** Returns the deadline that another thread set at `sentAtWallMs`, less the time its message was queued. */
+  static afterMessage(durationMs: number, sentAtWallMs: number): Deadline {
+    return Deadline.after(durationMs - Math.abs(Date.now() - sentAtWallMs));
+  }
+
+  extend(durationMs: number): Deadline {
+    return new Deadline(this.monotonicMs + durationMs, this.wallMs + durationMs);
+  }
+
+  getRemainingMs(): number {
+    return Math.min(this.monotonicMs - performance.now(), this.wallMs - Date.now());
+  }
+
+  hasPassed(): boolean {
+    return this.getRemainingMs() <= 0;
+  }
+}

@@ -1,0 +1,101 @@
+import type { EthereumOptions } from '../sources/ethereum.ts';
+import type { DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import { buildHttpRequest, parseNumber } from './http-format.ts';
+import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
+import { decodeOutput, encodeAggregate, encodeCreationCode, padAddress, type ContractCall } from './multicall.ts';
+import { ProviderError } from './provider-error.ts';
+
+/** Addresses and data are lower-case hex with 0x, and `addresses` is sorted. */
+export type EthereumQuery =
+  | { query: 'block' }
+  | { query: 'call'; to: string; data: string }
+  | { query: 'balances'; addresses: string[]; token: string | undefined };
+
+const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
+const SELECTOR_BALANCE_OF = '70a08231';
+// JSON-RPC 2.0 and EIP-1474, and providers that put an HTTP status in the code.
+const THROTTLED_CODES = ['-32005', '429'];
+const REJECTED_CODES = ['-32600', '-32601', '-32602', '-32004', '401', '403'];
+
+function buildReading(numberKey: string, number: number, timestamp: number, members: object): Reading {
+  const content = new TextEncoder().encode(JSON.stringify({ [numberKey]: number, timestamp, ...members }));
+  return { version: BigInt(number), publishedAt: timestamp * 1000 || undefined, content };
+}
+
+function parseBlock(block: JsonNode): Reading {
+  const readText = (key: string): string => findNode(block, [key])?.text.toLowerCase() ?? '';
+  const readInteger = (key: string): number => Number(parseNumber(`result.${key}`, readText(key), 'hex'));
+  const members: Record<string, string> = {};
+  for (const key of ['hash', 'parentHash']) {
+    if (!/^0x[0-9a-f]{64}$/.test(readText(key))) throw new Error(`block has no valid ${key}`);
+    members[key] = readText(key);
+  }
+  for (const key of ['gasUsed', 'gasLimit', 'baseFeePerGas']) {
+    if (readText(key) !== '') members[key] = String(BigInt(readText(key)));
+  }
+  return buildReading('number', readInteger('number'), readInteger('timestamp'), members);
+}
+
+export class EthereumFormat implements DirectFormat {
+  private readonly options: EthereumOptions;
+  private readonly query: EthereumQuery;
+  /** The address of Multicall3, or undefined for a deployless call. */
+  private readonly contract: string | undefined;
+
+  constructor(options: EthereumOptions, query: EthereumQuery) {
+    this.options = options;
+    this.query = query;
+    this.contract = options.multicall === 'deployless' ? undefined : (options.multicall ?? MULTICALL3_ADDRESS);
+  }
+
+  buildRequest(): HttpRequest {
+    const { url, headers, blockTag = 'latest' } = this.options;
+    const call =
+      this.query.query === 'block'
+        ? { method: 'eth_getBlockByNumber', params: [blockTag, false] }
+        : { method: 'eth_call', params: [this.buildTransaction(), blockTag] };
+    return buildHttpRequest(url, headers, JSON.stringify({ jsonrpc: '2.0', id: 1, ...call }));
+  }
+
+  parseResponse(body: Uint8Array): Reading {
+    const document = parseTree(new TextDecoder().decode(body));
+    const failure = findNode(document, ['error']);
+    if (failure) {
+      const code = findNode(failure, ['code'])?.text ?? '';
+      const kind = THROTTLED_CODES.includes(code) ? 'throttled' : REJECTED_CODES.includes(code) ? 'rejected' : 'failed';
+      throw new ProviderError(`node returned the error ${formatNode(failure).slice(0, 160)}`, kind);
+    }
+    const result = findNode(document, ['result']);
+    if (!result) throw new Error('response has no JSON-RPC result');
+    return this.query.query === 'block' ? parseBlock(result) : this.parseCallOutput(result.text.toLowerCase());
+  }
+
+  private listCalls(): ContractCall[] {
+    const { query } = this;
+    if (query.query === 'block') return [];
+    if (query.query === 'call') return [{ to: query.to.slice(2), data: query.data.slice(2) }];
+    return query.addresses.map((address) =>
+      query.token ? { to: query.token.slice(2), data: SELECTOR_BALANCE_OF + padAddress(address.slice(2)) } : { to: address.slice(2) },
+    );
+  }
+
+  private buildTransaction(): object {
+    const { contract } = this;
+    const calls = this.listCalls();
+    return { to: contract, data: `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(calls)}` };
+  }
+
+  private parseCallOutput(encoded: string): Reading {
+    const { contract, query } = this;
+    if (encoded === '0x' && contract) {
+      throw new ProviderError(`chain has no Multicall3 contract at ${contract}: set multicall to its address or to "deployless"`, 'rejected');
+    }
+    if (!/^0x[0-9a-f]*$/.test(encoded)) throw new Error('eth_call result is malformed');
+    const { blockNumber, timestamp, chainId, results } = decodeOutput(encoded.slice(2), this.listCalls().length, !contract);
+    if (chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${chainId}, expected chainId ${this.options.chainId}`, 'rejected');
+    if (query.query !== 'balances') return buildReading('blockNumber', blockNumber, timestamp, { result: `0x${results[0]}` });
+    if (results.some((result) => result.length !== 64)) throw new ProviderError('token did not return a balance, expected an ERC-20 contract', 'rejected');
+    const balances = Object.fromEntries(query.addresses.map((address, index) => [address, String(BigInt(`0x${results[index]}`))]));
+    return buildReading('blockNumber', blockNumber, timestamp, { balances });
+  }
+}

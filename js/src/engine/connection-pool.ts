@@ -1,0 +1,147 @@
+import { toError } from '../errors.ts';
+import { RateLimiter } from '../rate-limiter.ts';
+import { sendPacket, watchChannel } from './data-channel.ts';
+import type { LinkCommand, LinkReport } from './messages.ts';
+
+/** Gathering normally ends within a round trip to the STUN server, but waits 40 s for one that is unreachable. */
+const GATHERING_TIMEOUT_MS = 1500;
+/** The time without any candidate after which a connection fails. */
+const CANDIDATE_TIMEOUT_MS = 10_000;
+const CONSTRUCTOR_RETRY_DELAY_MS = 5000;
+
+// Chromium allows 500 connections per page and counts closed ones until garbage collection. The
+// limiter belongs to the page, like that limit, and still admits all links of a joining tab at once.
+const creationLimiter = /* @__PURE__ */ new RateLimiter(80, 10_000);
+
+interface Connection {
+  readonly abortController: AbortController;
+  peerConnection?: RTCPeerConnection;
+  /** Set if the channel could not be transferred to the Worker. */
+  relayedChannel?: RTCDataChannel;
+}
+
+/** Sends a message to the Worker. Throws if an object in `transfer` is not transferable. */
+type Post = (report: LinkReport, transfer?: Transferable[]) => void;
+
+/** Owns the RTCPeerConnections, which only the main thread can create. */
+export class ConnectionPool {
+  private readonly connections = new Map<number, Connection>();
+  private constructorRetryTime = 0;
+  private readonly configuration: RTCConfiguration;
+  private readonly post: Post;
+  private readonly onError: (error: Error) => void;
+
+  constructor(configuration: RTCConfiguration, post: Post, onError: (error: Error) => void) {
+    this.configuration = configuration;
+    this.post = post;
+    this.onError = onError;
+  }
+
+  handleCommand(command: LinkCommand): void {
+    const { link } = command;
+    const connection = this.connections.get(link);
+    switch (command.type) {
+      case 'open_link':
+        this.openLink(link, command.offer).catch(() => this.failLink(link));
+        break;
+      case 'accept_answer':
+        connection?.peerConnection?.setRemoteDescription({ type: 'answer', sdp: command.answer }).catch(() => this.failLink(link));
+        break;
+      case 'send':
+        if (connection?.relayedChannel) sendPacket(connection.relayedChannel, command.packet);
+        break;
+      case 'close_channel':
+        connection?.relayedChannel?.close();
+        break;
+      case 'close_link':
+        this.closeLink(link);
+    }
+  }
+
+  /** Closes all connections synchronously, so that it also works in `pagehide`. */
+  close(): void {
+    for (const link of this.connections.keys()) this.closeLink(link);
+  }
+
+  private async openLink(link: number, offer: string | undefined): Promise<void> {
+    const connection: Connection = { abortController: new AbortController() };
+    const { signal } = connection.abortController;
+    this.connections.set(link, connection);
+    await creationLimiter.acquire(signal);
+    signal.throwIfAborted();
+
+    const peerConnection = this.createPeerConnection();
+    connection.peerConnection = peerConnection;
+    peerConnection.addEventListener(
+      'connectionstatechange',
+      () => {
+        if (['failed', 'closed'].includes(peerConnection.connectionState)) this.failLink(link);
+      },
+      { signal },
+    );
+    const channel = peerConnection.createDataChannel('', { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 });
+    try {
+      // A channel can be transferred only in the task that created it.
+      this.post({ type: 'channel', link, channel }, [channel]);
+    } catch {
+      connection.relayedChannel = channel;
+      watchChannel(channel, link, signal, this.post);
+    }
+
+    if (offer !== undefined) await peerConnection.setRemoteDescription({ type: 'offer', sdp: offer });
+    await peerConnection.setLocalDescription();
+    const description = await gatherCandidates(peerConnection, signal);
+    this.post({ type: 'description', link, description });
+  }
+
+  private createPeerConnection(): RTCPeerConnection {
+    if (performance.now() < this.constructorRetryTime) throw new Error('RTCPeerConnection failed recently');
+    try {
+      return new RTCPeerConnection(this.configuration);
+    } catch (error) {
+      this.constructorRetryTime = performance.now() + CONSTRUCTOR_RETRY_DELAY_MS;
+      this.onError(new Error(`cannot create an RTCPeerConnection: ${toError(error).message}`, { cause: error }));
+      throw error;
+    }
+  }
+
+  private failLink(link: number): void {
+    if (!this.connections.has(link)) return;
+    this.closeLink(link);
+    this.post({ type: 'link_closed', link });
+  }
+
+  private closeLink(link: number): void {
+    const connection = this.connections.get(link);
+    this.connections.delete(link);
+    // Aborting removes every listener, so that the connection can be garbage collected.
+    connection?.abortController.abort();
+    connection?.peerConnection?.close();
+  }
+}
+
+/** Resolves to the local description with its candidates, and rejects if it gets none. */
+function gatherCandidates(peerConnection: RTCPeerConnection, signal: AbortSignal): Promise<string> {
+  const timers: ReturnType<typeof setTimeout>[] = [];
+  return new Promise<string>((resolve, reject) => {
+    signal.throwIfAborted();
+    let isOverdue = false;
+    const check = (): void => {
+      const isComplete = peerConnection.iceGatheringState === 'complete';
+      if (!isComplete && !isOverdue) return;
+      const description = peerConnection.localDescription?.sdp ?? '';
+      if (description.includes('a=candidate:')) resolve(description);
+      else if (isComplete) reject(new Error('no ICE candidate'));
+    };
+    timers.push(
+      setTimeout(() => {
+        isOverdue = true;
+        check();
+      }, GATHERING_TIMEOUT_MS),
+      setTimeout(() => reject(new Error(`no ICE candidate after ${CANDIDATE_TIMEOUT_MS} ms`)), CANDIDATE_TIMEOUT_MS),
+    );
+    for (const type of ['icecandidate', 'icegatheringstatechange']) peerConnection.addEventListener(type, check, { signal });
+    signal.addEventListener('abort', () => reject(toError(signal.reason)));
+    check();
+  }).finally(() => timers.forEach(clearTimeout));
+}

@@ -1,0 +1,315 @@
+import { Deadline } from '../deadline.ts';
+import { toError } from '../errors.ts';
+import { getDeviceId } from '../local-settings.ts';
+import { detectMobile } from '../page-lifecycle.ts';
+import type { ProviderClient } from '../provider-client.ts';
+import type { FeedDefinition } from '../sources/feed-definition.ts';
+import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
+import type { Entry } from '../value-store.ts';
+import { ConnectionPool } from './connection-pool.ts';
+import type { CoreStats, CoreStatus, PageMessage, WorkerMessage } from './messages.ts';
+import { preconnect, RequestRunner, type RequestOwner } from './request-runner.ts';
+
+/** The Worker sends a heartbeat every second. After this silence it is reported as unresponsive. */
+const UNRESPONSIVE_AFTER_MS = 3000;
+/** After this silence, counted only while the page runs, the Worker is replaced. */
+const RESTART_AFTER_MS = 15_000;
+const LOAD_TIMEOUT_MS = 120_000;
+const MAX_RESTART_DELAY_MS = 60_000;
+/** The time that a closing peer gets to send its last packets. */
+const CLOSE_DELAY_MS = 500;
+/** core.GetTimeout. It also covers the time before the Worker runs. */
+const GET_TIMEOUT_MS = 30_000;
+
+const EMPTY_STATS: CoreStats = {
+  peerId: '',
+  isJoined: false,
+  isRouter: false,
+  linkCount: 0,
+  peerCountEstimate: 0,
+  watchedFeedCount: 0,
+  relayedFeedCount: 0,
+  heldVersionCount: 0,
+  displayCount: 0,
+  sharedDisplayCount: 0,
+  sentBytes: 0,
+  receivedBytes: 0,
+};
+const COUNTERS = ['displayCount', 'sharedDisplayCount', 'sentBytes', 'receivedBytes'] as const;
+
+export interface EngineSubscriber extends RequestOwner {
+  /** Returns the record below which the core must display nothing. */
+  getRestoredRecord(): Uint8Array | undefined;
+  handleRecord(entry: Entry, origin: Origin): void;
+  /** Applies to the last record. `lease` is set if `status` is `live`. */
+  handleFreshness(status: CoreStatus, lease: Deadline | undefined): void;
+  handleInvalidSource(error: Error): void;
+}
+
+interface PendingGet {
+  feed: FeedDefinition;
+  version: bigint;
+  finish(result: Entry | Error | undefined): void;
+}
+
+/** One Worker, with the connections and requests of its peer. */
+interface Session {
+  worker: Worker;
+  connections: ConnectionPool;
+  requests: RequestRunner;
+  isRunning: boolean;
+  startedAt: number;
+  silenceMs: number;
+}
+
+/** Runs the mesh engine in a Worker, and replaces the Worker if it fails. Subscriptions outlive Workers. */
+export class Engine {
+  /** Why the last Worker could not start, until one does. */
+  loadError: Error | undefined;
+  private session: Session | undefined;
+  private isEnabled = false;
+  private restartTimer: ReturnType<typeof setTimeout> | undefined;
+  private failureCount = 0;
+  private nextHandle = 1;
+  private readonly subscribers = new Map<number, EngineSubscriber>();
+  private readonly gets = new Map<number, PendingGet>();
+  /** The functions that finish each graceful close at once. */
+  private readonly closingSessions = new Set<() => void>();
+  private sessionStats = EMPTY_STATS;
+  private earlierStats = EMPTY_STATS;
+  private readonly options: MeshOptions;
+  private readonly client: ProviderClient;
+  private readonly emit: (event: MeshEvent) => void;
+  private readonly onStateChange: () => void;
+
+  constructor(options: MeshOptions, client: ProviderClient, emit: (event: MeshEvent) => void, onStateChange: () => void) {
+    this.options = options;
+    this.client = client;
+    this.emit = emit;
+    this.onStateChange = onStateChange;
+  }
+
+  getState(): MeshStats['engine'] {
+    if (!this.isEnabled) return 'stopped';
+    return this.session?.isRunning ? 'running' : this.loadError ? 'failed' : 'starting';
+  }
+
+  isUnresponsive(): boolean {
+    return this.session?.isRunning ? this.session.silenceMs > UNRESPONSIVE_AFTER_MS : this.isEnabled && this.failureCount > 0;
+  }
+
+  getStats(): CoreStats {
+    const stats = { ...this.sessionStats };
+    for (const counter of COUNTERS) stats[counter] += this.earlierStats[counter];
+    return stats;
+  }
+
+  enable(): void {
+    if (this.isEnabled) return;
+    this.isEnabled = true;
+    this.startSession();
+  }
+
+  /** Leaves the mesh. Unless `isGraceful`, every connection is closed before this returns. */
+  disable(isGraceful: boolean): void {
+    this.isEnabled = false;
+    this.failureCount = 0;
+    clearTimeout(this.restartTimer);
+    this.endSession(isGraceful);
+    if (!isGraceful) for (const finish of this.closingSessions) finish();
+  }
+
+  subscribe(subscriber: EngineSubscriber): () => void {
+    const handle = this.nextHandle++;
+    this.subscribers.set(handle, subscriber);
+    this.sendSubscription(handle, subscriber);
+    return () => {
+      this.subscribers.delete(handle);
+      this.post({ type: 'unsubscribe', handle });
+    };
+  }
+
+  get(feed: FeedDefinition, version: bigint): Promise<Entry | undefined> {
+    return new Promise((resolve, reject) => {
+      const handle = this.nextHandle++;
+      const finish: PendingGet['finish'] = (result) => {
+        clearTimeout(timer);
+        this.gets.delete(handle);
+        if (result instanceof Error) reject(result);
+        else resolve(result);
+      };
+      const timer = setTimeout(() => finish(this.loadError), GET_TIMEOUT_MS);
+      const pending = { feed, version, finish };
+      this.gets.set(handle, pending);
+      this.sendGet(handle, pending);
+    });
+  }
+
+  failGets(error: Error): void {
+    for (const pending of this.gets.values()) pending.finish(error);
+  }
+
+  reportVisibility(): void {
+    this.post({ type: 'visibility', isHidden: document.visibilityState === 'hidden' });
+  }
+
+  reportOnline(): void {
+    this.post({ type: 'online' });
+  }
+
+  /** Counts `elapsedMs` of the page's running time toward the Worker's silence. */
+  checkHeartbeat(elapsedMs: number): void {
+    const { session } = this;
+    if (!session) return;
+    const wasUnresponsive = this.isUnresponsive();
+    session.silenceMs += elapsedMs;
+    const timeoutMs = session.isRunning ? RESTART_AFTER_MS : LOAD_TIMEOUT_MS;
+    if (session.silenceMs > timeoutMs) this.handleFailure(`the Worker sent nothing for ${timeoutMs} ms`);
+    else if (this.isUnresponsive() !== wasUnresponsive) this.onStateChange();
+  }
+
+  private post(message: PageMessage): void {
+    if (this.session?.isRunning) this.session.worker.postMessage(message);
+  }
+
+  private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
+    this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: subscriber.getRestoredRecord() });
+  }
+
+  private sendGet(handle: number, { feed, version }: PendingGet): void {
+    this.post({ type: 'get', handle, ...describeFeed(feed), version });
+  }
+
+  private startSession(): void {
+    const { namespace, trackers, iceServers = [], iceTransportPolicy, isMobile, receiveOnly, directFallback } = this.options;
+    let worker: Worker;
+    try {
+      // Bundlers recognize exactly this expression and the one for the module below.
+      worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module', name: 'fetchmesh' });
+    } catch (error) {
+      queueMicrotask(() => this.handleFailure(`cannot create the Worker: ${toError(error).message}`));
+      return;
+    }
+    const post = (message: PageMessage, transfer: Transferable[] = []): void => worker.postMessage(message, transfer);
+    const session: Session = {
+      worker,
+      connections: new ConnectionPool({ iceServers: [...iceServers], iceTransportPolicy }, post, (error) => this.emit({ type: 'error', error })),
+      requests: new RequestRunner(this.client, post),
+      isRunning: false,
+      startedAt: performance.now(),
+      silenceMs: 0,
+    };
+    this.session = session;
+    worker.onmessage = ({ data: messages }: MessageEvent<WorkerMessage[]>) => {
+      for (const message of messages) {
+        if ('link' in message) session.connections.handleCommand(message);
+        else if (this.session === session) this.handleMessage(session, message);
+      }
+    };
+    worker.onerror = (event) => {
+      event.preventDefault();
+      if (this.session === session) this.handleFailure(event.message || 'cannot load the Worker: check that worker.js is served and that worker-src allows it');
+    };
+    post({
+      type: 'start',
+      wasmUrl: new URL('./fetchmesh.wasm', import.meta.url).href,
+      options: {
+        namespace,
+        trackers: [...trackers],
+        device: getDeviceId(namespace),
+        isMobile: isMobile ?? detectMobile(),
+        isReceiveOnly: receiveOnly ?? false,
+        hasDirectFallback: directFallback ?? false,
+      },
+    });
+  }
+
+  private endSession(isGraceful: boolean): void {
+    const { session } = this;
+    if (!session) return;
+    this.post({ type: 'close' });
+    this.session = undefined;
+    this.earlierStats = this.getStats();
+    this.sessionStats = EMPTY_STATS;
+    session.requests.close();
+    const finish = (): void => {
+      this.closingSessions.delete(finish);
+      session.worker.onmessage = null;
+      session.connections.close();
+      session.worker.terminate();
+    };
+    if (isGraceful && session.isRunning) {
+      this.closingSessions.add(finish);
+      setTimeout(finish, CLOSE_DELAY_MS);
+    } else {
+      finish();
+    }
+  }
+
+  private handleFailure(message: string): void {
+    if (!this.isEnabled) return;
+    const error = new Error(`the mesh engine failed: ${message}`);
+    if (!this.session?.isRunning) this.loadError = error;
+    else if (performance.now() - this.session.startedAt > MAX_RESTART_DELAY_MS) this.failureCount = 0;
+    this.endSession(false);
+    const delayMs = Math.min(1000 * 2 ** this.failureCount++, MAX_RESTART_DELAY_MS);
+    clearTimeout(this.restartTimer);
+    this.restartTimer = setTimeout(() => this.startSession(), delayMs * (0.5 + Math.random()));
+    this.emit({ type: 'error', error });
+    this.onStateChange();
+  }
+
+  private handleHeartbeat(session: Session, stats: CoreStats): void {
+    const hasStateChanged = !session.isRunning || this.isUnresponsive();
+    this.sessionStats = stats;
+    session.silenceMs = 0;
+    if (!session.isRunning) {
+      session.isRunning = true;
+      this.loadError = undefined;
+      this.reportVisibility();
+      this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
+      this.gets.forEach((pending, handle) => this.sendGet(handle, pending));
+    }
+    if (hasStateChanged) this.onStateChange();
+  }
+
+  private handleMessage(session: Session, message: Exclude<WorkerMessage, { link: number }>): void {
+    const subscriber = 'handle' in message ? this.subscribers.get(message.handle) : undefined;
+    switch (message.type) {
+      case 'record':
+        this.gets.get(message.handle)?.finish(message.entry);
+        return subscriber?.handleRecord(message.entry, message.origin);
+      case 'freshness': {
+        const lease = message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined;
+        return subscriber?.handleFreshness(message.status, lease);
+      }
+      case 'subscription_failed':
+        return subscriber?.handleInvalidSource(new Error(message.message));
+      case 'get_failed':
+        return this.gets.get(message.handle)?.finish(message.message ? new Error(message.message) : undefined);
+      case 'preconnect':
+        return subscriber && preconnect(subscriber.feed);
+      case 'fetch':
+        return session.requests.start(message, subscriber);
+      case 'check_content':
+        return session.requests.checkContent(message.request, message.content);
+      case 'finish_fetch':
+        return session.requests.finish(message.request, message.message);
+      case 'event': {
+        const { kind: type, feedId, version } = message;
+        const reference = subscriber && { key: subscriber.feed.key, parameters: subscriber.feed.parameters };
+        return this.emit(type === 'joined' || type === 'isolated' ? { type } : { type, feedId, version, ...reference });
+      }
+      case 'stats':
+        return this.handleHeartbeat(session, message.stats);
+      case 'error':
+        return this.emit({ type: 'error', error: new Error(message.message) });
+      case 'crashed':
+        return this.handleFailure(message.message);
+    }
+  }
+}
+
+function describeFeed({ document, parameters }: FeedDefinition): { document: string; parameters: string } {
+  return { document, parameters: JSON.stringify(parameters) };
+}

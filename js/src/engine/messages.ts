@@ -1,0 +1,76 @@
+// The messages between the page and the Worker. Each `postMessage` of the Worker is an array.
+import type { HttpRequest } from '../sources/feed-definition.ts';
+import type { MeshStats, Origin } from '../types.ts';
+import type { Entry } from '../value-store.ts';
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export interface EngineOptions {
+  namespace: string;
+  trackers: readonly string[];
+  device: number;
+  isMobile: boolean;
+  isReceiveOnly: boolean;
+  hasDirectFallback: boolean;
+}
+
+/** The names of core.Status. */
+export type CoreStatus =
+  | 'live'
+  | 'unconfirmed'
+  | 'expired'
+  | 'tracker_unreachable'
+  | 'isolated'
+  | 'provider_throttled'
+  | 'provider_failed'
+  | 'provider_rejected';
+
+/** The names of core.EventKind. */
+export type CoreEventKind = 'joined' | 'isolated' | 'fetched' | 'stored' | 'held' | 'saved' | 'rejected';
+
+export type CoreStats = Omit<MeshStats, 'engine' | 'modes' | 'paidRequestCount'>;
+
+export type ChannelReport = { type: 'link_open' | 'link_closed'; link: number } | { type: 'packet'; link: number; packet: ArrayBuffer };
+
+export type LinkReport =
+  | ChannelReport
+  | { type: 'channel'; link: number; channel: RTCDataChannel }
+  | { type: 'description'; link: number; description: string };
+
+export type LinkCommand =
+  | { type: 'open_link'; link: number; offer: string | undefined }
+  | { type: 'accept_answer'; link: number; answer: string }
+  | { type: 'send'; link: number; packet: Bytes }
+  | { type: 'close_channel' | 'close_link'; link: number };
+
+export type RequestReport =
+  | { type: 'response'; request: number; status: number; headers: string; body: Bytes }
+  | { type: 'stream_line'; request: number; headers: string; line: Bytes }
+  | { type: 'content_accepted'; request: number }
+  | { type: 'request_failed'; request: number; message: string };
+
+export type RequestCommand =
+  | { type: 'fetch'; request: number; handle: number; httpRequest: HttpRequest; isStream: boolean }
+  | { type: 'check_content'; request: number; content: Bytes }
+  | { type: 'finish_fetch'; request: number; message: string };
+
+export type PageMessage =
+  | LinkReport
+  | RequestReport
+  | { type: 'start'; wasmUrl: string; options: EngineOptions }
+  | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined }
+  | { type: 'unsubscribe'; handle: number }
+  | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }
+  | { type: 'visibility'; isHidden: boolean }
+  | { type: 'online' | 'close' };
+
+export type WorkerMessage =
+  | LinkCommand
+  | RequestCommand
+  | { type: 'record'; handle: number; entry: Entry; origin: Origin }
+  | { type: 'freshness'; handle: number; status: CoreStatus; leaseMs: number; sentAtWallMs: number }
+  | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
+  | { type: 'preconnect'; handle: number }
+  | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint }
+  | { type: 'stats'; stats: CoreStats }
+  | { type: 'error' | 'crashed'; message: string };

@@ -1,0 +1,86 @@
+import { toError } from '../errors.ts';
+import { readBody, type ProviderClient } from '../provider-client.ts';
+import type { FeedDefinition } from '../sources/feed-definition.ts';
+import type { RequestCommand, RequestReport } from './messages.ts';
+
+/** A browser closes an unused preconnected socket at about this age. */
+const PRECONNECT_LIFETIME_MS = 10_000;
+
+export interface RequestOwner {
+  readonly feed: FeedDefinition;
+  handleRequestFinished(durationMs: number, error: Error | undefined): void;
+}
+
+interface OpenRequest {
+  owner: RequestOwner;
+  abortController: AbortController;
+  /** Unset if the request was refused by the source's cap. */
+  startedAt?: number;
+}
+
+/** Performs the requests that the core decides on. The core has the timeouts. */
+export class RequestRunner {
+  private readonly requests = new Map<number, OpenRequest>();
+  private readonly client: ProviderClient;
+  private readonly post: (report: RequestReport) => void;
+
+  constructor(client: ProviderClient, post: (report: RequestReport) => void) {
+    this.client = client;
+    this.post = post;
+  }
+
+  start(command: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner | undefined): void {
+    // With no owner the page has just unsubscribed, and the core cancels the request when it learns of that.
+    if (owner) this.run(command, owner).catch((error: unknown) => this.fail(command.request, error));
+  }
+
+  checkContent(request: number, content: Uint8Array): void {
+    this.requests.get(request)?.owner.feed.decode(content).then(
+      () => this.post({ type: 'content_accepted', request }),
+      (error: unknown) => this.fail(request, error),
+    );
+  }
+
+  finish(request: number, message: string): void {
+    const open = this.requests.get(request);
+    this.requests.delete(request);
+    open?.abortController.abort();
+    if (open?.startedAt !== undefined) open.owner.handleRequestFinished(performance.now() - open.startedAt, message ? new Error(message) : undefined);
+  }
+
+  close(): void {
+    for (const { abortController } of this.requests.values()) abortController.abort();
+    this.requests.clear();
+  }
+
+  private async run({ request, httpRequest, isStream }: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner): Promise<void> {
+    const open: OpenRequest = { owner, abortController: new AbortController() };
+    this.requests.set(request, open);
+    this.client.acquireOrThrow(owner.feed);
+    open.startedAt = performance.now();
+    const response = await this.client.send(owner.feed, httpRequest, open.abortController.signal);
+    const { status } = response;
+    const lines: string[] = [];
+    response.headers.forEach((value, name) => lines.push(name, value));
+    const headers = lines.join('\n');
+    const isSplit = isStream && status === 200;
+    for await (const body of readBody(response, isSplit)) {
+      this.post(isSplit ? { type: 'stream_line', request, headers, line: body } : { type: 'response', request, status, headers, body });
+    }
+    if (isSplit) this.post({ type: 'stream_line', request, headers, line: new Uint8Array() });
+  }
+
+  private fail(request: number, error: unknown): void {
+    if (this.requests.has(request)) this.post({ type: 'request_failed', request, message: toError(error).message || 'request failed' });
+  }
+}
+
+/** Opens a connection to the feed's provider without a request. */
+export function preconnect({ options }: FeedDefinition): void {
+  const link = document.createElement('link');
+  link.rel = 'preconnect';
+  link.crossOrigin = 'anonymous';
+  link.href = new URL(options.url, location.href).origin;
+  document.head.append(link);
+  setTimeout(() => link.remove(), PRECONNECT_LIFETIME_MS);
+}

@@ -1,0 +1,33 @@
+export function toError(thrown: unknown): Error {
+  return thrown instanceof Error ? thrown : new Error(String(thrown));
+}
+
+/** Calls an application callback. What it throws is reported as uncaught, and does not disturb the caller. */
+export function callListener<T>(listener: (argument: T) => void, argument: T): void {
+  try {
+    listener(argument);
+  } catch (error) {
+    queueMicrotask(() => {
+      throw error;
+    });
+  }
+}
+
+/** Throws unless `value` is a number from `minimum` to `maximum`. */
+export function checkRange(name: string, value: unknown, minimum: number, maximum: number): asserts value is number {
+  if (typeof value !== 'number' || !(value >= minimum && value <= maximum)) {
+    const shown = typeof value === 'number' ? value : JSON.stringify(value);
+    throw new RangeError(`${name} is ${shown}, expected a number from ${minimum} to ${maximum}`);
+  }
+}
+
+/** Throws unless `value` is an object whose keys are all in `knownKeys`. */
+export function checkKeys(name: string, value: unknown, knownKeys?: readonly string[]): asserts value is object {
+  if (typeof value !== 'object' || value === null || Array.isArray(value)) {
+    throw new TypeError(`${name} is ${JSON.stringify(value)}, expected an object`);
+  }
+  const unknownKey = Object.keys(value).find((key) => knownKeys && !knownKeys.includes(key));
+  if (unknownKey !== undefined) {
+    throw new TypeError(`${name} has the unknown key "${unknownKey}", expected one of ${knownKeys?.join(', ')}`);
+  }
+}

@@ -1,0 +1,250 @@
+import type { Deadline } from './deadline.ts';
+import type { DirectResult } from './direct/fetch-reading.ts';
+import { Poller } from './direct/poller.ts';
+import type { ProviderError } from './direct/provider-error.ts';
+import type { Engine, EngineSubscriber } from './engine/engine.ts';
+import type { CoreStatus } from './engine/messages.ts';
+import { callListener } from './errors.ts';
+import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
+import type { ProviderClient } from './provider-client.ts';
+import { ShadowComparator } from './shadow-comparator.ts';
+import type { FeedDefinition } from './sources/feed-definition.ts';
+import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
+import type { Entry, ValueStore } from './value-store.ts';
+
+/** A feed that enters `mesh` mode keeps polling until the mesh is live, but no longer than this. */
+const HANDOVER_TIMEOUT_MS = 10_000;
+
+export const LOADING_STATE: FeedState<never> = /* @__PURE__ */ Object.freeze({ status: 'loading' });
+
+export interface FeedContext {
+  options: MeshOptions;
+  client: ProviderClient;
+  engine: Engine;
+  store: ValueStore;
+  emit: (event: MeshEvent) => void;
+}
+
+/** Runs the transports of one subscribed feed according to its mode, and derives the feed's state. */
+export class FeedController<T> implements EngineSubscriber {
+  readonly feed: FeedDefinition<T>;
+  readonly listeners = new Set<(state: FeedState<T>) => void>();
+  /** Undefined while the mode is not yet known, and after `close`. */
+  private mode: Mode | undefined;
+  private isSuspended = false;
+  private isRestored = false;
+  private state: FeedState<T> = LOADING_STATE;
+  private notifiedState: FeedState<T> = LOADING_STATE;
+  private expiryTimer: ReturnType<typeof setTimeout> | undefined;
+  private handoverTimer: ReturnType<typeof setTimeout> | undefined;
+  private readonly display: FeedDisplay<T>;
+  private readonly context: FeedContext;
+
+  private poller: Poller<T> | undefined;
+  private pollOutcome: ProviderError | 'succeeded' | undefined;
+  private comparator: ShadowComparator | undefined;
+
+  private unsubscribeFromEngine: (() => void) | undefined;
+  private meshCandidate: Candidate<T> | undefined;
+  private meshStatus: CoreStatus = 'unconfirmed';
+  private meshRequestError: Error | undefined;
+  private sourceError: Error | undefined;
+  /** The error when another peer's request was rejected. */
+  private readonly rejectedError = new Error('the provider rejected the request');
+
+  constructor(feed: FeedDefinition<T>, context: FeedContext) {
+    this.feed = feed;
+    this.context = context;
+    this.display = new FeedDisplay(
+      feed,
+      context.store,
+      context.options.namespace,
+      () => this.publishState(),
+      (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),
+    );
+    void this.display.restored.then(() => {
+      this.isRestored = true;
+      this.update();
+    });
+  }
+
+  /** Reads the clocks, so the result is right even if timers are late. */
+  getState(): FeedState<T> {
+    const next = this.computeState();
+    const { state } = this;
+    const isSame = (['status', 'staleReason', 'error', 'content', 'version'] as const).every((key) => next[key] === state[key]);
+    if (isSame) return state;
+    this.state = next;
+    queueMicrotask(() => this.notifyListeners());
+    return next;
+  }
+
+  /** Adds a listener and calls it with the current state. */
+  addListener(listener: (state: FeedState<T>) => void): void {
+    this.publishState();
+    this.listeners.add(listener);
+    callListener(listener, this.state);
+  }
+
+  setMode(mode: Mode | undefined, isSuspended: boolean): void {
+    if (mode !== this.mode) {
+      clearTimeout(this.handoverTimer);
+      this.handoverTimer = mode === 'mesh' && this.poller ? setTimeout(() => this.endHandover(), HANDOVER_TIMEOUT_MS) : undefined;
+      if (mode !== 'mesh') this.display.withdraw('mesh');
+      else if (this.meshCandidate) this.display.offer(this.meshCandidate);
+    }
+    // A page that returns from the back-forward cache shows its old pixels before any script runs.
+    if (isSuspended) this.display.revokeLeases();
+    this.mode = mode;
+    this.isSuspended = isSuspended;
+    this.update();
+  }
+
+  handleOnline(): void {
+    this.poller?.handleOnline();
+  }
+
+  close(): void {
+    this.listeners.clear();
+    this.setMode(undefined, true);
+  }
+
+  /** Starts and stops transports to match the mode and the engine's state, and publishes the feed's state. */
+  update(): void {
+    const { feed, context } = this;
+    const mode = this.isSuspended ? undefined : this.mode;
+    if (this.handoverTimer !== undefined && isLive(this.meshCandidate)) return this.endHandover();
+
+    if (mode !== undefined && (mode !== 'mesh' || this.handoverTimer !== undefined || this.isFallingBack())) {
+      this.poller ??= new Poller(context.client, feed, (outcome, durationMs) => this.handlePoll(outcome, durationMs));
+    } else if (this.poller) {
+      this.poller.stop();
+      this.poller = this.pollOutcome = undefined;
+      this.display.withdraw('direct');
+    }
+
+    if (this.isRestored && (mode === 'mesh' || mode === 'shadow')) {
+      this.unsubscribeFromEngine ??= context.engine.subscribe(this);
+    } else if (this.unsubscribeFromEngine) {
+      this.unsubscribeFromEngine();
+      this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = undefined;
+      this.meshStatus = 'unconfirmed';
+    }
+
+    if (mode !== 'shadow') {
+      this.comparator?.stop();
+      this.comparator = undefined;
+    } else if (!this.comparator) {
+      this.comparator = new ShadowComparator(feed, () => isLive(this.meshCandidate), context.emit);
+      if (this.meshCandidate) this.comparator.addMeshEntry(this.meshCandidate.entry);
+    }
+
+    this.display.reconsider();
+    this.publishState();
+  }
+
+  getRestoredRecord(): Uint8Array | undefined {
+    return this.display.getRecord();
+  }
+
+  handleRecord(entry: Entry, origin: Origin): void {
+    this.meshCandidate = { transport: 'mesh', entry, origin, lease: undefined };
+    this.comparator?.addMeshEntry(entry);
+    if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
+  }
+
+  handleFreshness(status: CoreStatus, lease: Deadline | undefined): void {
+    this.meshStatus = status;
+    if (this.meshCandidate) this.meshCandidate.lease = lease;
+    this.update();
+  }
+
+  handleInvalidSource(error: Error): void {
+    this.sourceError = error;
+    this.context.emit({ type: 'error', error });
+    this.publishState();
+  }
+
+  handleRequestFinished(durationMs: number, error: Error | undefined): void {
+    this.meshRequestError = error;
+    this.emitRequest('mesh', durationMs, error);
+  }
+
+  private handlePoll(outcome: DirectResult<T> | ProviderError, durationMs: number): void {
+    const error = outcome instanceof Error ? outcome : undefined;
+    this.pollOutcome = error ?? 'succeeded';
+    if (outcome instanceof Error) {
+      this.publishState();
+    } else {
+      const { entry, data, lease } = outcome;
+      this.display.offer({ transport: 'direct', entry, origin: 'provider', decoded: { data }, lease });
+      this.comparator?.addPolledEntry(entry);
+    }
+    this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error);
+  }
+
+  private emitRequest(mode: Mode, durationMs: number, error: Error | undefined): void {
+    this.context.emit({ type: 'request', key: this.feed.key, parameters: this.feed.parameters, mode, durationMs, error });
+  }
+
+  private endHandover(): void {
+    clearTimeout(this.handoverTimer);
+    this.handoverTimer = undefined;
+    this.update();
+  }
+
+  /** Reports whether the page polls in place of an engine that cannot load. A running engine has its own fallback. */
+  private isFallingBack(): boolean {
+    const { options, engine } = this.context;
+    return Boolean(options.directFallback && !options.receiveOnly && this.feed.options.maxRequestsPerMinute && engine.loadError);
+  }
+
+  private publishState(): void {
+    // The lease is read before the state, so that a state that is live always has a timer.
+    const remainingMs = this.display.getRemainingLeaseMs();
+    clearTimeout(this.expiryTimer);
+    if (remainingMs > 0 && !this.isSuspended) this.expiryTimer = setTimeout(() => this.update(), Math.ceil(remainingMs));
+    this.getState();
+    this.notifyListeners();
+  }
+
+  private notifyListeners(): void {
+    const { state } = this;
+    if (state === this.notifiedState) return;
+    this.notifiedState = state;
+    for (const listener of [...this.listeners]) {
+      // A listener may unsubscribe another, or cause a newer state to be delivered.
+      if (this.listeners.has(listener) && this.notifiedState === state) callListener(listener, state);
+    }
+  }
+
+  private computeState(): FeedState<T> {
+    const { value } = this.display;
+    const error = this.getError();
+    if (error) return value ? { status: 'error', error, ...value } : { status: 'error', error };
+    if (value && !this.isSuspended && this.display.getRemainingLeaseMs() > 0) return { status: 'live', ...value };
+    const staleReason = this.getStaleReason();
+    if (value) return { status: 'stale', staleReason, ...value };
+    return staleReason === 'unconfirmed' || staleReason === 'expired' ? LOADING_STATE : { status: 'loading', staleReason };
+  }
+
+  private getError(): Error | undefined {
+    if (this.poller) return this.pollOutcome instanceof Error && this.pollOutcome.kind === 'rejected' ? this.pollOutcome : undefined;
+    if (!this.unsubscribeFromEngine) return undefined;
+    const requestError = this.meshStatus === 'provider_rejected' ? (this.meshRequestError ?? this.rejectedError) : undefined;
+    return this.sourceError ?? this.context.engine.loadError ?? requestError;
+  }
+
+  private getStaleReason(): StaleReason {
+    const { pollOutcome, meshStatus } = this;
+    if (this.isSuspended) return 'suspended';
+    if (!navigator.onLine) return 'offline';
+    if (pollOutcome instanceof Error) return pollOutcome.kind === 'throttled' ? 'provider_throttled' : 'provider_failed';
+    if (this.poller) return pollOutcome ? 'expired' : 'unconfirmed';
+    if (this.context.engine.isUnresponsive()) return 'worker_unresponsive';
+    if (this.meshCandidate?.isInvalid) return 'invalid_content';
+    if (meshStatus === 'provider_rejected') return 'provider_failed';
+    if (meshStatus !== 'live') return meshStatus;
+    return this.display.value?.origin === 'storage' && isLive(this.meshCandidate) ? 'unconfirmed' : 'expired';
+  }
+}

@@ -1,0 +1,247 @@
+import { fetchReading } from './direct/fetch-reading.ts';
+import { Engine } from './engine/engine.ts';
+import { callListener, checkKeys, checkRange, toError } from './errors.ts';
+import { FeedController, LOADING_STATE, type FeedContext } from './feed-controller.ts';
+import { buildValue } from './feed-display.ts';
+import { watchLifecycle } from './page-lifecycle.ts';
+import { ProviderClient } from './provider-client.ts';
+import { checkMode, RolloutController } from './rollout.ts';
+import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts';
+import type { Feed, FeedState, FeedValue, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
+import { ValueStore } from './value-store.ts';
+
+/** A feed stays subscribed this long after its last listener, so that a remount costs no request. */
+const UNSUBSCRIBE_DELAY_MS = 1000;
+/** The longest time for which a page that wakes from sleep can still show a feed as live. */
+const CLOCK_CHECK_INTERVAL_MS = 250;
+
+const OPTION_KEYS =
+  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs receiveOnly directFallback isMobile onEvent';
+
+function checkOptions(options: MeshOptions): void {
+  checkKeys('the argument of createMesh', options, OPTION_KEYS.split(' '));
+  const { namespace, trackers, mode = 'mesh', remoteConfigIntervalMs = 100 } = options;
+  if (typeof namespace !== 'string' || namespace === '') {
+    throw new TypeError('namespace is missing: name the deployment, such as "shop-production"');
+  }
+  if (!Array.isArray(trackers) || trackers.length === 0) throw new TypeError('trackers is missing or empty, expected an array of WebSocket URLs');
+  for (const url of options.trackers) {
+    if (!/^wss?:\/\/[^\s/#]+[^\s#]*$/i.test(url)) throw new TypeError(`tracker URL is ${JSON.stringify(url)}, expected ws://HOST or wss://HOST`);
+  }
+  checkMode('mode', mode);
+  checkRange('remoteConfigIntervalMs', remoteConfigIntervalMs, 100, 86_400_000);
+}
+
+/** Creates this tab's peer. On a server it starts nothing: every feed is `loading`, and only `fetchDirect` works. */
+export function createMesh(options: MeshOptions): Mesh {
+  checkOptions(options);
+  return new PageMesh({ ...options });
+}
+
+interface Subscription {
+  controller: FeedController<unknown>;
+  removalTimer?: ReturnType<typeof setTimeout>;
+}
+
+class PageMesh implements Mesh {
+  private readonly subscriptions = new Map<string, Subscription>();
+  /** The mode last reported for each subscribed source. */
+  private modes = new Map<string, Mode>();
+  /** The feed of each pending `get`. */
+  private readonly pendingGets = new Set<{ feed: FeedDefinition; onModeKnown(): void }>();
+  private readonly abortController = new AbortController();
+  private readonly context: FeedContext;
+  /** Undefined on a server. */
+  private readonly rollout: RolloutController | undefined;
+  private isSuspended = false;
+  private clockTimer: ReturnType<typeof setInterval> | undefined;
+
+  constructor(options: MeshOptions) {
+    const emit = (event: MeshEvent): void => options.onEvent && callListener(options.onEvent, event);
+    const reportError = (error: Error): void => emit({ type: 'error', error });
+    const client = new ProviderClient();
+    const engine = new Engine(options, client, emit, () => this.updateFeeds());
+    this.context = { options, client, engine, emit, store: new ValueStore(reportError) };
+    if (typeof document === 'undefined') return;
+
+    this.rollout = new RolloutController(options, () => this.applyModes(), reportError);
+    watchLifecycle(
+      {
+        onSuspend: () => this.setSuspended(true),
+        onResume: () => this.setSuspended(false),
+        onVisibilityChange: () => {
+          engine.reportVisibility();
+          this.updateFeeds();
+        },
+        onConnectivityChange: () => this.handleConnectivityChange(),
+      },
+      this.abortController.signal,
+    );
+    this.watchClocks();
+    this.applyModes();
+  }
+
+  subscribe<T>(feed: Feed<T>, listener: (state: FeedState<T>) => void): () => void {
+    const definition = getDefinition(feed);
+    this.abortController.signal.throwIfAborted();
+    if (!this.rollout) {
+      callListener(listener, LOADING_STATE);
+      return () => undefined;
+    }
+    const existing = this.subscriptions.get(feed.id);
+    const subscription: Subscription = existing ?? { controller: new FeedController<unknown>(definition, this.context) };
+    clearTimeout(subscription.removalTimer);
+    if (!existing) {
+      this.subscriptions.set(feed.id, subscription);
+      this.applyModes([subscription]);
+    }
+    const controller = subscription.controller as FeedController<T>;
+    // The wrapper keeps two subscriptions with one function apart.
+    const wrapper = (state: FeedState<T>): void => listener(state);
+    controller.addListener(wrapper);
+    return () => {
+      if (!controller.listeners.delete(wrapper) || controller.listeners.size > 0) return;
+      subscription.removalTimer = setTimeout(() => {
+        controller.close();
+        this.subscriptions.delete(feed.id);
+        this.applyModes([]);
+      }, UNSUBSCRIBE_DELAY_MS);
+    };
+  }
+
+  getState<T>(feed: Feed<T>): FeedState<T> {
+    return (this.subscriptions.get(getDefinition(feed).id)?.controller.getState() as FeedState<T> | undefined) ?? LOADING_STATE;
+  }
+
+  async get<T>(feed: Feed<T>, version: bigint | number): Promise<FeedValue<T> | undefined> {
+    const definition = getDefinition(feed);
+    const isInteger = typeof version === 'bigint' || Number.isSafeInteger(version);
+    if (!isInteger || version < 0 || version >= 2n ** 64n) throw new RangeError(`version is ${version}, expected an integer from 0 to 2^64 - 1`);
+    this.abortController.signal.throwIfAborted();
+    if (!this.rollout) throw new Error('get needs a browser');
+
+    const pending = { feed: definition, onModeKnown: (): void => undefined };
+    try {
+      await new Promise<void>((resolve) => {
+        pending.onModeKnown = resolve;
+        this.pendingGets.add(pending);
+        this.applyModes([]);
+      });
+      this.abortController.signal.throwIfAborted();
+      if (this.getMode(definition) === 'direct') throw new Error(`get needs the mesh, but source "${feed.key}" is private or in direct mode`);
+      const entry = await this.context.engine.get(definition, BigInt(version));
+      return entry && buildValue(entry, await definition.decode(entry.content), 'peer');
+    } finally {
+      this.pendingGets.delete(pending);
+      this.applyModes([]);
+    }
+  }
+
+  async fetchDirect<T>(feed: Feed<T>): Promise<FeedValue<T>> {
+    const definition = getDefinition(feed);
+    const { client, emit } = this.context;
+    this.abortController.signal.throwIfAborted();
+    client.acquireOrThrow(definition);
+    const startedAt = performance.now();
+    let error: Error | undefined;
+    try {
+      const { entry, data } = await fetchReading(client, definition, this.abortController.signal);
+      return buildValue(entry, data, 'provider');
+    } catch (thrown) {
+      error = toError(thrown);
+      throw error;
+    } finally {
+      emit({ type: 'request', key: feed.key, parameters: feed.parameters, mode: 'direct', durationMs: performance.now() - startedAt, error });
+    }
+  }
+
+  getStats(): MeshStats {
+    const { engine, client } = this.context;
+    return { engine: engine.getState(), ...engine.getStats(), paidRequestCount: client.requestCount, modes: Object.fromEntries(this.modes) };
+  }
+
+  close(): void {
+    const { engine, store } = this.context;
+    const error = new Error('the mesh is closed');
+    this.abortController.abort(error);
+    this.rollout?.close();
+    clearInterval(this.clockTimer);
+    for (const { controller, removalTimer } of this.subscriptions.values()) {
+      clearTimeout(removalTimer);
+      // Listeners get a last state that is stale, because nothing will tell them when the lease ends.
+      controller.setMode(undefined, true);
+      controller.close();
+    }
+    this.subscriptions.clear();
+    this.modes.clear();
+    for (const pending of this.pendingGets) pending.onModeKnown();
+    engine.failGets(error);
+    engine.disable(true);
+    store.close();
+  }
+
+  private getMode({ key, options }: FeedDefinition): Mode | undefined {
+    return options.scope === 'private' ? 'direct' : this.rollout?.getMode(key);
+  }
+
+  /** Gives `changed` their modes, and runs the engine if the default mode or any feed needs it. */
+  private applyModes(changed: Iterable<Subscription> = this.subscriptions.values()): void {
+    const { rollout, context } = this;
+    if (!rollout || this.abortController.signal.aborted) return;
+    context.client.pollingLimiter.setLimit(rollout.getMaxRequestsPerMinute());
+
+    const previousModes = this.modes;
+    this.modes = new Map();
+    const neededModes = new Set([rollout.getMode()]);
+    for (const { controller } of this.subscriptions.values()) {
+      const mode = this.getMode(controller.feed);
+      neededModes.add(mode);
+      if (mode) this.modes.set(controller.feed.key, mode);
+    }
+    for (const pending of this.pendingGets) {
+      const mode = this.getMode(pending.feed);
+      neededModes.add(mode);
+      if (mode) pending.onModeKnown();
+    }
+
+    if (!this.isSuspended && (neededModes.has('mesh') || neededModes.has('shadow'))) context.engine.enable();
+    else context.engine.disable(!this.isSuspended);
+    for (const { controller } of [...changed]) controller.setMode(this.getMode(controller.feed), this.isSuspended);
+    for (const [key, mode] of this.modes) if (previousModes.get(key) !== mode) context.emit({ type: 'mode_changed', key, mode });
+  }
+
+  private updateFeeds(): void {
+    for (const { controller } of this.subscriptions.values()) controller.update();
+  }
+
+  /** A suspended page holds no connection, Worker or database, so that the back-forward cache admits it. */
+  private setSuspended(isSuspended: boolean): void {
+    if (isSuspended === this.isSuspended) return;
+    this.isSuspended = isSuspended;
+    this.applyModes();
+    if (isSuspended) this.context.store.close();
+  }
+
+  private handleConnectivityChange(): void {
+    if (navigator.onLine) {
+      this.context.engine.reportOnline();
+      for (const { controller } of this.subscriptions.values()) controller.handleOnline();
+    }
+    this.updateFeeds();
+  }
+
+  /** Timers do not count the time asleep, so a step of the wall clock must make every feed check its lease. */
+  private watchClocks(): void {
+    let lastMonotonicMs = performance.now();
+    let lastWallMs = Date.now();
+    this.clockTimer = setInterval(() => {
+      const elapsedMs = performance.now() - lastMonotonicMs;
+      const wallElapsedMs = Date.now() - lastWallMs;
+      lastMonotonicMs += elapsedMs;
+      lastWallMs += wallElapsedMs;
+      if (wallElapsedMs - elapsedMs > CLOCK_CHECK_INTERVAL_MS / 10) this.updateFeeds();
+      // A long gap means that the page itself was paused, which says nothing about the Worker.
+      this.context.engine.checkHeartbeat(Math.min(elapsedMs, 1000));
+    }, CLOCK_CHECK_INTERVAL_MS);
+  }
+}

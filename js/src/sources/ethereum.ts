@@ -1,0 +1,119 @@
+import { EthereumFormat, type EthereumQuery } from '../direct/ethereum-format.ts';
+import { parseJson } from '../direct/json.ts';
+import { checkKeys, checkRange } from '../errors.ts';
+import type { Feed, Timing } from '../types.ts';
+import { checkSourceOptions, defineFeed, type CommonSourceOptions } from './feed-definition.ts';
+
+export interface EthereumOptions extends CommonSourceOptions {
+  chainId: number;
+  /** Required, unless the chain is 1 or `timing` is set. */
+  blockTimeMs?: number;
+  blockTag?: 'latest' | 'safe' | 'finalized';
+  /** The address of Multicall3, or `deployless` for a chain without it. Default: its usual address. */
+  multicall?: string;
+  /** Default: `ethereum/block`, `ethereum/call` or `ethereum/balances`. */
+  key?: string;
+}
+
+export interface EthereumBlock {
+  number: number;
+  /** Unix seconds. */
+  timestamp: number;
+  hash: string;
+  parentHash: string;
+  gasUsed: bigint | undefined;
+  gasLimit: bigint | undefined;
+  baseFeePerGas: bigint | undefined;
+}
+
+export interface EthereumCallResult {
+  blockNumber: number;
+  timestamp: number;
+  /** The returned bytes in hex. */
+  result: string;
+}
+
+export interface EthereumBalances {
+  blockNumber: number;
+  timestamp: number;
+  /** In wei or the token's smallest unit, by lower-case address. */
+  balances: Record<string, bigint>;
+}
+
+export interface Ethereum {
+  blocks(): Feed<EthereumBlock>;
+  call(call: { to: string; data: string }): Feed<EthereumCallResult>;
+  /** Up to 256 balances of the native currency or of an ERC-20 `token`, in one request per block. */
+  balances(addresses: readonly string[], options?: { token?: string }): Feed<EthereumBalances>;
+}
+
+const OPTION_KEYS =
+  'key scope trust url headers provider timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond fetch chainId blockTimeMs blockTag multicall';
+
+/** The content of a feed with `T` as its data: integers that may exceed 2^53 are decimal strings. */
+type Content<T> = { [Key in keyof T]: bigint extends T[Key] ? string | undefined : T[Key] };
+
+function normalizeHex(name: string, text: string, pattern: RegExp, expected: string): string {
+  const digits = String(text).toLowerCase().replace(/^0x/, '');
+  if (!pattern.test(digits)) throw new TypeError(`${name} is "${String(text).slice(0, 80)}", expected ${expected}`);
+  return `0x${digits}`;
+}
+
+function normalizeAddress(name: string, text: string): string {
+  return normalizeHex(name, text, /^[0-9a-f]{40}$/, 'an address of 40 hex digits');
+}
+
+/** Returns the timing for direct polling. The mesh engine derives its own from the same keys. */
+function getTiming({ timing, blockTimeMs, chainId }: EthereumOptions): Timing {
+  if (timing) return timing;
+  const periodMs = blockTimeMs ?? (chainId === 1 ? 12_000 : undefined);
+  if (periodMs === undefined) throw new TypeError('blockTimeMs is missing: set it, or timing, for a chain other than 1');
+  return periodMs < 2000 ? { mode: 'sampled', periodMs: 2000 } : { mode: 'declared', periodMs };
+}
+
+/** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */
+export function ethereum(declared: EthereumOptions): Ethereum {
+  checkKeys('the argument of ethereum', declared, OPTION_KEYS.split(' '));
+  checkRange('chainId', declared.chainId, 1, Number.MAX_SAFE_INTEGER);
+  const multicall = [undefined, 'deployless'].includes(declared.multicall) ? declared.multicall : normalizeAddress('multicall', declared.multicall ?? '');
+  const options = { ...declared, multicall, timing: getTiming(declared) };
+  checkSourceOptions(options.key ?? 'ethereum', options);
+
+  const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> =>
+    defineFeed({
+      key: options.key ?? `ethereum/${query.query}`,
+      parameters: {},
+      options,
+      document: { ...declared, ...query, kind: 'ethereum' },
+      identity: [options.chainId, options.blockTag ?? 'latest', query],
+      isVersioned: true,
+      format: new EthereumFormat(options, query),
+      parse: (content) => convert(parseJson(content) as never),
+    });
+
+  return {
+    blocks: () =>
+      defineQuery({ query: 'block' }, (block: Content<EthereumBlock>) => {
+        const [gasUsed, gasLimit, baseFeePerGas] = [block.gasUsed, block.gasLimit, block.baseFeePerGas].map((text) =>
+          text === undefined ? undefined : BigInt(text),
+        );
+        return { ...block, gasUsed, gasLimit, baseFeePerGas };
+      }),
+    call: ({ to, data }) =>
+      defineQuery(
+        { query: 'call', to: normalizeAddress('to', to), data: normalizeHex('data', data, /^([0-9a-f]{2}){0,16384}$/, 'at most 16384 bytes in hex') },
+        (result: EthereumCallResult) => result,
+      ),
+    balances(list, { token } = {}) {
+      const addresses = [...new Set(list.map((address, index) => normalizeAddress(`addresses[${index}]`, address)))].sort();
+      checkRange('the number of addresses', addresses.length, 1, 256);
+      return defineQuery(
+        { query: 'balances', addresses, token: token === undefined ? undefined : normalizeAddress('token', token) },
+        (content: Omit<EthereumBalances, 'balances'> & { balances: Record<string, string> }) => ({
+          ...content,
+          balances: Object.fromEntries(Object.entries(content.balances).map(([address, balance]) => [address, BigInt(balance)])),
+        }),
+      );
+    },
+  };
+}

@@ -1,0 +1,114 @@
+import { toError } from './errors.ts';
+
+/** One version of a feed, as it is displayed and stored. */
+export interface Entry {
+  version: bigint;
+  /** Orders different contents under one version. */
+  revision: bigint;
+  content: Uint8Array;
+  publishedAt: number | undefined;
+  /** The core's encoded record, if the version came through the mesh engine. */
+  record: Uint8Array | undefined;
+}
+
+/** An entry of a private source has no content: only its version is kept. */
+export type StoredEntry = Omit<Entry, 'content'> & { content: Uint8Array | undefined };
+
+// The number is the format. A release with another format uses another database, so that tabs of
+// two releases never block each other with an upgrade.
+const DATABASE_NAME = 'fetchmesh-values-1';
+const STORE_NAME = 'entries';
+const MAX_FEED_COUNT = 2000;
+/** After this long an operation counts as failed, so that broken storage cannot stop the display. */
+const TIMEOUT_MS = 2000;
+
+/**
+ * Keeps the last displayed entry of each feed in IndexedDB. A row's key is [feed, version, revision],
+ * and a write deletes only lower keys, so the highest version survives in any order of writes by
+ * several tabs, and no transaction waits for a callback in a tab that may be frozen.
+ */
+export class ValueStore {
+  private database: Promise<IDBDatabase> | undefined;
+  private hasReportedError = false;
+  private readonly onError: (error: Error) => void;
+
+  constructor(onError: (error: Error) => void) {
+    this.onError = onError;
+  }
+
+  read(feed: string): Promise<StoredEntry | undefined> {
+    return this.run(async (database) => {
+      const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
+      // An array sorts after every string, so the range covers all versions of the feed.
+      const cursor = await waitForRequest(store.openCursor(IDBKeyRange.bound([feed], [feed, []]), 'prev'));
+      return cursor?.value as StoredEntry | undefined;
+    });
+  }
+
+  /** Resolves when the entry is committed, or has failed. */
+  async write(feed: string, entry: StoredEntry): Promise<void> {
+    const key = [feed, ...[entry.version, entry.revision].map((value) => value.toString(16).padStart(16, '0'))];
+    await this.run(
+      (database) =>
+        new Promise((resolve, reject) => {
+          const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
+          transaction.oncomplete = resolve;
+          transaction.onabort = () => reject(toError(transaction.error));
+          const store = transaction.objectStore(STORE_NAME);
+          store.put({ ...entry, storedAt: Date.now() }, key);
+          store.delete(IDBKeyRange.bound([feed], key, false, true));
+          transaction.commit();
+        }),
+    );
+  }
+
+  /** Closes the connection after the pending transactions. The next operation opens another. */
+  close(): void {
+    this.database?.then((database) => database.close()).catch(() => undefined);
+    this.database = undefined;
+  }
+
+  private async run<T>(operation: (database: IDBDatabase) => Promise<T>): Promise<T | undefined> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    try {
+      this.database ??= this.open();
+      const timeout = new Promise<never>((_, reject) => {
+        timer = setTimeout(() => reject(new Error(`timeout after ${TIMEOUT_MS} ms`)), TIMEOUT_MS);
+      });
+      return await Promise.race([this.database.then(operation), timeout]);
+    } catch (error) {
+      this.close();
+      if (!this.hasReportedError) {
+        this.hasReportedError = true;
+        this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
+      }
+      return undefined;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  private async open(): Promise<IDBDatabase> {
+    const request = indexedDB.open(DATABASE_NAME, 1);
+    request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME).createIndex('storedAt', 'storedAt');
+    const database = await waitForRequest(request);
+    database.onversionchange = database.onclose = () => this.close();
+    deleteOldestEntries(database).catch(() => undefined); // The next tab tries again.
+    return database;
+  }
+}
+
+async function deleteOldestEntries(database: IDBDatabase): Promise<void> {
+  const index = database.transaction(STORE_NAME).objectStore(STORE_NAME).index('storedAt');
+  const excessKeys = (await waitForRequest(index.getAllKeys())).slice(0, -MAX_FEED_COUNT);
+  if (excessKeys.length === 0) return;
+  const store = database.transaction(STORE_NAME, 'readwrite').objectStore(STORE_NAME);
+  for (const key of excessKeys) store.delete(key);
+}
+
+function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(toError(request.error));
+  });
+}

@@ -1,0 +1,73 @@
+// The functions of cmd/wasm. A Go string parameter is two numbers, an address and a size; a bool is 0 or 1.
+
+export interface WasmExports {
+  memory: WebAssembly.Memory;
+  _initialize(): void;
+  pushArgument(size: number): number;
+  finishCall(): number;
+  getPacketAddress(): number;
+  getMaxPacketBytes(): number;
+}
+
+/** The exports that take the time as their first parameter, with their other parameters. */
+export interface WasmCalls {
+  start: [wallMs: number, device: number, trackerCount: number, isMobile: boolean, isReceiveOnly: boolean, hasDirectFallback: boolean];
+  handleTimer: [];
+  handleSleep: [];
+  setTimersThrottled: [isThrottled: boolean];
+  closePeer: [];
+  readStats: [];
+  handlePacket: [link: number, size: number];
+  handleDescription: [link: number];
+  handleLinkOpen: [link: number];
+  handleLinkClosed: [link: number];
+  handleTrackerState: [index: number, isOpen: boolean];
+  handleTrackerMessage: [index: number];
+  handleTrackerTimeout: [];
+  subscribe: [handle: number];
+  unsubscribe: [handle: number];
+  get: [handle: number, version: bigint];
+  handleResponse: [request: number, status: number];
+  handleStreamLine: [request: number];
+  acceptContent: [request: number];
+  failRequest: [request: number];
+}
+
+type Slice = [address: number, size: number];
+
+export interface WasmImports {
+  send(link: number, ...packet: Slice): void;
+  openLink(link: number, ...offer: Slice): void;
+  acceptAnswer(link: number, ...answer: Slice): void;
+  closeLink(link: number): void;
+  connectTrackers(): void;
+  disconnectTrackers(): void;
+  sendToTracker(index: number, ...message: Slice): void;
+  startTrackerTimeout(): void;
+  cancelTrackerTimeout(): void;
+  deliverRecord(handle: number, version: bigint, revision: bigint, publishedAt: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
+  reportFreshness(handle: number, ...statusAndStaleTime: [...Slice, number]): void;
+  failSubscription(handle: number, ...message: Slice): void;
+  failGet(handle: number, ...message: Slice): void;
+  preconnect(handle: number): void;
+  /** The slices are the method, the URL, the headers and the body. */
+  fetch(request: number, handle: number, ...slicesAndIsStream: [...Slice, ...Slice, ...Slice, ...Slice, number]): void;
+  checkContent(request: number, ...content: Slice): void;
+  finishFetch(request: number, ...message: Slice): void;
+  reportStats(
+    peer: bigint,
+    isJoined: number,
+    isRouter: number,
+    linkCount: number,
+    peerCountEstimate: number,
+    watchedFeedCount: number,
+    relayedFeedCount: number,
+    heldVersionCount: number,
+    displayCount: number,
+    sharedDisplayCount: number,
+    sentBytes: number,
+    receivedBytes: number,
+  ): void;
+  reportEvent(...kindHandleFeedVersion: [...Slice, number, bigint, bigint]): void;
+  reportError(...message: Slice): void;
+}

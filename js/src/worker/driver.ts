@@ -1,0 +1,160 @@
+import type { CoreEventKind, CoreStatus, EngineOptions, PageMessage, WorkerMessage } from '../engine/messages.ts';
+import { toError } from '../errors.ts';
+import type { WasmImports } from './abi.ts';
+import { Links } from './links.ts';
+import { TrackerSockets } from './tracker-sockets.ts';
+import { WasmPeer } from './wasm-peer.ts';
+
+/** The statistics are also the Worker's heartbeat. */
+const STATS_INTERVAL_MS = 1000;
+/** A timer this late in a hidden tab shows that the browser throttles Workers too. */
+const THROTTLED_LATENESS_MS = 400;
+/** Indexed by core.Origin. */
+const ORIGINS = ['peer', 'provider', 'storage'] as const;
+
+const toUnsigned = (value: bigint): bigint => BigInt.asUintN(64, value);
+const formatId = (id: bigint): string => toUnsigned(id).toString(16).padStart(16, '0');
+
+/** Connects the WebAssembly module to the page, the data channels and the trackers. */
+export class Driver {
+  private outbox: WorkerMessage[] = [];
+  private statsTimer: ReturnType<typeof setInterval> | undefined;
+  private linkCount = 0;
+  private isHidden = false;
+  private isThrottled = false;
+  private readonly peer: WasmPeer;
+  private readonly links: Links;
+  private readonly trackers: TrackerSockets;
+  private readonly options: EngineOptions;
+  private readonly postMessages: (messages: WorkerMessage[]) => void;
+
+  constructor(options: EngineOptions, postMessages: (messages: WorkerMessage[]) => void) {
+    this.options = options;
+    this.postMessages = postMessages;
+    this.peer = new WasmPeer({
+      onCallFinished: () => this.flush(),
+      onTimer: (latenessMs) => {
+        if (this.isHidden && latenessMs > THROTTLED_LATENESS_MS) this.setThrottled(true);
+      },
+      onCrash: (error) => this.post({ type: 'crashed', message: toError(error).message }),
+    });
+    this.links = new Links(this.peer, (command) => this.post(command));
+    this.trackers = new TrackerSockets(options.trackers, this.peer);
+  }
+
+  async start(module: WebAssembly.Module): Promise<void> {
+    const { namespace, device, trackers, isMobile, isReceiveOnly, hasDirectFallback } = this.options;
+    await this.peer.instantiate(module, this.createImports());
+    const seed = crypto.getRandomValues(new Uint8Array(32));
+    this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, seed);
+    this.peer.call('readStats', []);
+    this.statsTimer = setInterval(() => this.peer.call('readStats', []), STATS_INTERVAL_MS);
+  }
+
+  handleMessage(message: PageMessage): void {
+    const { peer } = this;
+    if ('link' in message) return this.links.handleReport(message);
+    switch (message.type) {
+      case 'subscribe':
+        return peer.call('subscribe', [message.handle], message.document, message.parameters, message.restored ?? '');
+      case 'unsubscribe':
+        return peer.call('unsubscribe', [message.handle]);
+      case 'get':
+        return peer.call('get', [message.handle, message.version], message.document, message.parameters);
+      case 'response':
+        return peer.call('handleResponse', [message.request, message.status], message.headers, message.body);
+      case 'stream_line':
+        return peer.call('handleStreamLine', [message.request], message.headers, message.line);
+      case 'content_accepted':
+        return peer.call('acceptContent', [message.request]);
+      case 'request_failed':
+        return peer.call('failRequest', [message.request], message.message);
+      case 'visibility':
+        this.isHidden = message.isHidden;
+        if (!message.isHidden) this.setThrottled(false);
+        return;
+      case 'online':
+        // A peer with no link joins again at once instead of waiting for its backoff.
+        if (this.linkCount === 0) peer.call('handleSleep', []);
+        return;
+      case 'close':
+        peer.call('closePeer', []);
+        peer.stop();
+        clearInterval(this.statsTimer);
+    }
+  }
+
+  private setThrottled(isThrottled: boolean): void {
+    if (isThrottled === this.isThrottled) return;
+    this.isThrottled = isThrottled;
+    this.peer.call('setTimersThrottled', [isThrottled]);
+  }
+
+  /** Messages of one call travel together, so that a version and its lease cost the page one task. */
+  private post(message: WorkerMessage): void {
+    if (this.outbox.push(message) === 1) queueMicrotask(() => this.flush());
+  }
+
+  private flush(): void {
+    if (this.outbox.length === 0) return;
+    const messages = this.outbox;
+    this.outbox = [];
+    this.postMessages(messages);
+  }
+
+  private createImports(): WasmImports {
+    const { peer, links, trackers } = this;
+    return {
+      send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
+      openLink: (link, ...offer) => links.open(link, peer.readText(...offer) || undefined),
+      acceptAnswer: (link, ...answer) => this.post({ type: 'accept_answer', link, answer: peer.readText(...answer) }),
+      closeLink: (link) => links.close(link),
+
+      connectTrackers: () => trackers.connect(),
+      disconnectTrackers: () => trackers.disconnect(),
+      sendToTracker: (index, ...message) => trackers.send(index, peer.readText(...message)),
+      startTrackerTimeout: () => trackers.startTimeout(),
+      cancelTrackerTimeout: () => trackers.cancelTimeout(),
+
+      deliverRecord: (handle, version, revision, publishedAt, origin, contentAddress, contentSize, ...record) => {
+        const entry = {
+          version: toUnsigned(version),
+          revision: toUnsigned(revision),
+          publishedAt: publishedAt || undefined,
+          content: peer.viewBytes(contentAddress, contentSize).slice(),
+          record: peer.viewBytes(...record).slice(),
+        };
+        this.post({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
+      },
+      reportFreshness: (handle, address, size, staleTimeMs) => {
+        const status = peer.readText(address, size) as CoreStatus;
+        this.post({ type: 'freshness', handle, status, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
+      },
+      failSubscription: (handle, ...message) => this.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
+      failGet: (handle, ...message) => this.post({ type: 'get_failed', handle, message: peer.readText(...message) }),
+
+      preconnect: (handle) => this.post({ type: 'preconnect', handle }),
+      fetch: (request, handle, ...slices) => {
+        const [method = '', url = '', headers = '', body] = [0, 2, 4, 6].map((index) => peer.readText(slices[index] ?? 0, slices[index + 1] ?? 0));
+        const headerPairs = [...headers.matchAll(/(.+)\n(.*)/g)].map(([, name = '', value = '']): [string, string] => [name, value]);
+        const httpRequest = { method, url, headers: headerPairs, body: body || undefined };
+        this.post({ type: 'fetch', request, handle, httpRequest, isStream: slices[8] !== 0 });
+      },
+      checkContent: (request, ...content) => this.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
+      finishFetch: (request, ...message) => this.post({ type: 'finish_fetch', request, message: peer.readText(...message) }),
+
+      reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
+        const [displayCount, sharedDisplayCount, sentBytes, receivedBytes] = counters;
+        const gauges = { linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount };
+        const identity = { peerId: formatId(peerId), isJoined: isJoined !== 0, isRouter: isRouter !== 0 };
+        this.linkCount = linkCount;
+        this.post({ type: 'stats', stats: { ...identity, ...gauges, displayCount, sharedDisplayCount, sentBytes, receivedBytes } });
+      },
+      reportEvent: (address, size, handle, feed, version) => {
+        const kind = peer.readText(address, size) as CoreEventKind;
+        this.post({ type: 'event', kind, handle, feedId: formatId(feed), version: toUnsigned(version) });
+      },
+      reportError: (...message) => this.post({ type: 'error', message: peer.readText(...message) }),
+    };
+  }
+}
