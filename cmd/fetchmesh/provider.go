@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +18,7 @@ func init() { commands = append(commands, newProviderCommand) }
 
 type providerFlags struct {
 	address           string
+	tracePath         string
 	seed              uint64
 	epochMilliseconds int64
 	model             mockprovider.Options
@@ -37,10 +40,11 @@ func newProviderCommand() *cobra.Command {
 	command.Flags().Int64Var(&flags.epochMilliseconds, "epoch", 0, "time zero in Unix milliseconds (default now); the epoch of an earlier run continues its versions")
 	command.Flags().BoolVar(&flags.model.HasReadableContent, "readable", false, "serve JSON prices, balances and blocks instead of random bytes")
 	command.Flags().BoolVar(&flags.server.HasOpaqueThrottle, "opaque-throttle", false, "omit the CORS headers of a 429")
+	command.Flags().StringVar(&flags.tracePath, "trace", "", "write the publish and request events to this file, with Unix times")
 	return command
 }
 
-func (f *providerFlags) runProvider(command *cobra.Command, arguments []string) error {
+func (f *providerFlags) runProvider(command *cobra.Command, arguments []string) (err error) {
 	var path string
 	if len(arguments) > 0 {
 		path = arguments[0]
@@ -64,7 +68,19 @@ func (f *providerFlags) runProvider(command *cobra.Command, arguments []string) 
 	if err != nil {
 		return newBadInputError(fmt.Errorf("--listen: %w", err))
 	}
-	server := mockprovider.NewServer(mockprovider.NewModel(workload.New(source), f.model), f.server)
+	defer listener.Close()
+	model := mockprovider.NewModel(workload.New(source), f.model)
+	if f.tracePath != "" {
+		file, createErr := os.Create(f.tracePath)
+		if createErr != nil {
+			return newBadInputError(fmt.Errorf("--trace: %w", createErr))
+		}
+		tracer := mockprovider.NewTracer(model, file)
+		f.server.ObserveRequest = tracer.ObserveRequest
+		go tracer.FlushPeriodically(command.Context())
+		defer func() { err = errors.Join(err, tracer.Flush(), file.Close()) }()
+	}
+	server := mockprovider.NewServer(model, f.server)
 	if _, err := fmt.Fprintf(command.OutOrStdout(), "http://%s\n", listener.Addr()); err != nil {
 		return err
 	}

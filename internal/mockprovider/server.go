@@ -44,14 +44,15 @@ type RequestRecord struct {
 	// Status and Version are those of the final Reply. Status may also be StatusAbandoned.
 	Status  int
 	Version uint64
+	// ArrivedAt and EndedAt count from time zero.
+	ArrivedAt, EndedAt time.Duration
 }
 
 // Server serves a Model over HTTP in real time. docs/scenarios.md lists its endpoints.
 type Server struct {
-	model   *Model
-	options ServerOptions
-	routes  *http.ServeMux
-	// epoch is the model's Epoch with a monotonic reading.
+	model    *Model
+	options  ServerOptions
+	routes   *http.ServeMux
 	epoch    time.Time
 	counters *counters
 	controls *controls
@@ -70,12 +71,11 @@ type response struct {
 
 // NewServer returns a server whose time zero is the Epoch of model.
 func NewServer(model *Model, options ServerOptions) *Server {
-	now := time.Now()
 	s := &Server{
 		model:    model,
 		options:  options,
 		routes:   http.NewServeMux(),
-		epoch:    now.Add(time.UnixMilli(model.options.Epoch.UnixMilli()).Sub(now)),
+		epoch:    model.getMonotonicEpoch(),
 		counters: newCounters(),
 		controls: newControls(),
 	}
@@ -126,6 +126,12 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	s.routes.ServeHTTP(writer, request)
 }
 
+// getMonotonicEpoch returns time zero with a monotonic reading, so that a step of the wall clock has no effect.
+func (m *Model) getMonotonicEpoch() time.Time {
+	now := time.Now()
+	return now.Add(time.UnixMilli(m.options.Epoch.UnixMilli()).Sub(now))
+}
+
 func (s *Server) getTime() time.Duration { return max(time.Since(s.epoch), 0) }
 
 func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request) {
@@ -152,7 +158,9 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 			reply = Reply{Status: StatusAbandoned}
 		}
 		if !reply.IsHeartbeat {
-			s.recordRequest(RequestRecord{Feed: request.Feed, Tab: tab, Status: reply.Status, Version: reply.Version})
+			s.recordRequest(RequestRecord{
+				Feed: request.Feed, Tab: tab, Status: reply.Status, Version: reply.Version, ArrivedAt: request.ArrivedAt, EndedAt: s.getTime(),
+			})
 		}
 		switch {
 		case reply.Version != 0:
