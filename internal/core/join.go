@@ -49,6 +49,8 @@ type joinState struct {
 	trackerAt    Time
 	failureCount int // Consecutive failures to reach the tracker or to join through it.
 	swarmSize    int // The tracker's last count; zero if unknown.
+	swarmSizeAt  Time
+	aloneAt      Time // When the peer lost its last router, or was paused.
 	announceAt   Time
 	attemptCount int
 	answerCount  int
@@ -95,7 +97,9 @@ func (p *Peer) hasRouterLink() bool {
 
 // mayStayAlone reports whether a router without links remains a mesh of its own.
 func (p *Peer) mayStayAlone() bool {
-	return p.role == roleRouter && (p.mayPay() || p.now-p.table.promotedAt < 2*connectTimeout)
+	j := &p.join
+	isRecounting := j.tracker == trackerConnected && j.swarmSize <= HolderCount && p.now-j.aloneAt <= 2*joinInterval
+	return p.role == roleRouter && (p.mayPay() || isRecounting || p.now-p.table.promotedAt < 2*connectTimeout)
 }
 
 // mayPay reports whether this peer's component may buy: an island far smaller
@@ -103,11 +107,17 @@ func (p *Peer) mayStayAlone() bool {
 func (p *Peer) mayPay() bool {
 	j := &p.join
 	routerCount := len(p.table.routers) + 1
-	if routerCount == 1 && j.tracker != trackerConnected {
-		return j.swarmSize == 1
+	if routerCount == 1 && (j.swarmSizeAt <= j.aloneAt || (j.swarmSize > 1 && p.now-j.aloneAt < 2*joinInterval)) {
+		// Only a count taken since the last link was lost shows that the peer is alone.
+		return false
 	}
 	return j.joinedAt != 0 && (routerCount > nearCount || 3*routerCount >= j.swarmSize ||
 		(routerCount > 1 && 3*(p.links.directCount-p.links.setupCount+1) >= j.swarmSize))
+}
+
+// noteAlone asks the tracker for a new count.
+func (p *Peer) noteAlone() {
+	p.join.aloneAt, p.join.announceAt = p.now, p.now
 }
 
 // restartJoin makes the peer a newcomer again.
@@ -176,7 +186,7 @@ func (p *Peer) announce() {
 		if len(p.table.routers) > 0 || j.swarmSize <= 1 {
 			j.announceAt = p.now + p.addJitter(mergeOfferInterval)
 		}
-		if j.swarmSize == 1 {
+		if j.swarmSize == 1 && j.swarmSizeAt > j.aloneAt {
 			offerCount = 0
 		}
 	case j.attemptCount > 0 && !p.options.IsReceiveOnly && (j.answerCount == 0 || j.attemptCount > 2) &&
@@ -264,7 +274,7 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.join.swarmSize = max(peerCount, 1)
+	p.join.swarmSize, p.join.swarmSizeAt = max(peerCount, 1), p.now
 	if peerCount <= 1 && p.join.joinedAt == 0 && !p.options.IsReceiveOnly {
 		p.foundMesh()
 	}

@@ -195,6 +195,8 @@ func (p *Peer) recoverFromPause() {
 	p.cancelFetches()
 	p.updateAllStatuses()
 	p.transport.discardQueued(p.links.all)
+	p.noteAlone()
+	p.table.hasChanged = true
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
 		f.membership, f.root = nil, nil

@@ -66,6 +66,7 @@ func (p *Peer) drawSlotKey(slot int) (key uint64, prefixBits int) {
 
 func (p *Peer) rebuildRouters() {
 	t := &p.table
+	hadRouters := len(t.routers) > 0
 	t.routers = t.routers[:0]
 	for _, l := range p.links.all {
 		if l.isUsable() && l.role == roleRouter {
@@ -76,6 +77,9 @@ func (p *Peer) rebuildRouters() {
 	t.nearDistance = maxDistance
 	if len(t.routers) >= nearCount {
 		t.nearDistance = p.distanceTo(t.routers[nearCount-1].peer)
+	}
+	if hadRouters && len(t.routers) == 0 {
+		p.noteAlone()
 	}
 	t.hasChanged = true
 	p.invalidateTable()

@@ -1,0 +1,282 @@
+package core
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestSilentLossOfAllLinksMarksStaleWithinTheBound(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	tab := n.tabs[7]
+	n.isCut = func(from, to *testTab) bool { return from == tab || to == tab }
+	for range 400 {
+		n.run(50 * time.Millisecond)
+		value := tab.values[id]
+		supersededAt := time.Duration(value.Record.Version) * descriptor.Contract.Period
+		if value.Status == StatusLive && n.now > supersededAt+FreshnessBound {
+			t.Fatalf("version %d is live %v after it was superseded", value.Record.Version, n.now-supersededAt)
+		}
+	}
+	if status := tab.values[id].Status; status != StatusIsolated {
+		t.Errorf("status is %v, expected isolated", status)
+	}
+	n.isCut = nil
+	n.run(40 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestSubscriberAtAnyPhaseGetsTheVersionWithoutPaying(t *testing.T) {
+	n := newTestNetwork(t, 50)
+	descriptor := newTestDescriptor("eth")
+	for _, tab := range n.tabs[:10] {
+		tab.subscribe(descriptor, SubscribeOptions{})
+	}
+	n.run(10 * time.Second)
+	start, before := n.now, len(n.requestTimes)
+	for _, tab := range n.tabs[10:] {
+		tab.subscribe(descriptor, SubscribeOptions{})
+		n.run(1050 * time.Millisecond)
+		n.requireLive([]*testTab{tab}, descriptor)
+	}
+	if count, updateCount := len(n.requestTimes)-before, int((n.now-start)/descriptor.Contract.Period); count > updateCount+1 {
+		t.Errorf("%d updates cost %d requests", updateCount, count)
+	}
+}
+
+func TestResumedPeerIsStaleAtOnceAndCatchesUp(t *testing.T) {
+	for _, isSleep := range []bool{false, true} {
+		n := newTestNetwork(t, 20)
+		descriptor := newTestDescriptor("eth")
+		id := n.subscribeAll(descriptor)
+		n.run(10 * time.Second)
+		tab := n.listRoots(id)[0]
+		tab.isStopped = true
+		n.run(time.Minute)
+		tab.isStopped = false
+		paidCount := tab.peer.stats.PaidRequestCount
+		if isSleep {
+			tab.origin += time.Minute
+			tab.call(tab.peer.HandleSleep)
+		} else {
+			tab.call(tab.peer.HandleTimer)
+		}
+		if tab.values[id].Status == StatusLive {
+			t.Fatalf("isSleep %v: a minute-old value is live", isSleep)
+		}
+		for tab.values[id].Status != StatusLive && n.now < 3*time.Minute {
+			if tab.peer.stats.PaidRequestCount != paidCount {
+				t.Fatalf("isSleep %v: the peer paid before it caught up", isSleep)
+			}
+			n.run(100 * time.Millisecond)
+		}
+		n.run(10 * time.Second)
+		n.requireLive(n.tabs, descriptor)
+	}
+}
+
+func TestRestoredVersionIsStaleAndNeverReplacedByAnOlderOne(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	restored := n.tabs[0].values[id].Record
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		defer func(now Time) { n.now = now }(n.now)
+		n.now = time.Second
+		return n.buildResponse(descriptor)
+	}
+	for _, tab := range n.tabs {
+		tab.isStopped = true
+	}
+	tab := n.addTab(Options{})
+	tab.subscribe(descriptor, SubscribeOptions{Restored: restored.Encoded})
+	if count := n.countRequests(20 * time.Second); count == 0 {
+		t.Fatal("the restarted peer never fetched")
+	}
+	if value := tab.values[id]; value.Record.Version != restored.Version || value.Status == StatusLive {
+		t.Errorf("the peer shows version %d as %v, expected stale version %d", value.Record.Version, value.Status, restored.Version)
+	}
+}
+
+func TestSavedVersionSurvivesOnOneHolderAndIsReplicatedAgain(t *testing.T) {
+	n := newTestNetwork(t, 80)
+	descriptor := newTestDescriptor("eth")
+	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	n.run(20 * time.Second)
+	version := n.getVersion(descriptor) - 3
+	n.tabs[0].isStopped = true
+	listHolders := func() []*testTab {
+		return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.feeds.get(id).findVersion(version) == nil })
+	}
+	for range 3 {
+		holders := listHolders()
+		if len(holders) < HolderCount {
+			t.Fatalf("version %d has %d holders", version, len(holders))
+		}
+		for _, holder := range holders[1:] {
+			holder.isStopped = true
+		}
+		asker := n.listRunning()[n.random.IntN(len(n.listRunning()))]
+		var request RequestID
+		asker.call(func(now Time) { request, _ = asker.peer.Get(now, descriptor, version) })
+		if n.countRequests(10*time.Second) != 0 || asker.gets[request] == nil {
+			t.Fatalf("version %d was not retrieved for free within 10s", version)
+		}
+		n.run(5 * time.Second)
+	}
+}
+
+func TestTabsOfOneDeviceNeverSaveAlone(t *testing.T) {
+	n := newTestNetwork(t, 0)
+	for _, device := range []uint32{7, 7, 7, 8} {
+		n.addTab(Options{Device: device})
+		n.run(4 * time.Second)
+	}
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	countSaved := func() (count int) {
+		n.run(20 * time.Second)
+		for _, tab := range n.tabs {
+			count += len(slices.DeleteFunc(slices.Clone(tab.events), func(e Event) bool { return e.Kind != EventSaved }))
+		}
+		return count
+	}
+	if count := countSaved(); count != 0 {
+		t.Errorf("two devices saved %d versions", count)
+	}
+	n.addTab(Options{Device: 9})
+	if countSaved() == 0 {
+		t.Error("three devices saved nothing")
+	}
+}
+
+func TestPrivateFeedSendsNothingToPeers(t *testing.T) {
+	n := newTestNetwork(t, 5)
+	descriptor := newTestDescriptor("secret-wallet")
+	id := descriptor.ComputeID("test")
+	w := writer{}
+	w.putUint64(uint64(id))
+	n.onPacket = func(_, _ *testTab, packet []byte) {
+		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, w.bytes) {
+			t.Fatalf("a %s packet names the private feed", MessageNames()[packet[0]&typeMask])
+		}
+	}
+	n.tabs[2].subscribe(descriptor, SubscribeOptions{IsPrivate: true})
+	n.run(30 * time.Second)
+	n.requireLive(n.tabs[2:3], descriptor)
+	n.tabs[2].call(func(now Time) { n.tabs[2].peer.Unsubscribe(now, id) })
+	n.run(time.Second)
+	if count := n.countRequests(20 * time.Second); count != 0 {
+		t.Errorf("an unwatched feed cost %d requests", count)
+	}
+}
+
+func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
+	n := newTestNetwork(t, 8)
+	n.contentBytes = 40_000
+	descriptor := newTestDescriptor("book")
+	descriptor.Contract.Period = 10 * time.Second
+	id := n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	stopped := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.feeds.get(id).root == nil })
+	n.tabs[stopped].isStopped = true
+	n.run(59*time.Second - n.now%descriptor.Contract.Period)
+	n.requireLive(n.listRunning(), descriptor)
+	for _, tab := range n.listRunning() {
+		if transport := &tab.peer.transport; len(transport.bulk) > 0 || transport.bulkInFlight != 0 {
+			t.Errorf("tab %d still queues %d transfers and %d fragments", tab.index, len(transport.bulk), transport.bulkInFlight)
+		}
+	}
+}
+
+func newTrustPeersDescriptor(n *testNetwork) *Descriptor {
+	descriptor := newTestDescriptor("eth")
+	descriptor.PublicKey, descriptor.Contract.MaxVersionsPerSecond = nil, 1
+	n.subscribeAll(descriptor)
+	n.run(10*time.Second + 1200*time.Millisecond - n.now%(2*time.Second))
+	return descriptor
+}
+
+// publishForgery makes tab report content that the provider never sent.
+func publishForgery(tab *testTab, id FeedID, version uint64) {
+	tab.call(func(now Time) {
+		p := tab.peer
+		p.beginCall(now)
+		f := p.feeds.get(id)
+		record := *f.record
+		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
+		p.signRecord(f, &record)
+		f.membership = &membership{actAt: never}
+		p.sendReport(f, &report{observation: observation{id: 1, sentAt: p.now, servedAt: p.now}, encoded: record.Encode()})
+		f.membership = nil
+		p.finishCall()
+	})
+}
+
+func TestTrustPeersRejectsAVersionBeyondElapsedTime(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	descriptor := newTrustPeersDescriptor(n)
+	id := descriptor.ComputeID("test")
+	publishForgery(n.tabs[3], id, n.getVersion(descriptor)+1000)
+	n.run(6 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+	if version := n.tabs[0].values[id].Record.Version; version > n.getVersion(descriptor) {
+		t.Errorf("the mesh shows forged version %d", version)
+	}
+}
+
+func TestTrustPeersReplacesAForgeryAndDropsItsSigner(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	descriptor := newTrustPeersDescriptor(n)
+	id, forger, observer := descriptor.ComputeID("test"), n.tabs[3], n.tabs[20]
+	measureForgery := func() (displayed time.Duration) {
+		publishForgery(forger, id, n.getVersion(descriptor)+1)
+		for range 1000 {
+			if n.run(10 * time.Millisecond); string(observer.values[id].Record.Content) == "forged" {
+				displayed += 10 * time.Millisecond
+			}
+		}
+		return displayed
+	}
+	displayed := measureForgery()
+	t.Logf("the forgery was displayed for %v", displayed)
+	if displayed == 0 || displayed > descriptor.Contract.Period {
+		t.Errorf("the forgery was displayed for %v, expected over 0s and at most one period", displayed)
+	}
+	if !observer.peer.isBanned(forger.peer.signingKey[ed25519.SeedSize:]) {
+		t.Error("the forger was not dropped")
+	}
+	if displayed := measureForgery(); displayed != 0 {
+		t.Errorf("a second forgery was displayed for %v", displayed)
+	}
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
+	for offset := range 20 {
+		n := newTestNetwork(t, 3)
+		n.loss = 0
+		a, b, via := n.tabs[0], n.tabs[1], n.tabs[2]
+		for _, pair := range [][2]*testTab{{a, b}, {b, a}} {
+			from, to := pair[0], pair[1]
+			from.peer.removeLink(from.peer.links.getByPeer(to.peer.id))
+			from.callAfter(time.Duration(from.index*offset*20)*time.Millisecond, func(now Time) {
+				from.peer.beginCall(now)
+				from.peer.considerPeer(to.peer.id, []PeerID{from.peer.id, via.peer.id, to.peer.id})
+				from.peer.finishCall()
+			})
+		}
+		n.run(2 * time.Second)
+		ab, ba := a.peer.links.getUsable(b.peer.id), b.peer.links.getUsable(a.peer.id)
+		if ab == nil || ba == nil || a.remotes[ab.id] != (testEnd{b, ba.id}) || len(a.peer.links.all) != 2 {
+			t.Fatalf("offset %d: the peers do not share exactly one link", offset)
+		}
+	}
+}

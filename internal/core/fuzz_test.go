@@ -1,0 +1,69 @@
+package core
+
+import (
+	"encoding/hex"
+	"testing"
+	"time"
+)
+
+func newFuzzNetwork(t testing.TB, onPacket func(from, to *testTab, packet []byte)) (*testNetwork, *Descriptor) {
+	n := newTestNetwork(t, 0)
+	n.onPacket = onPacket
+	n.grow(4)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(5 * time.Second)
+	return n, descriptor
+}
+
+// FuzzPacket passes one arbitrary packet to every peer of a running mesh. No
+// peer may panic or display what the provider did not publish.
+func FuzzPacket(f *testing.F) {
+	var counts [messageTypeCount]int
+	newFuzzNetwork(f, func(_, _ *testTab, packet []byte) {
+		if kind := packet[0] & typeMask; counts[kind] < 2 {
+			counts[kind]++
+			f.Add(packet)
+		}
+	})
+	for kind := range byte(32) {
+		f.Add([]byte{kind, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 4, 1, 1, 1, 0})
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		n, descriptor := newFuzzNetwork(t, nil)
+		for _, tab := range n.tabs {
+			l := tab.peer.links.all[0]
+			l.received = 0
+			tab.call(func(now Time) { tab.peer.HandlePacket(now, l.id, packet) })
+		}
+		n.run(4 * time.Second)
+		for _, tab := range n.tabs {
+			if version := tab.values[descriptor.ComputeID("test")].Record.Version; version > n.getVersion(descriptor) {
+				t.Errorf("tab %d shows unpublished version %d", tab.index, version)
+			}
+		}
+	})
+}
+
+func FuzzRecord(f *testing.F) {
+	f.Add((&Record{Version: 3, HasContent: true, Content: []byte("x"), Signature: make([]byte, 64)}).Encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		record, err := DecodeRecord(encoded)
+		if err != nil {
+			return
+		}
+		again, err := DecodeRecord(record.Encode())
+		if err != nil || compareRecords(record, again) != 0 || string(again.Content) != string(record.Content) {
+			t.Errorf("record %x does not survive encoding: %v", encoded, err)
+		}
+	})
+}
+
+// Drivers store records, so this encoding must open in every release.
+func TestStoredRecordOfFormat1Opens(t *testing.T) {
+	encoded, _ := hex.DecodeString("0107002d711642b726b04401627ca9fbac32f5c8530fb1903cc4db02258717921a488101020300000178")
+	record, err := DecodeRecord(encoded)
+	if err != nil || record.Version != 7 || record.NextAt != 3 || string(record.Content) != "x" {
+		t.Errorf("DecodeRecord returned %+v, %v", record, err)
+	}
+}

@@ -1,0 +1,302 @@
+package core
+
+import (
+	"container/heap"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	testLatency = 80 * time.Millisecond
+	testEpoch   = int64(1_800_000_000_000)
+)
+
+var testProviderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+type testEvent struct {
+	at    Time
+	order int
+	run   func()
+}
+
+type testQueue []testEvent
+
+func (q testQueue) Len() int { return len(q) }
+func (q testQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || (q[i].at == q[j].at && q[i].order < q[j].order)
+}
+func (q testQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *testQueue) Push(x any)   { *q = append(*q, x.(testEvent)) }
+func (q *testQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// testNetwork runs a few peers, a tracker and a provider in virtual time, and
+// lets a test reach into any of them. Scenarios at scale belong to the simulator.
+type testNetwork struct {
+	t          testing.TB
+	now        Time
+	queue      testQueue
+	eventCount int
+	random     *rand.Rand
+	config     Config
+	loss       float64
+	tabs       []*testTab
+	// isCut drops the packets from one tab to another.
+	isCut        func(from, to *testTab) bool
+	onPacket     func(from, to *testTab, packet []byte)
+	respond      func(descriptor *Descriptor) FetchResult
+	requestTimes []Time
+	contentBytes int
+}
+
+type testEnd struct {
+	tab  *testTab
+	link LinkID
+}
+
+type testTab struct {
+	network     *testNetwork
+	index       int
+	peer        *Peer
+	origin      Time // The network's time when this tab's clock read zero.
+	wakeAt      Time
+	isStopped   bool
+	isOnTracker bool
+	remotes     map[LinkID]testEnd
+	descriptors map[FeedID]*Descriptor
+	values      map[FeedID]Value
+	gets        map[RequestID]*Record
+	events      []Event
+}
+
+func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
+	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(1, 2)), config: DefaultConfig(), loss: 0.02, contentBytes: 300}
+	n.config.Election, n.config.Delivery = ElectionShortlist, DeliveryStandingPull
+	n.respond = n.buildResponse
+	n.grow(tabCount)
+	return n
+}
+
+func (n *testNetwork) grow(tabCount int) {
+	for range tabCount {
+		n.addTab(Options{})
+		n.run(max(3*time.Second/time.Duration(len(n.tabs)), 50*time.Millisecond))
+	}
+	n.run(15 * time.Second)
+}
+
+func (n *testNetwork) addTab(options Options) *testTab {
+	tab := &testTab{
+		network: n, index: len(n.tabs), origin: n.now - time.Duration(n.random.Int64N(int64(time.Hour))),
+		remotes: map[LinkID]testEnd{}, descriptors: map[FeedID]*Descriptor{}, values: map[FeedID]Value{}, gets: map[RequestID]*Record{},
+	}
+	options.Config, options.Namespace, options.WallClock = n.config, "test", time.UnixMilli(testEpoch).Add(n.now)
+	binary.BigEndian.PutUint64(options.Seed[:], n.random.Uint64())
+	peer, err := NewPeer(n.now-tab.origin, options, tab)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	tab.peer = peer
+	n.tabs = append(n.tabs, tab)
+	tab.call(peer.HandleTimer)
+	return tab
+}
+
+func (n *testNetwork) run(duration time.Duration) {
+	end := n.now + duration
+	for len(n.queue) > 0 && n.queue[0].at <= end {
+		event := heap.Pop(&n.queue).(testEvent)
+		n.now = event.at
+		event.run()
+	}
+	n.now = end
+}
+
+func (n *testNetwork) after(delay time.Duration, run func()) {
+	n.eventCount++
+	heap.Push(&n.queue, testEvent{n.now + delay, n.eventCount, run})
+}
+
+func (tab *testTab) call(handle func(now Time)) {
+	n := tab.network
+	if tab.isStopped {
+		return
+	}
+	handle(n.now - tab.origin)
+	if wakeAt := tab.peer.NextDeadline() + tab.origin; !tab.peer.isClosed && (tab.wakeAt <= n.now || wakeAt < tab.wakeAt) {
+		tab.wakeAt = wakeAt
+		n.after(wakeAt-n.now, func() {
+			if tab.wakeAt == wakeAt {
+				tab.call(tab.peer.HandleTimer)
+			}
+		})
+	}
+}
+
+func (tab *testTab) callAfter(delay time.Duration, handle func(now Time)) {
+	tab.network.after(delay, func() { tab.call(handle) })
+}
+
+func newTestDescriptor(name string) *Descriptor {
+	return &Descriptor{
+		Source: "prices", Name: name, PublicKey: testProviderKey.Public().(ed25519.PublicKey),
+		Contract: Contract{Timing: TimingDeclared, Period: 2 * time.Second},
+	}
+}
+
+func (n *testNetwork) getVersion(descriptor *Descriptor) uint64 {
+	return uint64(n.now/descriptor.Contract.Period) + 1
+}
+
+func (n *testNetwork) buildResponse(descriptor *Descriptor) FetchResult {
+	version := n.getVersion(descriptor)
+	result := FetchResult{
+		Version: version, Content: fmt.Appendf(nil, "%s %0*d", descriptor.Name, n.contentBytes, version),
+		PublishedAt: testEpoch + int64(version-1)*descriptor.Contract.Period.Milliseconds(), AsOf: testEpoch + n.now.Milliseconds(),
+	}
+	statement := AppendStatement(nil, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
+	result.Signature = ed25519.Sign(testProviderKey, statement)
+	return result
+}
+
+func (tab *testTab) subscribe(descriptor *Descriptor, options SubscribeOptions) FeedID {
+	id := descriptor.ComputeID("test")
+	tab.descriptors[id] = descriptor
+	tab.call(func(now Time) {
+		if _, err := tab.peer.Subscribe(now, descriptor, options); err != nil {
+			tab.network.t.Fatal(err)
+		}
+	})
+	return id
+}
+
+func (n *testNetwork) listRunning() []*testTab {
+	return slices.DeleteFunc(slices.Clone(n.tabs), func(tab *testTab) bool { return tab.isStopped })
+}
+
+func (n *testNetwork) subscribeAll(descriptor *Descriptor) (id FeedID) {
+	for _, tab := range n.listRunning() {
+		id = tab.subscribe(descriptor, SubscribeOptions{})
+	}
+	return id
+}
+
+// requireLive fails unless every tab shows, as live, the current version or the one before it.
+func (n *testNetwork) requireLive(tabs []*testTab, descriptor *Descriptor) {
+	n.t.Helper()
+	for _, tab := range tabs {
+		value := tab.values[descriptor.ComputeID("test")]
+		if value.Record == nil || value.Status != StatusLive || value.Record.Version+1 < n.getVersion(descriptor) {
+			n.t.Fatalf("tab %d shows %+v at %v, expected live version %d", tab.index, value, n.now, n.getVersion(descriptor))
+		}
+	}
+}
+
+func (tab *testTab) Send(link LinkID, packet []byte) {
+	n, remote := tab.network, tab.remotes[link]
+	if len(packet) > MaxPacketBytes {
+		n.t.Fatalf("packet has %d bytes, expected at most %d", len(packet), MaxPacketBytes)
+	}
+	if remote.tab == nil || n.random.Float64() < n.loss || (n.isCut != nil && n.isCut(tab, remote.tab)) {
+		return
+	}
+	packet = slices.Clone(packet)
+	if n.onPacket != nil {
+		n.onPacket(tab, remote.tab, packet)
+	}
+	delay := testLatency + time.Duration(n.random.Int64N(20)-10)*time.Millisecond
+	remote.tab.callAfter(delay, func(now Time) { remote.tab.peer.HandlePacket(now, remote.link, packet) })
+}
+
+func (tab *testTab) describe(link LinkID) {
+	description := binary.BigEndian.AppendUint64(nil, uint64(tab.index)<<32|uint64(link))
+	tab.callAfter(time.Millisecond, func(now Time) { tab.peer.HandleDescription(now, link, description) })
+}
+
+func (n *testNetwork) parseDescription(description []byte) testEnd {
+	if len(description) != 8 || int(binary.BigEndian.Uint32(description)) >= len(n.tabs) {
+		return testEnd{}
+	}
+	return testEnd{n.tabs[binary.BigEndian.Uint32(description)], LinkID(binary.BigEndian.Uint32(description[4:]))}
+}
+
+func (tab *testTab) CreateOffer(link LinkID)           { tab.describe(link) }
+func (tab *testTab) AcceptOffer(link LinkID, _ []byte) { tab.describe(link) }
+
+func (tab *testTab) AcceptAnswer(link LinkID, answer []byte) {
+	n := tab.network
+	remote := n.parseDescription(answer)
+	if remote.tab == nil || remote.tab.isStopped || (n.isCut != nil && n.isCut(tab, remote.tab)) {
+		return
+	}
+	tab.remotes[link], remote.tab.remotes[remote.link] = remote, testEnd{tab, link}
+	for _, end := range []testEnd{remote, {tab, link}} {
+		end.tab.callAfter(7*testLatency, func(now Time) { end.tab.peer.HandleLinkOpen(now, end.link) })
+	}
+}
+
+func (tab *testTab) CloseLink(link LinkID) { delete(tab.remotes, link) }
+
+func (tab *testTab) ConnectTracker()    { tab.callAfter(6*testLatency, tab.peer.HandleTrackerOpen) }
+func (tab *testTab) DisconnectTracker() { tab.isOnTracker = false }
+
+func (tab *testTab) AnnounceToTracker(offers []Signal) {
+	n := tab.network
+	others := slices.DeleteFunc(n.listRunning(), func(other *testTab) bool { return other == tab || !other.isOnTracker })
+	tab.isOnTracker = true
+	tab.callAfter(2*testLatency, func(now Time) { tab.peer.HandleTrackerCount(now, len(others)+1) })
+	for index, position := range n.random.Perm(len(others))[:min(len(others), len(offers))] {
+		offer, other := Signal{tab.peer.id, offers[index].OfferID, slices.Clone(offers[index].Payload)}, others[position]
+		other.callAfter(2*testLatency, func(now Time) { other.peer.HandleTrackerOffer(now, offer) })
+	}
+}
+
+func (tab *testTab) AnswerThroughTracker(answer Signal) {
+	for _, other := range tab.network.tabs {
+		if other.peer.id == answer.Peer {
+			signal := Signal{tab.peer.id, answer.OfferID, slices.Clone(answer.Payload)}
+			other.callAfter(2*testLatency, func(now Time) { other.peer.HandleTrackerAnswer(now, signal) })
+		}
+	}
+}
+
+func (tab *testTab) Preconnect(FeedID)     {}
+func (tab *testTab) CancelFetch(RequestID) {}
+
+func (tab *testTab) Fetch(request FetchRequest) {
+	n := tab.network
+	n.after(testLatency, func() {
+		n.requestTimes = append(n.requestTimes, n.now)
+		result := n.respond(tab.descriptors[request.Feed])
+		tab.callAfter(testLatency, func(now Time) { tab.peer.HandleFetchResult(now, request.ID, result) })
+	})
+}
+
+// Display checks the integrity promise in every test.
+func (tab *testTab) Display(value Value) {
+	if previous := tab.values[value.Feed].Record; compareRecords(value.Record, previous) < 0 {
+		tab.network.t.Errorf("tab %d displayed version %d after %d", tab.index, value.Record.Version, previous.Version)
+	}
+	if sha256.Sum256(value.Record.Content) != value.Record.Hash {
+		tab.network.t.Errorf("tab %d displayed content that does not match its hash", tab.index)
+	}
+	tab.values[value.Feed] = value
+}
+
+func (tab *testTab) SetStatus(feed FeedID, status Status) {
+	value := tab.values[feed]
+	value.Status = status
+	tab.values[feed] = value
+}
+
+func (tab *testTab) CompleteGet(request RequestID, record *Record) { tab.gets[request] = record }
+func (tab *testTab) ReportEvent(event Event)                       { tab.events = append(tab.events, event) }
