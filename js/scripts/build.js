@@ -1,22 +1,25 @@
 // Builds dist/: the WebAssembly core, the Worker, the two entry points and their types.
 import { execFileSync } from 'node:child_process';
-import { rmSync } from 'node:fs';
+import { readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createRequire } from 'node:module';
 import { join } from 'node:path';
 import process from 'node:process';
 import { build } from 'esbuild';
+import { mergeDataSegments } from './merge-data-segments.js';
 
 const root = join(import.meta.dirname, '../..');
 rmSync(join(root, 'dist'), { recursive: true, force: true });
 
+const modulePath = join(root, 'dist/fetchmesh.wasm');
 // A WASI reactor needs neither syscall/js nor wasm_exec.js; see journal/browser-driver.md.
-const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', '-ldflags=-s -w', '-o', 'dist/fetchmesh.wasm', './cmd/wasm'];
+const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
 try {
   execFileSync('go', goArguments, { cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' } });
 } catch (error) {
   if (error.code !== 'ENOENT') throw error;
   throw new Error('building fetchmesh from source needs Go on PATH; a packed tarball does not', { cause: error });
 }
+writeFileSync(modulePath, mergeDataSegments(readFileSync(modulePath)));
 
 await build({
   absWorkingDir: root,
