@@ -72,7 +72,7 @@ func (n *Node) refreshWatches() core.Time {
 	deadline := core.Time(math.MaxInt64)
 	for id, w := range n.watches {
 		if w.pending == nil {
-			w.liveUntil = getStaleTime(n.peer, id)
+			w.liveUntil = n.peer.GetStaleTime(id)
 		} else if w.liveUntil > n.now {
 			deadline = min(deadline, w.liveUntil)
 		}
@@ -120,7 +120,7 @@ func (n *Node) writePendingValues() {
 			sleepCount = n.sleepCount
 			for id, w := range n.watches {
 				if w.pending != nil {
-					writes[w], records[id] = write{w.pending, getStaleTime(n.peer, id)}, w.pending.Record.Encoded
+					writes[w], records[id] = write{w.pending, n.peer.GetStaleTime(id)}, w.pending.Record.Encoded
 				}
 			}
 		})

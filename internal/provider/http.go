@@ -123,6 +123,9 @@ func (s *Source) readField(response section, key string, format numberFormat) *f
 	if location.has("path") == location.has("header") {
 		response.fail(key, "needs either path or header")
 	}
+	if location.has("header") {
+		s.ResponseHeaderNames = append(s.ResponseHeaderNames, location.getString("header", ""))
+	}
 	if location.has("format") {
 		// A time has no format below formatUnixMilliseconds.
 		format += numberFormat(location.getChoice("format", numberFormatNames[format:]...))

@@ -26,6 +26,8 @@ type Source struct {
 	Contract             core.Contract
 	// ParameterNames lists the placeholders of the source's templates, sorted.
 	ParameterNames []string
+	// ResponseHeaderNames lists the headers that hold a version, a time or a signature.
+	ResponseHeaderNames []string
 
 	provider  string
 	publicKey []byte

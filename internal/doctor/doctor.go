@@ -1,0 +1,104 @@
+// Package doctor checks a deployment's trackers, ICE servers and sources, and estimates its bill.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/webrtc"
+)
+
+// Level is the severity of a Finding.
+type Level string
+
+// The levels. LevelFail means that the deployment would not work or would break a promise.
+const (
+	LevelOK   Level = "ok"
+	LevelWarn Level = "warn"
+	LevelFail Level = "fail"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Level   Level  `json:"level"`
+	Subject string `json:"subject"`
+	Message string `json:"message"`
+}
+
+// Options says what to check. Every duration and count is positive.
+type Options struct {
+	Trackers []string
+	Network  webrtc.Options
+	// Feeds are all billed, and the first of each source is observed.
+	Feeds []*provider.Feed
+	// Origin is the origin of the web application, for CORS.
+	Origin string
+	// Each observed feed gets one paid request per SampleInterval for Duration.
+	Duration, SampleInterval time.Duration
+
+	// The bill assumes TabCount tabs around the clock, each watching every feed, today by polling every PollInterval.
+	TabCount        int
+	PollInterval    time.Duration
+	PricePerMillion float64
+}
+
+// Report is the result of Run.
+type Report struct {
+	Findings []Finding `json:"findings"`
+	// Bills has the sources whose update rate was observed or declared.
+	Bills []Bill `json:"bills"`
+	// PaidRequestCount counts the requests that Run sent, without preflights.
+	PaidRequestCount int `json:"paidRequestCount"`
+}
+
+// HasFailure reports whether a finding has LevelFail.
+func (r *Report) HasFailure() bool {
+	return slices.ContainsFunc(r.Findings, func(finding Finding) bool { return finding.Level == LevelFail })
+}
+
+// check collects the part of a Report that is about one subject.
+type check struct {
+	Report
+	subject string
+}
+
+func (c *check) add(level Level, format string, arguments ...any) {
+	c.Findings = append(c.Findings, Finding{Level: level, Subject: c.subject, Message: fmt.Sprintf(format, arguments...)})
+}
+
+// Run performs all checks concurrently. It does not join the mesh.
+func Run(ctx context.Context, options Options) Report {
+	var checks []*check
+	var group sync.WaitGroup
+	start := func(subject string, run func(*check)) {
+		c := &check{subject: subject}
+		checks = append(checks, c)
+		group.Go(func() { run(c) })
+	}
+	for _, address := range options.Trackers {
+		start("tracker "+address, func(c *check) { c.checkTracker(ctx, address, options.Origin) })
+	}
+	start("iceServers", func(c *check) { c.checkICEServers(ctx, options.Network) })
+	feedCounts := map[*provider.Source]int{}
+	var observed []*provider.Feed
+	for _, feed := range options.Feeds {
+		if feedCounts[feed.Source]++; feedCounts[feed.Source] == 1 {
+			observed = append(observed, feed)
+		}
+	}
+	for _, feed := range observed {
+		start("source "+feed.Source.Key, func(c *check) { c.checkSource(ctx, feed, feedCounts[feed.Source], &options) })
+	}
+	group.Wait()
+	var report Report
+	for _, c := range checks {
+		report.Findings = append(report.Findings, c.Findings...)
+		report.Bills = append(report.Bills, c.Bills...)
+		report.PaidRequestCount += c.PaidRequestCount
+	}
+	return report
+}
