@@ -140,7 +140,7 @@ func (d *driver) reportFreshness() {
 	for _, s := range d.subscriptions {
 		var staleTime core.Time
 		if s.status == core.StatusLive {
-			staleTime = d.getStaleTime(s.id)
+			staleTime = d.peer.GetStaleTime(s.id)
 		}
 		if s.isReported && staleTime >= s.reportedStaleTime && staleTime <= s.reportedStaleTime+2*leaseTolerance {
 			continue
