@@ -11,7 +11,10 @@ const (
 	idleLinkInterval = 40 * time.Second
 	// localEstimateWeight is the share of the estimate that each round takes from
 	// the peer's own table. A higher value follows changes faster, with more noise.
-	localEstimateWeight = 0.15
+	localEstimateWeight = 0.2
+	// nearSpacingCount is the geometric mean of the number of spacings to the
+	// nearCount-th router: the exponential of the digamma function at 5.
+	nearSpacingCount = 4.509
 )
 
 // gossipState holds the quantities that neighbors average.
@@ -50,13 +53,12 @@ func (p *Peer) runGossip() {
 	if p.role == roleRouter {
 		local := 1 / float64(len(p.table.routers)+1)
 		if len(p.table.routers) >= nearCount {
-			local = float64(p.table.nearDistance) / math.MaxUint64 / nearCount
+			local = float64(p.table.nearDistance) / math.MaxUint64 / nearSpacingCount
 		}
-		// A table that is being repaired overstates the spacing by orders of magnitude.
 		if g.spacing == 0 || len(p.table.routers) < nearCount {
 			g.spacing = local
 		} else {
-			g.spacing += localEstimateWeight * (min(local, 4*g.spacing) - g.spacing)
+			g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)
 		}
 	}
 	var quietest *link
@@ -76,6 +78,12 @@ func (p *Peer) runGossip() {
 	if quietest != nil {
 		p.sendReliable(quietest, p.buildGossip(true))
 	}
+}
+
+// blendGeometrically averages logarithms, so that growth is followed as fast as
+// shrinkage, and a table under repair does not dominate the mean.
+func blendGeometrically(current, sample, weight float64) float64 {
+	return current * math.Exp(weight*math.Log(sample/current))
 }
 
 func (p *Peer) buildGossip(isRequest bool) message {
@@ -108,7 +116,7 @@ func (p *Peer) mergeEstimates(l *link, r *reader, isExchange bool) {
 		if g.spacing == 0 {
 			g.spacing = spacing
 		} else if isExchange || p.role != roleRouter {
-			g.spacing = (g.spacing + min(spacing, 8*g.spacing)) / 2
+			g.spacing = blendGeometrically(g.spacing, spacing, 0.5)
 		}
 	}
 	p.mergeClocks(l, r)

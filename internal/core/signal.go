@@ -15,6 +15,7 @@ const (
 
 	answerTimeout       = 4 * time.Second
 	unreachableInterval = 60 * time.Second
+	refusalInterval     = 5 * time.Second
 	maxUnreachablePeers = 32
 	// glareInterval is how long a new link counts as the result of a simultaneous dial.
 	glareInterval = 2 * time.Second
@@ -22,12 +23,37 @@ const (
 
 // unreachablePeer refused a link or could not be connected to.
 type unreachablePeer struct {
-	peer  PeerID
-	until Time
+	peer       PeerID
+	until      Time
+	hasRefused bool
 }
 
-func (p *Peer) isUnreachable(peer PeerID) bool {
-	return slices.ContainsFunc(p.table.unreachable, func(u unreachablePeer) bool { return u.peer == peer && p.now < u.until })
+func (p *Peer) findUnreachable(peer PeerID) *unreachablePeer {
+	for index := range p.table.unreachable {
+		if u := &p.table.unreachable[index]; u.peer == peer && p.now < u.until {
+			return u
+		}
+	}
+	return nil
+}
+
+func (p *Peer) addUnreachable(entry unreachablePeer) {
+	d := &p.table.discovery
+	d.unreachable = slices.DeleteFunc(d.unreachable, func(u unreachablePeer) bool { return p.now >= u.until })
+	d.unreachable = append(d.unreachable[max(0, len(d.unreachable)-maxUnreachablePeers+1):], entry)
+}
+
+// makeRoom reports whether a link fits. For an essential one it closes a link that only the other side needs.
+func (p *Peer) makeRoom(reserve int) bool {
+	if reserve == reserveEssential && !p.hasLinkCapacity(reserve) {
+		if index := slices.IndexFunc(p.links.all, func(l *link) bool {
+			return l.state == linkReady && l.via == nil && p.distanceTo(l.peer) > p.table.nearDistance &&
+				(l.isSpare || l.role != roleRouter) && (l.role == roleLeaf || getBucket(p.distanceTo(l.peer))+3 < getBucket(p.table.nearDistance))
+		}); index >= 0 {
+			p.closeLink(p.links.all[index])
+		}
+	}
+	return p.hasLinkCapacity(reserve)
 }
 
 // noteFailedDial remembers a peer that could not be linked to. If it is
@@ -36,12 +62,8 @@ func (p *Peer) noteFailedDial(l *link) {
 	if l.setup == nil || l.peer == 0 || !l.isOfferer || l.via != nil {
 		return
 	}
-	d := &p.table.discovery
 	if l.state >= linkConnecting {
-		if len(d.unreachable) == maxUnreachablePeers {
-			d.unreachable = slices.Delete(d.unreachable, 0, 1)
-		}
-		d.unreachable = append(d.unreachable, unreachablePeer{l.peer, p.now + unreachableInterval})
+		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + unreachableInterval})
 	}
 	if value, _ := p.rateNeed(l.peer); value == needEssential && !l.isFromTracker {
 		p.askNearRouters()
@@ -58,9 +80,9 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
 	if value == needEssential {
 		reserve = reserveEssential
 	}
-	switch {
-	case value == needNone:
-	case !p.isUnreachable(peer) && p.hasLinkCapacity(reserve):
+	switch unreachable := p.findUnreachable(peer); {
+	case value == needNone || (unreachable != nil && unreachable.hasRefused):
+	case unreachable == nil && p.makeRoom(reserve):
 		m := p.newRouted(msgOffer, 0, nil)
 		m.mode, m.path = routeAlongPath, path
 		p.dial(peer, m, reserve)
@@ -142,10 +164,8 @@ func (p *Peer) handleOffer(m *routed, r *reader) {
 	answer := p.newReply(m, msgAnswer, w.bytes)
 	if value, _ := p.rateNeed(peer); value == needEssential {
 		reserve = reserveEssential
-	} else {
-		reserve = max(reserve, reservePinned)
 	}
-	if !p.hasLinkCapacity(reserve) || p.role == roleLeaf {
+	if p.role == roleLeaf || !p.makeRoom(reserve) {
 		p.forwardRouted(answer)
 		return
 	}
@@ -165,11 +185,11 @@ func (p *Peer) handleAnswer(m *routed, r *reader) {
 }
 
 func (p *Peer) acceptAnswer(l *link, description []byte) {
-	l.state, l.setup.expiresAt = linkConnecting, p.now+connectTimeout
 	if len(description) == 0 {
-		p.noteFailedDial(l)
+		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + refusalInterval, hasRefused: true})
 		p.closeLink(l)
 		return
 	}
+	l.state, l.setup.expiresAt = linkConnecting, p.now+connectTimeout
 	p.host.AcceptAnswer(l.id, description)
 }
