@@ -10,8 +10,10 @@ import (
 // It needs no registration, and is off by default because the lottery's noise
 // costs requests and time; see journal/election.md.
 const (
-	openWinnerCount = 0.7
-	openStep        = 2 * time.Second
+	openWinnerCount = 1.0
+	// A step must outlast the announcement's way to the watchers, which grows with their number.
+	openStep            = 500 * time.Millisecond
+	openStepPerDoubling = 150 * time.Millisecond
 )
 
 func (p *Peer) enterOpenElection(f *feed, level uint8, dueAt Time) {
@@ -26,7 +28,8 @@ func (p *Peer) enterOpenElection(f *feed, level uint8, dueAt Time) {
 	own.seed, own.dueAt, own.lead = seed, dueAt, defaultLead/2
 	own.hasVersion = f.proof != nil
 	stepCount := max(0, math.Ceil(math.Log2(drawTicket(p.id, f.id, seed)/decodeThreshold(level))))
-	own.actAt = max(dueAt-p.getLead(f), p.now) + time.Duration(stepCount)*openStep
+	step := float64(openStep) + float64(openStepPerDoubling)*max(0, -math.Log2(decodeThreshold(level)))
+	own.actAt = max(dueAt-p.getLead(f), p.now) + time.Duration(stepCount*step)
 	if stepCount <= 1 {
 		p.preconnect(f)
 	}

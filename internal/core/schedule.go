@@ -53,6 +53,7 @@ type schedule struct {
 	pollGap, chargedGap time.Duration
 	lead                time.Duration
 	requestCount        uint8 // Responses with the current version.
+	overdueCount        uint8 // Those of them that came after the latest time of the next version.
 	failureCount        uint8
 	failure             Status
 	isPolling           bool // A long poll is open.
@@ -74,7 +75,7 @@ func (s *schedule) encode(w *writer, stamp Time) {
 	for _, duration := range s.listDurations() {
 		w.putDuration(*duration)
 	}
-	w.putRaw([]byte{s.requestCount, s.failureCount, byte(s.failure)})
+	w.putRaw([]byte{s.requestCount, s.overdueCount, s.failureCount, byte(s.failure)})
 	w.putFlags(s.isPolling, s.checkedAt != 0)
 	w.putUint32(s.serial)
 }
@@ -86,7 +87,7 @@ func (s *schedule) decode(r *reader, stamp Time) {
 	for _, duration := range s.listDurations() {
 		*duration = max(r.getDuration(), 0)
 	}
-	s.requestCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getFailure()
+	s.requestCount, s.overdueCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getByte(), r.getFailure()
 	var isChecked bool
 	if r.getFlags(&s.isPolling, &isChecked); !isChecked {
 		s.checkedAt = 0
@@ -136,7 +137,7 @@ func (s *schedule) observeVersion(contract *Contract, previous, record *Record, 
 	case hasPrevious && contract.Timing == TimingDeclared:
 		after = max(after, min(s.publishedAfter+contract.Period-contract.Jitter, before))
 	}
-	s.publishedAfter, s.publishedBefore, s.requestCount = after, before, 0
+	s.publishedAfter, s.publishedBefore, s.requestCount, s.overdueCount = after, before, 0, 0
 	s.observeInterval(contract, interval)
 }
 
@@ -236,11 +237,14 @@ func (s *schedule) planPoll(latest Time) {
 
 // planOverdue backs off from a version that should have been replaced.
 func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) {
-	delay := getOverdueDelay(s.requestCount)
 	if o.servedAt < latest {
-		// The feed is slow, not late: spread the remaining requests.
-		delay = max(min(delay, latest+dueMargin-o.servedAt), getOverdueDelay(s.requestCount-1))
+		// The version is not late, so a request at the latest publish time finds a new one.
+		s.dueAt = min(o.servedAt+getOverdueDelay(s.requestCount), latest+dueMargin)
+		return
 	}
+	// Simultaneous fetchers must not silence a feed that is only slightly late.
+	delay := getOverdueDelay(min(s.requestCount, s.overdueCount+4))
+	s.overdueCount = min(s.overdueCount+1, 100)
 	if contract.Timing == TimingNone && s.requestCount < 4 && o.servedAt > latest+time.Second {
 		delay = max(delay, defaultPollGap)
 	}
