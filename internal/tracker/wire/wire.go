@@ -90,8 +90,15 @@ func (c Codec) Decode(encoded []byte) Message {
 	if len(encoded) > MaxMessageBytes {
 		return Message{}
 	}
+	// jsonparser.GetString and GetInt would link fmt into the WebAssembly build.
+	getRaw := func(expected jsonparser.ValueType, path ...string) []byte {
+		if raw, kind, _, err := jsonparser.Get(encoded, path...); err == nil && kind == expected {
+			return raw
+		}
+		return nil
+	}
 	getString := func(path ...string) string {
-		text, _ := jsonparser.GetString(encoded, path...) // A missing or invalid value is "".
+		text, _ := jsonparser.ParseString(getRaw(jsonparser.String, path...)) // A missing or invalid value is "".
 		return text
 	}
 	if reason := getString("failure reason"); reason != "" {
@@ -105,8 +112,8 @@ func (c Codec) Decode(encoded []byte) Message {
 		kind, text = KindAnswer, getString("answer", "sdp")
 	}
 	if text == "" {
-		complete, completeErr := jsonparser.GetInt(encoded, "complete")
-		incomplete, incompleteErr := jsonparser.GetInt(encoded, "incomplete")
+		complete, completeErr := jsonparser.ParseInt(getRaw(jsonparser.Number, "complete"))
+		incomplete, incompleteErr := jsonparser.ParseInt(getRaw(jsonparser.Number, "incomplete"))
 		if completeErr != nil || incompleteErr != nil || min(complete, incomplete) < 0 || max(complete, incomplete) >= 1<<30 {
 			return Message{}
 		}
