@@ -29,7 +29,7 @@ export interface Feed<T> {
   readonly key: string;
   readonly parameters: FeedParameters;
   /** Never set: it only carries the type of the feed's data. */
-  readonly dataType?: T;
+  readonly dataType?: readonly [T];
 }
 
 /** A source without placeholders is its own only feed. */

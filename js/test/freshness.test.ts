@@ -1,0 +1,131 @@
+// @vitest-environment happy-dom
+import { expect, test, vi } from 'vitest';
+import { advance, declarePrices, events, FakeWorker, formatState, getWorker, openMesh, runTasks, server, watchFeed } from './page.ts';
+
+const prices = declarePrices();
+
+test('a feed turns stale when its lease ends, although the Worker hangs', async () => {
+  const states = await watchFeed(openMesh(), prices);
+  await getWorker().display(3, 100, { leaseMs: 1500 });
+  getWorker().isHung = true;
+  await advance(1499);
+  expect(states).toEqual(['loading', 'live v3 100']);
+  await advance(1);
+  expect(states.at(-1)).toBe('stale expired v3 100');
+  await advance(3000);
+  expect(states.at(-1)).toBe('stale worker_unresponsive v3 100');
+});
+
+test('a hung Worker is replaced, and the new one starts from the last record', async () => {
+  const states = await watchFeed(openMesh(), prices);
+  const hung = getWorker();
+  await hung.display(3, 100);
+  hung.isHung = true;
+  await advance(17_000);
+  expect(hung.isTerminated).toBe(true);
+  expect(new TextDecoder().decode(getWorker().findMessages('subscribe')[0]?.restored)).toBe('100');
+  await getWorker().display(9, 101);
+  expect(states.at(-1)).toBe('live v9 101');
+});
+
+test('sleep, which advances only the wall clock, ends a lease', async () => {
+  const mesh = openMesh();
+  const states = await watchFeed(mesh, prices);
+  await getWorker().display(3, 100);
+  vi.setSystemTime(Date.now() + 60_000);
+  await advance(250);
+  expect(states.at(-1)).toBe('stale expired v3 100');
+});
+
+test('getState reads the clocks before any timer runs', async () => {
+  const mesh = openMesh();
+  await watchFeed(mesh, prices);
+  await getWorker().display(3, 100);
+  vi.setSystemTime(Date.now() + 60_000);
+  expect(formatState(mesh.getState(prices))).toBe('stale expired v3 100');
+});
+
+test('a wall clock that is set back does not extend a lease', async () => {
+  const states = await watchFeed(openMesh(), prices);
+  await getWorker().display(3, 100);
+  vi.setSystemTime(Date.now() - 3_600_000);
+  await advance(5000);
+  expect(states.at(-1)).toBe('stale expired v3 100');
+});
+
+test('a lease that waited in the queue of a paused page is not live', async () => {
+  const states = await watchFeed(openMesh(), prices);
+  await getWorker().display(3, 100, { sentAtWallMs: Date.now() - 20_000 });
+  expect(states).toEqual(['loading', 'stale expired v3 100']);
+});
+
+test.for([
+  [window, 'pagehide', 'pageshow'],
+  [document, 'freeze', 'resume'],
+] as const)('a suspended page is stale at once, has no Worker, and rejoins (%#)', async ([target, suspendEvent, resumeEvent]) => {
+  const states = await watchFeed(openMesh(), prices);
+  await getWorker().display(3, 100);
+  target.dispatchEvent(new Event(suspendEvent));
+  expect(states.at(-1)).toBe('stale suspended v3 100');
+  expect(getWorker().isTerminated).toBe(true);
+
+  target.dispatchEvent(new Event(resumeEvent));
+  await advance(1);
+  expect(FakeWorker.instances).toHaveLength(2);
+  expect(states.at(-1)).toBe('stale unconfirmed v3 100');
+  await getWorker().display(3, 100);
+  expect(states.at(-1)).toBe('live v3 100');
+});
+
+test('close leaves listeners with a stale state', async () => {
+  const mesh = openMesh();
+  const states = await watchFeed(mesh, prices);
+  await getWorker().display(3, 100);
+  mesh.close();
+  expect(states.at(-1)).toBe('stale suspended v3 100');
+  expect(getWorker().findMessages('close')).toHaveLength(1);
+  expect(() => mesh.subscribe(prices, () => undefined)).toThrow('the mesh is closed');
+});
+
+test('the lease of invalid content does not keep the previous value live', async () => {
+  const states = await watchFeed(openMesh(), declarePrices({ validate: (price) => price > 0 }));
+  await getWorker().display(3, 100, { leaseMs: 1000 });
+  await getWorker().display(4, -1);
+  await advance(1000);
+  expect(states).toEqual(['loading', 'live v3 100', 'stale invalid_content v3 100']);
+  expect(events.filter(({ type }) => type === 'error')).toHaveLength(1);
+});
+
+test('invalid content that this tab fetched is not passed to the core', async () => {
+  await watchFeed(openMesh(), declarePrices({ validate: (price) => price > 0 }));
+  const worker = getWorker();
+  const httpRequest = { method: 'GET', url: '/prices', headers: [], body: undefined };
+  worker.send({ type: 'fetch', request: 1, handle: worker.getHandle(), httpRequest, isStream: false });
+  await runTasks();
+  expect(worker.findMessages('response')).toHaveLength(1);
+  worker.send({ type: 'check_content', request: 1, content: new TextEncoder().encode('-1') });
+  await runTasks();
+  expect(worker.received.at(-1)).toEqual({ type: 'request_failed', request: 1, message: 'validate rejected the content' });
+});
+
+test('polling slower than the freshness bound shows stale between polls', async () => {
+  const feed = declarePrices({ timing: { mode: 'declared', periodMs: 2000 }, pollIntervalMs: 8000 });
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  await advance(8000);
+  expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100', 'live v1 100']);
+});
+
+test('a sampled source stays live between samples', async () => {
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ pollIntervalMs: 20_000 }));
+  await advance(41_000);
+  expect(states).toEqual(['loading', 'live v1 100']);
+  expect(server.requestTimes).toHaveLength(3);
+});
+
+test('a lagging replica does not renew a lease', async () => {
+  server.version = 5;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
+  server.version = 4;
+  await advance(9000);
+  expect(states).toEqual(['loading', 'live v5 100', 'stale expired v5 100']);
+});

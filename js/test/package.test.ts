@@ -1,0 +1,27 @@
+import { execFileSync } from 'node:child_process';
+import { readFileSync } from 'node:fs';
+import { promisify } from 'node:util';
+import { brotliCompress } from 'node:zlib';
+import { expect, test } from 'vitest';
+
+const root = new URL('../../', import.meta.url);
+
+test('the download is at most 900 KB with brotli', { timeout: 120_000 }, async () => {
+  const names = ['index.js', 'react.js', 'worker.js', 'fetchmesh.wasm'];
+  const compressed = await Promise.all(names.map((name) => promisify(brotliCompress)(readFileSync(new URL(`dist/${name}`, root)))));
+  expect(compressed.reduce((total, { length }) => total + length, 0)).toBeLessThanOrEqual(900_000);
+});
+
+test('a server renders the loading state and then exits by itself', { timeout: 60_000 }, () => {
+  const program = `
+    import { createMesh, httpSource } from 'fetchmesh';
+    import { useFeed } from 'fetchmesh/react';
+    import { createElement } from 'react';
+    import { renderToString } from 'react-dom/server';
+    globalThis.fetch = () => process.exit(1);
+    const mesh = createMesh({ namespace: 'test', trackers: ['wss://tracker.test'], remoteConfigUrl: '/mesh.json' });
+    const feed = httpSource({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices' });
+    mesh.subscribe(feed, () => {});
+    console.log(renderToString(createElement(() => useFeed(mesh, feed).status)));`;
+  expect(execFileSync(process.execPath, ['--input-type=module', '--eval', program], { cwd: root, encoding: 'utf8', timeout: 50_000 })).toBe('loading\n');
+});
