@@ -146,7 +146,8 @@ func (o *Observer) observeRetrieve(now int64, event *Event) {
 	l := d.getLife(event.Tab)
 	p := probe{now - event.Elapsed.Microseconds(), event.Feed, event.Version}
 	if index := slices.IndexFunc(l.probes, func(other probe) bool { return other.feed == p.feed && other.version == p.version }); index >= 0 {
-		p, l.probes = l.probes[index], slices.Delete(l.probes, index, index+1)
+		p = l.probes[index]
+		l.probes = slices.Delete(l.probes, index, index+1)
 		event.Elapsed = time.Duration(now-p.startedAt) * time.Microsecond
 	}
 	if event.IsOK && event.Hash != (Hash{}) {

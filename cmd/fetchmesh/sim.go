@@ -1,0 +1,105 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/fetchmesh/fetchmesh/internal/sim"
+)
+
+const maxWorkerCount = 1024
+
+func init() { commands = append(commands, newSimCommand) }
+
+type simFlags struct {
+	runFlags
+	workerCount                     int
+	cpuProfilePath, heapProfilePath string
+}
+
+func newSimCommand() *cobra.Command {
+	var flags simFlags
+	command := &cobra.Command{
+		Use:   "sim SCENARIO",
+		Short: "Simulate a scenario in virtual time",
+		Long:  "A seed gives the same results at any --workers. Exit status: 0 if every promise held, 1 if one did not, 2 for bad input.",
+		Args:  cobra.ExactArgs(1),
+		RunE:  flags.runSimulation,
+	}
+	flags.addFlags(command)
+	command.Flags().IntVar(&flags.workerCount, "workers", min(runtime.GOMAXPROCS(0), maxWorkerCount), "number of threads")
+	command.Flags().StringVar(&flags.cpuProfilePath, "cpuprofile", "", "write a pprof CPU profile to this file")
+	command.Flags().StringVar(&flags.heapProfilePath, "memprofile", "", "write a pprof heap profile of the last second to this file")
+	return command
+}
+
+func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (err error) {
+	source, err := f.loadScenario(command, arguments[0])
+	if err != nil {
+		return err
+	}
+	options := sim.Options{WorkerCount: f.workerCount}
+	if options.Config, err = f.buildConfig(); err != nil {
+		return err
+	}
+	if f.workerCount < 1 || f.workerCount > maxWorkerCount {
+		return newBadInputError(fmt.Errorf("--workers is %d, expected 1 to %d", f.workerCount, maxWorkerCount))
+	}
+	if err := validateOutputPath("report", f.reportPath, arguments[0], f.tracePath); err != nil {
+		return err
+	}
+	var files [3]*os.File
+	for index, output := range [...][2]string{{"trace", f.tracePath}, {"cpuprofile", f.cpuProfilePath}, {"memprofile", f.heapProfilePath}} {
+		if output[1] == "" {
+			continue
+		}
+		if err := validateOutputPath(output[0], output[1], arguments[0]); err != nil {
+			return err
+		}
+		if files[index], err = os.Create(output[1]); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, files[index].Close()) }()
+	}
+	traceFile, cpuProfile, heapProfile := files[0], files[1], files[2]
+	if traceFile != nil {
+		options.Trace = traceFile
+	}
+	if cpuProfile != nil {
+		if err := pprof.StartCPUProfile(cpuProfile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+
+	length := source.Warmup + source.Duration
+	bar := progressbar.NewOptions64(max(int64(length/time.Second), 1), progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))), progressbar.OptionSetDescription("simulated seconds"),
+		progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+	var eventCount int64
+	var profileErr error
+	options.OnSecond = func(snapshot sim.Snapshot) {
+		eventCount = snapshot.EventCount
+		_ = bar.Add(1) // The run does not depend on its progress bar.
+		if heapProfile != nil && snapshot.Now+time.Second > length {
+			runtime.GC()
+			profileErr = pprof.WriteHeapProfile(heapProfile)
+		}
+	}
+	start := time.Now()
+	report, err := sim.Run(command.Context(), source, options)
+	if err = errors.Join(err, profileErr); err != nil {
+		return err
+	}
+	command.PrintErrf("%s, seed %d: simulated %d tabs for %v after %v of warmup, %.1f million events in %.1f s\n",
+		source.Name, source.Seed, source.Tabs.Count, source.Duration, source.Warmup, float64(eventCount)/1e6, time.Since(start).Seconds())
+	return writeReport(command.OutOrStdout(), report, f.reportPath)
+}

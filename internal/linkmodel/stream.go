@@ -1,0 +1,89 @@
+package linkmodel
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Costs of TCP with TLS, in bytes. They are estimates.
+const (
+	segmentBytes         = 1200
+	segmentOverheadBytes = 74
+	// TCPAcknowledgementBytes is charged per two received segments.
+	TCPAcknowledgementBytes = 52
+	// TLSHandshakeBytes is the client's upload for TCP, TLS, and a preflight or WebSocket upgrade.
+	TLSHandshakeBytes = 2800
+	// HTTPHeaderBytes is the size of a request, and of a response without its content.
+	HTTPHeaderBytes = 400
+)
+
+// WebSocketRoundTripCount is the cost of a tracker connection: TCP, TLS and the upgrade.
+const WebSocketRoundTripCount = 3
+
+// ProviderIdleTimeout is how long an unused provider connection stays warm.
+const ProviderIdleTimeout = 60 * time.Second
+
+const (
+	// retransmissionDelay is what a lost segment costs besides a round trip.
+	retransmissionDelay = 200 * time.Millisecond
+	// maxRetransmissionCount bounds the retransmissions of one segment, for a loss rate near 1.
+	maxRetransmissionCount = 1000
+	initialSegmentCount    = 10
+)
+
+// DrawFlights returns the duration of flightCount consecutive one-way trips of a
+// reliable exchange. Each lost packet costs a round trip plus 200 ms.
+func (p *Path) DrawFlights(flightCount int, random *rand.PCG) (duration time.Duration) {
+	for range flightCount {
+		duration += p.DrawLatency(random) + p.drawRetransmissions(random)
+	}
+	return duration
+}
+
+func (p *Path) drawRetransmissions(random *rand.PCG) (duration time.Duration) {
+	for count := 0; count < maxRetransmissionCount && drawUniform(random) < p.Loss; count++ {
+		duration += p.GetRoundTrip() + retransmissionDelay
+	}
+	return duration
+}
+
+func countSegments(payloadBytes int) int { return max((payloadBytes+segmentBytes-1)/segmentBytes, 1) }
+
+// AcknowledgeSegments charges uplink for receiving a TCP message of payloadBytes.
+func (u *Uplink) AcknowledgeSegments(now time.Duration, payloadBytes int) {
+	u.Enqueue(now, (countSegments(payloadBytes)+1)/2*TCPAcknowledgementBytes)
+}
+
+// EnqueueSegments is Enqueue for a TCP message of payloadBytes.
+func (u *Uplink) EnqueueSegments(now time.Duration, payloadBytes int) time.Duration {
+	return u.Enqueue(now, payloadBytes+countSegments(payloadBytes)*segmentOverheadBytes)
+}
+
+// Stream is one direction of a TCP connection, whose messages arrive in order.
+type Stream struct{ lastArrival time.Duration }
+
+// DrawArrival returns when a message of payloadBytes that leaves at departure has arrived in full.
+func (s *Stream) DrawArrival(departure time.Duration, payloadBytes int, path *Path, random *rand.PCG) time.Duration {
+	arrival, segmentCount := departure+path.DrawLatency(random), countSegments(payloadBytes)
+	for range segmentCount {
+		arrival += path.drawRetransmissions(random)
+	}
+	for window := initialSegmentCount; segmentCount > window; window *= 2 {
+		arrival, segmentCount = arrival+path.GetRoundTrip(), segmentCount-window
+	}
+	s.lastArrival = max(s.lastArrival, arrival)
+	return s.lastArrival
+}
+
+// ProviderConnection is a tab's HTTP/2 connection to the provider. Its zero value is closed.
+type ProviderConnection struct{ readyAt, closesAt time.Duration }
+
+// Use opens the connection if it is cold, at a cost of roundTripCount, and
+// returns when it can carry a request. Receiving a response is also a use.
+func (c *ProviderConnection) Use(now time.Duration, roundTripCount int, uplink *Uplink, path *Path, random *rand.PCG) time.Duration {
+	if now >= c.closesAt && roundTripCount > 0 {
+		c.readyAt = uplink.Enqueue(now, TLSHandshakeBytes) + path.DrawFlights(2*roundTripCount, random)
+	}
+	c.closesAt = max(now, c.readyAt) + ProviderIdleTimeout
+	return max(now, c.readyAt)
+}

@@ -1,0 +1,53 @@
+// Package recordcache shares the results of core.VerifyRecord between the peers of one process.
+package recordcache
+
+import (
+	"bytes"
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+// setCount bounds the cache at twice as many entries: minutes of a large mesh's records.
+const setCount = 1 << 15
+
+type entry struct {
+	hash    uint64
+	feed    core.FeedID
+	encoded []byte
+	record  *core.Record
+	err     error
+}
+
+// Cache is a two-way set-associative cache that evicts the older entry of a set.
+// It is safe for concurrent use and takes no lock. Its results equal those of
+// core.VerifyRecord, but which calls return the same pointer is not deterministic.
+type Cache struct {
+	seed maphash.Seed
+	sets [setCount][2]atomic.Pointer[entry]
+}
+
+// New returns an empty cache.
+func New() *Cache { return &Cache{seed: maphash.MakeSeed()} }
+
+// VerifyRecord is a value for core.Options.VerifyRecord.
+func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
+	hash := maphash.Bytes(c.seed, encoded) ^ uint64(feed)
+	set := &c.sets[hash%setCount]
+	for way := range set {
+		if e := set[way].Load(); e != nil && e.hash == hash && e.feed == feed && bytes.Equal(e.encoded, encoded) {
+			return e.record, e.err
+		}
+	}
+	added := &entry{hash: hash, feed: feed}
+	if added.record, added.err = core.VerifyRecord(feed, descriptor, encoded); added.err == nil {
+		added.encoded = added.record.Encoded
+	} else {
+		added.encoded = bytes.Clone(encoded)
+	}
+	if previous := set[0].Swap(added); previous != nil && previous.hash != hash {
+		set[1].Store(previous)
+	}
+	return added.record, added.err
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/harness"
+	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/workload"
+)
+
+// maxIdleHeapCapacity is the capacity above which an empty heap of local events is released.
+const maxIdleHeapCapacity = 8
+
+// tab is the harness.Driver of one slot. Fields that every event uses come first.
+type tab struct {
+	worker   *worker
+	address  address
+	sequence uint32
+	// flushAt is the end of the second that traffic covers.
+	flushAt time.Duration
+	links   linkTable
+	// local has the events that the tab scheduled for itself.
+	local  eventHeap
+	random rand.PCG
+	uplink linkmodel.Uplink
+	harness.Slot
+
+	traffic check.Traffic
+	// deferred has the events that wait for the end of a pause.
+	deferred []event
+	provider providerClient
+	tracker  trackerClient
+}
+
+// runWindow runs the tab to the end of the window and returns the time of its next own event.
+func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
+	t.worker, t.Recorder = w, w.recorder
+	for end := w.simulation.windowEnd; ; {
+		wakeTime := t.GetWakeTime()
+		next := t.local.getNextTime(wakeTime)
+		switch {
+		case len(inbox) > 0 && inbox[0].time < next:
+			t.advanceClock(inbox[0].time)
+			t.handleEvent(inbox[0])
+			inbox = inbox[1:]
+		case next >= end:
+			if len(t.local) == 0 && cap(t.local) > maxIdleHeapCapacity {
+				t.local = nil
+			}
+			return next
+		case next == wakeTime:
+			t.advanceClock(next)
+			t.Run()
+			w.eventCount++
+		default:
+			e := t.local.pop()
+			t.advanceClock(next)
+			t.handleEvent(&e)
+			w.eventCount++
+		}
+	}
+}
+
+func (t *tab) advanceClock(now time.Duration) {
+	for ; now >= t.flushAt; t.flushAt += time.Second {
+		t.flushTraffic(t.flushAt)
+		if t.flushAt == t.worker.simulation.workload.MeasureStart {
+			t.addMessages(-1)
+		}
+	}
+	t.Now = now
+}
+
+func (t *tab) flushTraffic(now time.Duration) {
+	t.traffic.UploadedBytes, t.traffic.LinkTime = t.uplink.Collect(now)
+	t.traffic.DisplayedBytes, t.DisplayedBytes = t.DisplayedBytes, 0
+	t.Recorder.Shard.AddTraffic(&t.Observed, t.flushAt-time.Second, t.traffic)
+	t.traffic = check.Traffic{MaxLinkCount: t.uplink.AddLinks(now, 0)}
+}
+
+func (t *tab) addMessages(sign int64) {
+	stats := t.Peer.GetStats()
+	t.Recorder.Shard.AddMessages(&stats, sign)
+}
+
+func (t *tab) handleEvent(e *event) {
+	if e.target != t.address || t.Peer == nil {
+		return
+	}
+	if e.kind == eventCrash {
+		t.Crash()
+		return
+	}
+	if t.IsPaused() {
+		t.deferEvent(e)
+		return
+	}
+	switch {
+	case e.kind == eventPacket:
+		t.receivePacket(e)
+	case e.kind < eventReply:
+		t.handleLinkEvent(e)
+	case e.kind == eventReply:
+		t.receiveReply(e)
+	case e.kind == eventProbe:
+		t.Probe(e.detail.feed, e.detail.version)
+	default:
+		t.handleTrackerEvent(e)
+	}
+	t.FinishCall()
+}
+
+// deferEvent drops a message for a paused tab. Changes of a connection's state and
+// responses of the provider are kept until it resumes.
+func (t *tab) deferEvent(e *event) {
+	switch e.kind {
+	case eventPacket, eventRelease, eventHandshake, eventTrackerCount, eventTrackerOffer, eventTrackerAnswer, eventProbe:
+	default:
+		t.deferred = append(t.deferred, *e)
+		t.deferred[len(t.deferred)-1].payload = bytes.Clone(e.payload)
+	}
+}
+
+// ResumeTab implements harness.Driver.
+func (t *tab) ResumeTab() {
+	for _, e := range t.deferred {
+		if e.time = t.Now; e.target == t.address {
+			t.schedule(e)
+		}
+	}
+	t.deferred = nil
+}
+
+// StartTab implements harness.Driver.
+func (t *tab) StartTab() {
+	s := t.worker.simulation
+	t.address = address{uint32(t.Index), uint32(t.Generation)}
+	t.random.Seed(s.workload.ComputeHash("link model", uint64(t.Index), uint64(t.Generation)), uint64(t.GetTabID()))
+	t.uplink = linkmodel.NewUplink(t.Now, t.GetClass().UploadKbps)
+	t.flushAt = t.Now + time.Second - ((t.Now-s.workload.MeasureStart)%time.Second+time.Second)%time.Second
+	for _, partition := range s.network.ListPartitions() {
+		if at := partition.Start + linkmodel.FailureTimeout; at < partition.End && partition.Start > t.Now {
+			t.schedule(event{time: at, kind: eventPartitionTimeout})
+		}
+	}
+}
+
+// EndTab implements harness.Driver. It closes nothing but the connections to the servers.
+func (t *tab) EndTab(isCrash bool) {
+	t.closeServerConnections(isCrash)
+	t.finishMeasurement()
+	t.flushAt, t.links, t.local, t.deferred = workload.Never, linkTable{}, nil, nil
+	t.traffic, t.provider, t.tracker = check.Traffic{}, providerClient{}, trackerClient{}
+}
+
+func (t *tab) finishMeasurement() {
+	t.flushTraffic(t.Now)
+	if t.Now >= t.worker.simulation.workload.MeasureStart {
+		t.addMessages(1)
+	}
+}
+
+func (t *tab) stamp(e *event) {
+	t.sequence++
+	e.sourceSlot, e.sequence = t.address.slot, t.sequence
+}
+
+// post sends e to another tab or a service.
+func (t *tab) post(e event) {
+	t.stamp(&e)
+	t.worker.send(e)
+}
+
+// schedule queues e for this tab. It keeps the payload.
+func (t *tab) schedule(e event) {
+	e.target = t.address
+	t.stamp(&e)
+	t.local.push(e)
+}
+
+func (t *tab) getPath(remote address) linkmodel.Path {
+	return t.worker.simulation.network.GetPath(t.Now, int(t.address.slot), int(remote.slot))
+}
+
+var _ core.Host = (*tab)(nil)
