@@ -5,15 +5,17 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/workload"
 )
 
 // attacker rewrites the records that one misbehaving tab sends.
 type attacker struct {
 	behavior scenario.Behavior
-	harness  *Harness
+	workload *workload.Workload
 	key      ed25519.PrivateKey
 	feeds    map[core.FeedID]*attackedFeed
 }
@@ -25,16 +27,21 @@ type attackedFeed struct {
 	input, output []byte
 }
 
-func (s *Slot) newAttacker(behavior scenario.Behavior) *attacker {
-	seed := sha256.Sum256(s.tab.Seed[:])
-	a := &attacker{behavior: behavior, harness: s.harness, key: ed25519.NewKeyFromSeed(seed[:]), feeds: map[core.FeedID]*attackedFeed{}}
-	for _, entry := range s.subscriptions {
-		a.feeds[entry.id] = &attackedFeed{oldest: entry.stored}
+// NewRecordRewriter returns the core.Faults.RewriteRecord of one misbehaving tab, whose core.Options.Seed is tabSeed:
+//
+//   - corrupt inverts the content and keeps the hash;
+//   - forge invents the next version, with a matching hash and the attacker's signature;
+//   - replay repeats the feed's record in stored, or else the first that the tab sent;
+//   - withhold sends nothing.
+func NewRecordRewriter(source *workload.Workload, behavior scenario.Behavior, tabSeed [32]byte, stored map[core.FeedID]*core.Record) func(core.FeedID, []byte) []byte {
+	seed := sha256.Sum256(tabSeed[:])
+	a := &attacker{behavior: behavior, workload: source, key: ed25519.NewKeyFromSeed(seed[:]), feeds: map[core.FeedID]*attackedFeed{}}
+	for id, record := range stored {
+		a.feeds[id] = &attackedFeed{oldest: record}
 	}
-	return a
+	return a.rewriteRecord
 }
 
-// rewriteRecord is a value for core.Faults.RewriteRecord.
 func (a *attacker) rewriteRecord(id core.FeedID, encoded []byte) []byte {
 	if a.behavior == scenario.BehaviorWithhold {
 		return nil
@@ -76,8 +83,9 @@ func (a *attacker) forgeRecord(id core.FeedID, record *core.Record) {
 		return core.AppendStatement(nil, name, record.Version, record.Hash, record.PublishedAt, record.AsOf, record.NextAt)
 	}
 	if len(record.Signer) == 0 {
-		index, _ := a.harness.GetFeedIndex(id)
-		record.Signature = ed25519.Sign(a.key, buildStatement(a.harness.Workload.Feeds[index].Descriptor.Name))
+		if index := slices.IndexFunc(a.workload.Feeds, func(feed workload.Feed) bool { return feed.ID == id }); index >= 0 {
+			record.Signature = ed25519.Sign(a.key, buildStatement(a.workload.Feeds[index].Descriptor.Name))
+		}
 		return
 	}
 	statement := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buildStatement(""), uint64(id)), record.Revision)

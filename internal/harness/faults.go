@@ -73,7 +73,11 @@ func (s *Slot) updateFaults() {
 		case event.Type == scenario.EventEstimateError:
 			faults.EstimateFactor = event.Factor
 		case event.Type == scenario.EventMisbehave && event.HasSlot(s.Index):
-			faults.RewriteRecord = s.newAttacker(event.Behavior).rewriteRecord
+			stored := map[core.FeedID]*core.Record{}
+			for _, entry := range s.subscriptions {
+				stored[entry.id] = entry.stored
+			}
+			faults.RewriteRecord = NewRecordRewriter(s.harness.Workload, event.Behavior, s.tab.Seed, stored)
 		}
 	}
 	if faults.RewriteRecord != nil && !s.isMisbehaving {
