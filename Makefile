@@ -37,7 +37,7 @@ lint: lint-go lint-js
 
 lint-go: $(GOLANGCI_LINT)
 	for module in $(GO_MODULES); do (cd $$module && $(CURDIR)/$(GOLANGCI_LINT) run ./...) || exit 1; done
-	GOOS=js GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/wasm/...
+	GOOS=wasip1 GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/wasm/...
 
 # The tests and the examples import the package's types from dist.
 lint-js: build-package $(E2E_PACKAGES)

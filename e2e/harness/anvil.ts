@@ -1,6 +1,8 @@
 import { fileURLToPath } from 'node:url';
+import type { SourceDocument } from '../page/types.ts';
 import { startProcess, type ManagedProcess } from './process.ts';
 import type { Scope } from './scope.ts';
+import { waitUntil } from './wait.ts';
 
 export const ANVIL_CHAIN_ID = 31337;
 
@@ -27,5 +29,16 @@ export async function startAnvil(scope: Scope, blockTimeSeconds?: number): Promi
     if (body.error) throw new Error(`${method} failed: ${body.error.message}`);
     return body.result;
   }
+  // In an eth_call on the genesis block, anvil reports the timestamp 1 and not that of the block.
+  if (blockTimeSeconds) await waitUntil('anvil has mined a block', async () => Number(await call('eth_blockNumber')) > 0);
   return { url, process: started, call };
+}
+
+/** Returns the sources `chain/block` and `chain/balance` for 2 s blocks. Anvil has no Multicall3 contract. */
+export function buildEthereumSources(url: string, address: string): [block: SourceDocument, balance: SourceDocument] {
+  const endpoint = { kind: 'ethereum', scope: 'public', trust: 'trustPeers', provider: 'anvil', url, chainId: ANVIL_CHAIN_ID, blockTimeMs: 2000 } as const;
+  return [
+    { ...endpoint, key: 'chain/block', query: 'block' },
+    { ...endpoint, key: 'chain/balance', query: 'balances', addresses: [address], multicall: 'deployless' },
+  ];
 }

@@ -1,0 +1,42 @@
+// The test page: one row per source, and a record of every state and event in `probe`.
+import { createMesh, ethereum, httpSource, type Feed, type MeshEvent } from 'fetchmesh';
+import type { ObservedEvent, ObservedState, PageConfig, SourceDocument } from './types.ts';
+
+function createFeed(source: SourceDocument): Feed<unknown> {
+  if (source.kind === 'http') return httpSource(omitKeys(source, 'kind'));
+  const endpoint = ethereum(omitKeys(source, 'kind', 'query', 'addresses'));
+  return source.query === 'block' ? endpoint.blocks() : endpoint.balances(source.addresses ?? []);
+}
+
+function omitKeys<T extends object, Key extends keyof T>(object: T, ...keys: Key[]): Omit<T, Key> {
+  return Object.fromEntries(Object.entries(object).filter(([key]) => !keys.includes(key as Key))) as Omit<T, Key>;
+}
+
+const config = JSON.parse(new URLSearchParams(location.search).get('config') ?? '') as PageConfig;
+const states: ObservedState[] = [];
+const events: ObservedEvent[] = [];
+
+function recordEvent(event: MeshEvent): void {
+  events.push({
+    time: Date.now(),
+    type: event.type,
+    key: 'key' in event ? event.key : undefined,
+    version: 'version' in event ? Number(event.version) : undefined,
+    message: 'error' in event ? event.error?.message : undefined,
+  });
+}
+
+const mesh = createMesh({ ...config.options, onEvent: recordEvent });
+for (const source of config.sources) {
+  const row = document.body.appendChild(document.createElement('p'));
+  row.dataset.key = source.key;
+  mesh.subscribe(createFeed(source), ({ status, staleReason, origin, publishedAt, ...state }) => {
+    const content = state.content && new TextDecoder().decode(state.content);
+    const version = state.version === undefined ? undefined : Number(state.version);
+    states.push({ time: Date.now(), key: source.key, status, staleReason, version, origin, publishedAt, content });
+    row.textContent = `${status.toUpperCase()} ${staleReason ?? ''} ${content ?? ''}`;
+  });
+}
+for (const type of ['freeze', 'resume']) document.addEventListener(type, () => events.push({ time: Date.now(), type }));
+addEventListener('pageshow', ({ persisted }) => persisted && events.push({ time: Date.now(), type: 'restored_from_cache' }));
+globalThis.probe = { mesh, states, events };

@@ -1,0 +1,37 @@
+import type { EthereumOptions, FeedState, HttpSourceOptions, Mesh, MeshOptions } from '../../js/src/index.ts';
+
+/** A source without placeholders, in the form of `fetchmesh peer`'s configuration. */
+export type SourceDocument =
+  | ({ kind: 'http' } & HttpSourceOptions<unknown>)
+  | ({ kind: 'ethereum'; key: string; query: 'block' | 'balances'; addresses?: string[] } & EthereumOptions);
+
+/** The value of the test page's query parameter `config`. */
+export interface PageConfig {
+  options: MeshOptions;
+  sources: SourceDocument[];
+}
+
+/** One state that a peer showed. `time` and `publishedAt` are Unix milliseconds. */
+export interface ObservedState {
+  time: number;
+  key: string;
+  status: FeedState<unknown>['status'];
+  staleReason?: string;
+  version?: number;
+  origin?: string;
+  publishedAt?: number;
+  content?: string;
+}
+
+export interface ObservedEvent {
+  time: number;
+  type: string;
+  key?: string;
+  version?: number;
+  message?: string;
+}
+
+declare global {
+  /** What the test page has observed since it loaded. */
+  var probe: { mesh: Mesh; states: ObservedState[]; events: ObservedEvent[] };
+}
