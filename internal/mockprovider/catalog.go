@@ -31,6 +31,11 @@ type CatalogFeed struct {
 }
 
 func (s *Server) serveCatalog(writer http.ResponseWriter, _ *http.Request) {
+	writeJSON(writer, "application/json", s.GetCatalog())
+}
+
+// GetCatalog returns the description of every feed.
+func (s *Server) GetCatalog() Catalog {
 	feeds := s.model.workload.Feeds
 	catalog := Catalog{Epoch: s.model.options.Epoch.UnixMilli(), PublicKey: feeds[0].Descriptor.PublicKey}
 	for index := range feeds {
@@ -49,5 +54,5 @@ func (s *Server) serveCatalog(writer http.ResponseWriter, _ *http.Request) {
 			MaxVersionsPerSecond: contract.MaxVersionsPerSecond,
 		})
 	}
-	writeJSON(writer, "application/json", catalog)
+	return catalog
 }
