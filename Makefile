@@ -3,10 +3,11 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 GO_MODULES := . $(patsubst %/go.mod,%,$(wildcard bench/go.mod))
+DEMO_PAGE := examples/dashboard/page
 ROOT_PACKAGES := node_modules/.package-lock.json
 E2E_PACKAGES := e2e/node_modules/.package-lock.json
 
-.PHONY: build build-cli build-package test test-go test-js test-e2e lint lint-go lint-js demo clean
+.PHONY: build build-cli build-package build-demo test test-go test-js test-e2e lint lint-go lint-js demo clean
 # The browser tests run in real time, so they must not share the cores with another target.
 .NOTPARALLEL:
 
@@ -17,6 +18,15 @@ build-cli:
 
 build-package: $(ROOT_PACKAGES)
 	npm run --silent build
+
+build-demo: build
+	go build -o bin/dashboard ./examples/dashboard
+	npx esbuild $(DEMO_PAGE)/main.tsx --bundle --minify --format=esm --log-level=warning --outdir=bin/dashboard-page
+	cp $(DEMO_PAGE)/index.html $(DEMO_PAGE)/style.css dist/worker.js dist/fetchmesh.wasm bin/dashboard-page
+
+# Pass flags as in `make demo DEMO_FLAGS='-peers 30 -open=false'`.
+demo: build-demo
+	bin/dashboard $(DEMO_FLAGS)
 
 test: test-go test-js test-e2e
 
@@ -29,7 +39,7 @@ test-go:
 test-js: build-package
 	npm test
 
-test-e2e: build $(E2E_PACKAGES)
+test-e2e: build-demo $(E2E_PACKAGES)
 	e2e/install-chromium.sh
 	cd e2e && npm test
 
@@ -39,11 +49,12 @@ lint-go: $(GOLANGCI_LINT)
 	for module in $(GO_MODULES); do (cd $$module && $(CURDIR)/$(GOLANGCI_LINT) run ./...) || exit 1; done
 	GOOS=wasip1 GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/wasm/...
 
-# The tests and the examples import the package's types from dist.
+# The demo imports the package's types from dist.
 lint-js: build-package $(E2E_PACKAGES)
 	npx eslint --max-warnings 0 .
 	npx tsc -p tsconfig.json
 	npx tsc -p e2e/tsconfig.json
+	npx tsc -p $(DEMO_PAGE)/tsconfig.json
 
 clean:
 	rm -rf bin dist node_modules e2e/node_modules

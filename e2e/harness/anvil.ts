@@ -2,7 +2,6 @@ import { fileURLToPath } from 'node:url';
 import type { SourceDocument } from '../page/types.ts';
 import { startProcess, type ManagedProcess } from './process.ts';
 import type { Scope } from './scope.ts';
-import { waitUntil } from './wait.ts';
 
 export const ANVIL_CHAIN_ID = 31337;
 
@@ -29,8 +28,6 @@ export async function startAnvil(scope: Scope, blockTimeSeconds?: number): Promi
     if (body.error) throw new Error(`${method} failed: ${body.error.message}`);
     return body.result;
   }
-  // In an eth_call on the genesis block, anvil reports the timestamp 1 and not that of the block.
-  if (blockTimeSeconds) await waitUntil('anvil has mined a block', async () => Number(await call('eth_blockNumber')) > 0);
   return { url, process: started, call };
 }
 

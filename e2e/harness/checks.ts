@@ -81,7 +81,8 @@ export async function assertSafety(peers: Peer[], maxIntervalMs: number): Promis
       const label = `version ${version} of ${key}`;
       if (!contents.has(label)) contents.set(label, content);
       assert.equal(content, contents.get(label), `${peer.name} showed other content for ${label}`);
-      if (status !== 'live') continue;
+      // In an eth_call on block 0, anvil reports the timestamp 1, which is not a publication time.
+      if (status !== 'live' || version === 0) continue;
       assert.ok(publishedAt, `${peer.name} has no publishedAt for ${label}`);
       const endTime = states.slice(index + 1).find((next) => next.key === key)?.time ?? now;
       const excessMs = endTime - (publishedAt + maxIntervalMs + FRESHNESS_BOUND_MS);

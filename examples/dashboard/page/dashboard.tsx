@@ -1,0 +1,63 @@
+import type { Mesh } from 'fetchmesh';
+import type { ReactElement } from 'react';
+import { FeedCard, type WatchedFeed } from './feed-card.tsx';
+import { useDemoState, useLatencies, useTabStats } from './hooks.ts';
+import { MeshPanel } from './mesh-panel.tsx';
+
+const SECTION_TITLES = { price: 'Prices', balance: 'Balances', block: 'Blocks' };
+
+const FAILURES = [
+  { name: 'departure', title: 'Kill 30% of peers', description: 'Peer counts go out of date, and the fetches must stay about one per update.' },
+  { name: 'winner-crash', title: 'Crash a winner', description: 'It has paid but not announced. A fallback fetches after a timeout.' },
+  { name: 'traffic', title: 'Add 200 busy feeds', description: 'Flooding their announcements would exceed 1 Mbps. Watch the upload.' },
+  { name: 'outage', title: 'Stop the provider', description: 'Each value is marked stale within 5 s of its missed update.' },
+];
+
+interface DashboardProps {
+  mesh: Mesh;
+  feeds: WatchedFeed[];
+  tabName: string;
+}
+
+export function Dashboard({ mesh, feeds, tabName }: DashboardProps): ReactElement {
+  const demo = useDemoState();
+  const stats = useTabStats(mesh);
+  const latencies = useLatencies(mesh, feeds);
+  const isLinked = stats.linkCount > 0;
+  return (
+    <>
+      <header>
+        <h1>Leona Markets</h1>
+        <p>A fetchmesh demo with mock data. Peers take turns paying for each update and share it over WebRTC.</p>
+        <span className={isLinked ? 'connection joined' : 'connection'}>{isLinked ? 'In the mesh' : 'No link to the mesh'}</span>
+      </header>
+      {!demo.isReachable && <p role="alert">The demo process is not reachable. Run make demo again and open the URL that it prints.</p>}
+      <div className="layout">
+        <main>
+          {Object.entries(SECTION_TITLES).map(([kind, title]) => (
+            <section key={kind}>
+              <h2>{title}</h2>
+              <ul className="feeds">
+                {feeds.filter((watched) => watched.kind === kind).map((watched) => (
+                  <FeedCard key={watched.index} mesh={mesh} watched={watched} purchases={demo.purchases} />
+                ))}
+              </ul>
+            </section>
+          ))}
+          <section>
+            <h2>Inject a failure</h2>
+            <div className="failures">
+              {FAILURES.map(({ name, title, description }) => (
+                <button key={name} name={name} disabled={demo.activeFailures[name] || !demo.isReachable} onClick={() => void fetch(`demo/failures/${name}`, { method: 'POST' })}>
+                  <strong>{title}</strong>
+                  <small>{description}</small>
+                </button>
+              ))}
+            </div>
+          </section>
+        </main>
+        <MeshPanel demo={demo} stats={stats} latencies={latencies} tabName={tabName} />
+      </div>
+    </>
+  );
+}

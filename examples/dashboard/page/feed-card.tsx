@@ -1,0 +1,63 @@
+import type { Feed, Mesh } from 'fetchmesh';
+import { useFeed } from 'fetchmesh/react';
+import { useEffect, useState, type ReactElement } from 'react';
+import type { DemoState, FeedConfig, FeedData } from './api.ts';
+
+const HISTORY_LENGTH = 40;
+
+export type WatchedFeed = FeedConfig & { feed: Feed<FeedData> };
+
+interface FeedCardProps {
+  mesh: Mesh;
+  watched: WatchedFeed;
+  purchases: DemoState['purchases'];
+}
+
+export function FeedCard({ mesh, watched: { feed, index, kind, label }, purchases }: FeedCardProps): ReactElement {
+  const { data, status, staleReason, error, origin, version } = useFeed(mesh, feed);
+  const fetcher = origin === 'provider' ? 'this tab' : purchases.find((bought) => bought.feed === index && bought.version === Number(version))?.peer;
+  const note = status === 'live' ? `fetched by ${fetcher ?? 'a peer'}` : (error?.message ?? staleReason?.replaceAll('_', ' ') ?? 'connecting');
+  return (
+    <li className="feed" data-status={status} data-version={version?.toString()}>
+      <div className="feed-heading">
+        <h3>{kind === 'balance' ? `${label.slice(0, 6)}…${label.slice(-4)}` : label}</h3>
+        <span className="badge">{status}</span>
+      </div>
+      <div className="feed-value">{data ? formatValue(data) : '–'}</div>
+      {kind === 'price' && <Sparkline value={data?.kind === 'price' ? data.price : undefined} />}
+      {data?.kind === 'block' && <small className="feed-detail">{`${data.transaction_count} transactions · ${data.hash}`}</small>}
+      <div className="feed-footer">
+        <span>{note}</span>
+        <span>{version !== undefined && `version ${version}`}</span>
+      </div>
+    </li>
+  );
+}
+
+function formatValue(data: FeedData): string {
+  switch (data.kind) {
+    case 'price':
+      return data.price.toLocaleString('en-US', { style: 'currency', currency: 'USD', minimumFractionDigits: data.price < 100 ? 4 : 2 });
+    case 'balance':
+      return `${data.balance.toFixed(4)} ETH`;
+    case 'block':
+      return `#${data.number.toLocaleString('en-US')}`;
+  }
+}
+
+function Sparkline({ value }: { value: number | undefined }): ReactElement {
+  const [history, setHistory] = useState<number[]>([]);
+  useEffect(() => {
+    if (value !== undefined) setHistory((earlier) => [...earlier, value].slice(-HISTORY_LENGTH));
+  }, [value]);
+  const minimum = Math.min(...history);
+  const range = Math.max(...history) - minimum || 1;
+  const points = history.map((item, index) => `${(100 * index) / (history.length - 1)},${92 - (84 * (item - minimum)) / range}`).join(' ');
+  const direction = (history.at(-1) ?? 0) >= (history[0] ?? 0) ? 'rising' : 'falling';
+  return (
+    <svg className={`sparkline ${direction}`} viewBox="0 0 100 100" preserveAspectRatio="none" aria-hidden="true">
+      {history.length > 1 && <polygon points={`0,100 ${points} 100,100`} />}
+      {history.length > 1 && <polyline points={points} />}
+    </svg>
+  );
+}
