@@ -1,0 +1,46 @@
+package fetchmesh
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
+
+func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
+	expectSame := func(document string) func(*Source, error) {
+		return func(built *Source, err error) {
+			t.Helper()
+			if parsed, parseErr := ParseSource([]byte(document)); err != nil || parseErr != nil || !reflect.DeepEqual(built, parsed) {
+				t.Errorf("%s: got %+v and %+v, errors %v and %v", document, built, parsed, err, parseErr)
+			}
+		}
+	}
+	expectSame(`{"key":"k","scope":"public","trust":{"publicKey":"` + strings.Repeat("00", 32) + `"},"url":"/p/{a}","feed":"{a}","response":"envelope",
+		"timing":{"mode":"long_poll","minIntervalMs":2000,"maxIntervalMs":86400000}}`)(NewHTTPSource(HTTPSource{
+		Key: "k", Scope: ScopePublic, Trust: Trust{PublicKey: make([]byte, 32)}, URL: "/p/{a}", Feed: "{a}", Response: EnvelopeResponse(),
+		Timing: Timing{Mode: TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 24 * time.Hour},
+	}))
+	expectSame(readCodeBlock(t, "sources.md", "node.example"))(NewEthereumSource(EthereumSource{
+		Query: QueryBalances, ChainID: 1, Addresses: []string{"0x00000000219ab540356cbb839cbe05303d7705fa"},
+		Scope: ScopePublic, Trust: Trust{TrustPeers: true}, URL: "https://node.example/YOUR_KEY",
+	}))
+	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "/rpc"})
+	if err != nil || source.parsed.Contract.Timing != core.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
+		t.Errorf("got %+v, error %v", source, err)
+	}
+}
+
+func TestGoSourcesHaveNoDefaultScopeTrustOrUnit(t *testing.T) {
+	for expected, definition := range map[string]HTTPSource{
+		"scope is missing":         {Key: "k", URL: "/p"},
+		"trust is missing":         {Key: "k", URL: "/p", Scope: ScopePublic},
+		"timing.periodMs is 0.002": {Key: "k", URL: "/p", Scope: ScopePrivate, Timing: Timing{Mode: TimingSampled, Period: 2000}},
+	} {
+		if _, err := NewHTTPSource(definition); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("got error %v, expected %q", err, expected)
+		}
+	}
+}
