@@ -94,8 +94,9 @@ func (s section) getInteger(key string, fallback, limit uint64) uint64 {
 	if value == nil {
 		return fallback
 	}
-	result, err := strconv.ParseUint(value.text, 10, 64)
-	if err != nil || result > limit {
+	whole, fraction, _ := strings.Cut(value.text, ".")
+	result, err := strconv.ParseUint(whole, 10, 64)
+	if err != nil || strings.Trim(fraction, "0") != "" || result > limit {
 		s.fail(key, "is "+value.text+", expected an integer from 0 to "+strconv.FormatUint(limit, 10))
 		return fallback
 	}

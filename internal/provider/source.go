@@ -169,6 +169,8 @@ func (s *Source) readTiming(root section) section {
 	contract.MinInterval = timing.getMilliseconds("minIntervalMs")
 	contract.MaxInterval = timing.getMilliseconds("maxIntervalMs")
 	switch hasPeriod := contract.Timing == core.TimingDeclared || contract.Timing == core.TimingSampled; {
+	case hasPeriod && !timing.has("periodMs"):
+		timing.fail("periodMs", "is missing")
 	case hasPeriod && contract.Period < 100*time.Millisecond:
 		timing.fail("periodMs", "is "+strconv.FormatInt(contract.Period.Milliseconds(), 10)+", expected at least 100")
 	case !hasPeriod && contract.Period != 0:

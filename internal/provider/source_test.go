@@ -52,7 +52,7 @@ func TestParseSourceExplainsEachError(t *testing.T) {
 		httpBase + `"url":"https://api.test/a SECRET"`:                      "white space",
 		httpBase + url + `,"headers":{"X-Key":"SECRET\r\nHost: x"}`:         "headers.X-Key has a line break",
 		httpBase + url + `,"method":"GET","body":{}`:                        `method is "GET"`,
-		httpBase + url + `,"timing":{"mode":"declared"}`:                    "timing.periodMs is 0, expected at least 100",
+		httpBase + url + `,"timing":{"mode":"declared"}`:                    "timing.periodMs is missing",
 		httpBase + url + `,"timing":{"periodMs":2000}`:                      "timing.periodMs needs the mode",
 		httpBase + url + `,"timing":{"mode":"sampled","periodMs":"2s"}`:     "timing.periodMs has type string, expected number",
 		httpBase + url + `,"timing":{"minIntervalMs":-1}`:                   "timing.minIntervalMs is -1",
@@ -81,7 +81,7 @@ func TestParseSourceExplainsEachError(t *testing.T) {
 
 func TestDescriptorIgnoresEndpointsAndCredentials(t *testing.T) {
 	const common = httpBase + `"feed":"balance/{address}","provider":"acme","response":{"version":"v"},` +
-		`"timing":{"mode":"Declared","periodMs":2000,"jitterMs":50},`
+		`"timing":{"mode":"Declared","periodMs":2000.0,"jitterMs":50},`
 	expected := &core.Descriptor{Source: "k", Name: "balance/a%2Fb", Provider: "acme", Contract: core.Contract{
 		Timing: core.TimingDeclared, Period: 2 * time.Second, Jitter: 50 * time.Millisecond,
 	}}
