@@ -1,0 +1,50 @@
+# pion's latency tail on unreliable channels
+
+## Problem
+
+The protocol repairs loss itself, and assumes that a packet on an unordered channel without retransmission either leaves at
+once or is lost. Earlier measurements at 80 ms and 2% loss, one 600 B message a second, gave p50 / p99 / max of
+83 / 87 / 97 ms when Chromium sent and 83 / 447 / 2451 ms when pion sent. At 10 messages a second pion had no tail.
+
+## Cause
+
+From pion/sctp 1.12.4, `association.go`:
+
+1. When the last packet sent, or its acknowledgement, is lost, no later acknowledgement reveals the gap, and the
+   retransmission timer expires. At 10 messages a second a later one reveals it first.
+2. The timeout sets the congestion window to one MTU, although the message is abandoned and not sent again.
+3. A new message leaves only if the bytes in flight plus its own fit in the window, and the abandoned 600 B count as in flight until a
+   FORWARD-TSN is acknowledged. That takes a round trip plus the 200 ms delayed acknowledgement: 80 + 160 + 200 = 440 ms,
+   the measured p99. A second loss adds a timeout, which doubles each time.
+
+This predicts that messages small enough for two to fit in one MTU have no tail. At 100 B, with default settings, p99 was
+84 ms and the maximum 88 ms (one run).
+
+## Options
+
+Measured on real loopback sockets with an added 80 ms one way and 2% loss in each direction, pion to pion: 60 links, one
+send per second for 40 s. The variants ran side by side on a shared host. Ranges are over four runs, in ms; p50 was 81 in all.
+
+    go test ./internal/webrtc -run '^$' -bench LatencyTail -benchtime 1x
+
+| settings | 600 B: p99 | p99.9 | max | 15 x 1,100 B: p99 | p99.9 | max |
+| --- | --- | --- | --- | --- | --- | --- |
+| default | 443 to 447 | 444 to 3,403 | 1,443 to 6,244 | 405 to 566 | 928 to 3,051 | 1,771 to 4,733 |
+| timeout at most 1 s | 443 | 444 to 1,242 | 446 to 1,444 | 404 to 412 | 765 to 1,255 | 934 to 1,928 |
+| window at least 128 KiB | 82 to 84 | 83 to 90 | 88 to 93 | 87 to 89 | 245 to 404 | 405 to 408 |
+| both (chosen) | 82 to 84 | 83 to 93 | 84 to 101 | 87 to 242 | 403 to 405 | 406 to 409 |
+
+The minimum window removes the tail for single messages. It equals the link's send buffer, so SCTP's congestion control is in
+effect off, and pacing is left to the core's own window. Loss stayed at 2 to 3%, with 4.2 datagrams per sparse message
+(ICE keepalives included) in every variant.
+
+The cap on the timeout gains nothing in this experiment once the window is fixed. It stays because abandoned bytes hold the
+send buffer until the timer fires, which after a long blackout would otherwise be up to 60 s; that is derived, not measured.
+
+## What remains
+
+Bursts still have a tail in steps of one round trip (242 and 404 ms), for about 1% of packets. My first guess, that the window
+explained everything, was wrong: pion also limits each pass of its write loop to 1.25 to 4 packets during tail-loss recovery, and
+has no setting for it. A copy of pion/sctp with that limit disabled gave p99 83 to 86, p99.9 88 to 91 and max 91 to 100 ms over three
+runs, which confirms the cause. I did not ship the copy: a `replace` directive does not reach programs that import this
+module, and the limit never delays the first packet of a burst.
