@@ -42,7 +42,7 @@ export interface HttpSourceOptions<T> extends CommonSourceOptions {
   // eslint-disable-next-line @typescript-eslint/no-explicit-any -- As with JSON.parse, the application names the type.
   parse?: (decoded: any) => T;
   /** Data for which this returns false or throws is not shown, and is not shared if this tab fetched it. */
-  validate?: (data: NoInfer<T>) => boolean;
+  validate?: (data: T) => boolean;
 }
 
 const OPTION_KEYS =
