@@ -31,7 +31,7 @@ at once would share one entry. With a socket per link both open, and the core cl
 ## Descriptions
 
 An SDP offer has 586 to 716 B, and travels through the mesh for every link. Stripping lines leaves 374 B and still passes a peer's
-text to the SDP parser. The binary description has the fingerprint, the ICE credentials and the UDP candidates, about 110 B for pion with
+text to the SDP parser. The binary description has the fingerprint, the ICE credentials and the UDP candidates, 103 B for pion with
 one IPv4 address, and is expanded into a fixed template.
 
 ## Several trackers

@@ -77,7 +77,10 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	}
 	declaredMin, declaredMax := contract.MinInterval, contract.MaxInterval
 	if contract.Timing == core.TimingDeclared {
-		declaredMin, declaredMax = contract.Period-contract.Jitter, contract.Period+contract.Jitter
+		declaredMin, declaredMax = contract.Period, contract.Period
+	}
+	if declaredMin -= contract.Jitter; declaredMax > 0 {
+		declaredMax += contract.Jitter
 	}
 	// Some gap is at most shortest, and some gap is at least longest.
 	shortest, longest := time.Duration(1<<63-1), time.Duration(0)

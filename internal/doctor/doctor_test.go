@@ -56,6 +56,7 @@ func TestCadenceIsComparedWithTheContract(t *testing.T) {
 	}{
 		{declare(2 * time.Second), keep, "ok: 14 versions came a mean of 2s apart"},
 		{declare(2 * time.Second), func(s *sample, _ int) { s.publishedAt = 0 }, "ok: 14 versions came a mean of 2s apart"},
+		{core.Contract{MinInterval: 2040 * time.Millisecond, Jitter: 50 * time.Millisecond}, keep, "ok: 14 versions"},
 		{declare(3 * time.Second), keep, "fail: versions came 2.001s apart, and timing declares at least 3s"},
 		{declare(time.Second), keep, "warn: versions came 1.999s apart, and timing declares at most 1s"},
 		{core.Contract{MinInterval: 4 * time.Second}, func(s *sample, _ int) { s.publishedAt = 0 }, "fail: versions came 2.5s apart"},
