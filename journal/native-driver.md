@@ -38,3 +38,18 @@ one IPv4 address, and is expanded into a fixed template.
 
 Each offer goes to one tracker, since it can be answered only once. The reported count is the highest, after waiting up to a second
 for all replies: a tracker that has just restarted answers "1", which would tell the peer that it is alone and may pay.
+
+## Cost
+
+Five `fetchmesh peer` processes with state directories, on real loopback sockets of a shared host, feeds every 3 s, open
+election, one 30 s run each. The delay is from the first process printing a version to each process printing it, sync included.
+
+| feeds | delay p50 / p99 | CPU per process | peak memory |
+| --- | --- | --- | --- |
+| 1 of 600 B | 5 / 18 ms | 1% | 25 MiB |
+| 200 of 600 B | 4 / 22 ms | 35 to 44% | 43 MiB |
+| 2 of 200 KB | 57 / 822 ms | 4 to 7% | 46 MiB |
+
+With 200 feeds, system calls take 22% of the profile, the scheduler 19%, the database 10%, and the driver's pass over all
+subscriptions after every event 13%. That pass stays, because it cannot miss a change of lease; with thousands of feeds the core
+should report lease changes instead. Parsing a response takes 58 µs at 485 B, 1.4 ms at 47 KB and 139 ms at 1.9 MB.
