@@ -64,4 +64,6 @@ type sample struct {
 	// QueueDelays has the time for which each packet waited for the uplink.
 	QueueDelays []time.Duration
 	Stats       core.Stats
+	// TimerDelay is how late the timer of this sample ran.
+	TimerDelay time.Duration
 }

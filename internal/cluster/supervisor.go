@@ -22,6 +22,8 @@ const (
 	actionQueueLength = 4096
 	flushInterval     = 250 * time.Millisecond
 	progressInterval  = 30 * time.Second
+	// overloadThreshold is the timer delay above which a run warns that its figures depend on the host.
+	overloadThreshold = 100 * time.Millisecond
 )
 
 // supervisor manages the tabs of one host. All its methods run on the goroutine
@@ -42,6 +44,8 @@ type supervisor struct {
 	failure    error
 	versions   versionLog
 	crashes    crashState
+	// maxTimerDelay is the largest sample.TimerDelay outside pauses.
+	maxTimerDelay time.Duration
 }
 
 // supervisedTab is the supervisor's view of one tab.
@@ -87,6 +91,9 @@ func (s *supervisor) run(ctx context.Context) error {
 	s.scheduleAt(s.Workload.MeasureEnd, func() { s.stop(nil) })
 	for !s.isStopping || len(s.tabs) > 0 {
 		(<-s.actions)()
+	}
+	if s.maxTimerDelay > overloadThreshold {
+		slog.Warn("the host is overloaded, which delays displays and stale marks", "max_timer_delay", s.maxTimerDelay.Round(time.Millisecond))
 	}
 	return s.failure
 }
@@ -215,6 +222,9 @@ func (s *supervisor) handleMessage(tab *supervisedTab, next *message) {
 	case next.Sample != nil:
 		s.recorder.addSample(tab.id, tab.ClassIndex, tab.lastSample.Stats, next.Sample)
 		tab.lastSample = *next.Sample
+		if sample := next.Sample; sample.From > tab.interruptedAt && !tab.isPaused {
+			s.maxTimerDelay = max(s.maxTimerDelay, sample.TimerDelay)
+		}
 	case next.Event != nil:
 		s.handleEvent(tab, *next.Event, next)
 	}

@@ -189,15 +189,17 @@ func (t *tab) retrieveVersion(probe command) {
 func (t *tab) sendSamples(ctx context.Context) {
 	socketCount := 0
 	for ticks, from := time.Tick(sampleInterval), t.clock.getTime(); ; {
+		var timerDelay time.Duration
 		select {
-		case <-ticks:
+		case dueAt := <-ticks:
+			timerDelay = time.Since(dueAt)
 		case <-ctx.Done():
 			return
 		}
 		stats, used, now := t.node.GetStats(), t.conditioner.takeUsage(), t.clock.getTime()
 		// An attempt opens one socket at each end, and the hook does not say which end offered.
 		socketCount += used.socketCount
-		t.sendMessage(message{Sample: &sample{From: from, Until: now, Stats: stats, QueueDelays: used.queueDelays, Traffic: check.Traffic{
+		t.sendMessage(message{Sample: &sample{From: from, Until: now, TimerDelay: timerDelay, Stats: stats, QueueDelays: used.queueDelays, Traffic: check.Traffic{
 			UploadedBytes: used.uploadedBytes, DisplayedBytes: t.displayedBytes.Swap(0),
 			LinkTime: time.Duration(stats.LinkCount) * (now - from), MaxLinkCount: stats.LinkCount, LinkAttemptCount: socketCount / 2,
 		}}})
