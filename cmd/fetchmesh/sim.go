@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -12,10 +13,20 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/fetchmesh/fetchmesh/internal/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/sim"
 )
 
-const maxWorkerCount = 1024
+const (
+	maxWorkerCount = 1024
+	// heapBytesPerTab is a generous estimate of the heap, garbage included.
+	heapBytesPerTab = 160 << 10
+	// memoryLimitBytes is the default GOMEMLIMIT up to memoryLimitTabCount tabs, and grows in proportion above.
+	memoryLimitBytes    = 20 << 30
+	memoryLimitTabCount = 200_000
+	// gcPercent is the default GOGC. Collection costs little until memoryLimitBytes is near.
+	gcPercent = 200
+)
 
 func init() { commands = append(commands, newSimCommand) }
 
@@ -80,6 +91,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (er
 		defer pprof.StopCPUProfile()
 	}
 
+	configureHeap(source)
 	length := source.Warmup + source.Duration
 	bar := progressbar.NewOptions64(max(int64(length/time.Second), 1), progressbar.OptionSetWriter(os.Stderr),
 		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))), progressbar.OptionSetDescription("simulated seconds"),
@@ -102,4 +114,21 @@ func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (er
 	command.PrintErrf("%s, seed %d: simulated %d tabs for %v after %v of warmup, %.1f million events in %.1f s\n",
 		source.Name, source.Seed, source.Tabs.Count, source.Duration, source.Warmup, float64(eventCount)/1e6, time.Since(start).Seconds())
 	return writeReport(command.OutOrStdout(), report, f.reportPath)
+}
+
+// configureHeap tunes the Go runtime for source. GOGC and GOMEMLIMIT in the environment take precedence.
+func configureHeap(source *scenario.Scenario) {
+	tabCount := int64(source.Tabs.Count)
+	for _, event := range source.Events {
+		if event.Type == scenario.EventJoin {
+			tabCount += int64(source.CountJoiningTabs(event))
+		}
+	}
+	sim.ReserveHugePages(tabCount * heapBytesPerTab)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimitBytes / memoryLimitTabCount * max(tabCount, memoryLimitTabCount))
+	}
 }

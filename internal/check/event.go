@@ -32,7 +32,7 @@ const (
 	KindSubscribe
 	// KindUnsubscribe uses Tab and Feed.
 	KindUnsubscribe
-	// KindDisplay uses Tab, Feed, Version, Status, Hash and HasWrongAnnouncement.
+	// KindDisplay uses Tab, Feed, Version, Status, Hash, HasWrongAnnouncement and IsOwnFetch.
 	KindDisplay
 	// KindStatus uses Tab, Feed and Status.
 	KindStatus
@@ -84,6 +84,8 @@ type Event struct {
 	IsReload bool
 	// HasWrongAnnouncement means that Hash differs from the hash that the record announced.
 	HasWrongAnnouncement bool
+	// IsOwnFetch means that the tab itself received the displayed version from the provider.
+	IsOwnFetch bool
 	// Tab is never reused. Feed is an index that counts from 0.
 	Tab, Feed   int
 	PreviousTab int

@@ -176,7 +176,7 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 	}
 	if isPublished {
 		index++
-		s.addPairs(tab, w, now, event.Feed, index, true)
+		s.addPairs(tab, w, now, event.Feed, index, event)
 	}
 	if int32(index) != w.newerIndex {
 		w.newerIndex, w.hasStaleViolation = int32(index), false
@@ -230,7 +230,7 @@ func (s *Shard) settleWatches(tab *Tab, now int64) {
 func (s *Shard) settleWatch(tab *Tab, w *watch, now int64, feed int) {
 	s.checkFreshness(tab, w, now, feed, false)
 	s.addWatchedTime(tab, w, now, feed)
-	s.addPairs(tab, w, now, feed, s.observer.getFeed(feed).countPublished(now), false)
+	s.addPairs(tab, w, now, feed, s.observer.getFeed(feed).countPublished(now), nil)
 	if now-w.requestedAt > freshnessBound {
 		if w.isAwaitingValue {
 			s.addFirstValue(tab, w, now)
@@ -244,9 +244,9 @@ func (s *Shard) settleWatch(tab *Tab, w *watch, now int64, feed int) {
 }
 
 // addPairs counts the pairs of the feed's versions from w.nextIndex up to endIndex,
-// which is exclusive. isDisplayed means that the tab displays version endIndex-1 at now.
-func (s *Shard) addPairs(tab *Tab, w *watch, now int64, feed, endIndex int, isDisplayed bool) {
-	o, firstIndex := s.observer, int(w.nextIndex)
+// which is exclusive. display is the display of version endIndex-1 at now, or nil.
+func (s *Shard) addPairs(tab *Tab, w *watch, now int64, feed, endIndex int, display *Event) {
+	o, firstIndex, isDisplayed := s.observer, int(w.nextIndex), display != nil
 	w.nextIndex = max(w.nextIndex, int32(endIndex))
 	if !tab.isCounted() {
 		return
@@ -268,7 +268,9 @@ func (s *Shard) addPairs(tab *Tab, w *watch, now int64, feed, endIndex int, isDi
 		if f.decile < 0 {
 			getElement(&s.totals.feedLatencies, feed).addMicroseconds(p.latency, coarseDigits)
 		}
-		if fetchedAt := f.versions[endIndex-1].fetchedAt; isDisplayed && fetchedAt <= now {
+		// The fetcher displays before a parallel driver has passed on its KindFetched.
+		if fetchedAt := f.versions[endIndex-1].fetchedAt; isDisplayed && (fetchedAt <= now || display.IsOwnFetch) {
+			fetchedAt = min(fetchedAt, now)
 			group.publishToFetched.addMicroseconds(fetchedAt-v.publishedAt, fineDigits)
 			group.fetchedToDisplay.addMicroseconds(now-fetchedAt, fineDigits)
 		}

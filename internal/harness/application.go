@@ -103,7 +103,7 @@ func (s *Slot) Display(value core.Value) {
 	hash := s.Recorder.hashContent(int(entry.feed), record)
 	s.observe(check.Event{
 		Kind: check.KindDisplay, Feed: int(entry.feed), Version: record.Version, Status: value.Status,
-		Hash: hash, HasWrongAnnouncement: hash != record.Hash,
+		Hash: hash, HasWrongAnnouncement: hash != record.Hash, IsOwnFetch: value.Origin == core.OriginProvider,
 	})
 }
 

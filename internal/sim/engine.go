@@ -30,7 +30,7 @@ const (
 // outbox holds what one worker sent during one window.
 type outbox struct {
 	// events is indexed by queue: the partitions, then the services.
-	events   [][]event
+	events   []eventList
 	payloads arena
 }
 
@@ -40,10 +40,13 @@ type worker struct {
 	recorder   *harness.Recorder
 	// sending is written during this window, while other workers read sent.
 	sending, sent outbox
+	expired       arena
 	eventCount    int64
 	// due, sorted and offsets are the scratch space of runPartition.
 	due, sorted []*event
 	offsets     []int32
+	// consumed holds the memory of due until the next collectDue.
+	consumed bucket
 	// freePackets has buffers for packets that wait for the congestion window.
 	freePackets [][]byte
 	// current is the tab that is running, for the message of a panic.
@@ -53,7 +56,7 @@ type worker struct {
 
 // bucket holds the events of one queue that are due in one later window.
 type bucket struct {
-	events   []event
+	events   eventList
 	payloads arena
 }
 
@@ -96,49 +99,47 @@ func (w *worker) send(e event) {
 	if e.payload != nil {
 		e.payload = w.sending.payloads.store(e.payload)
 	}
-	w.sending.events[index] = append(w.sending.events[index], e)
+	w.sending.events[index].push(&e)
 }
 
-// swapOutboxes runs between windows.
+// swapOutboxes runs between windows. The worker releases the expired payloads when it starts.
 func (w *worker) swapOutboxes() {
+	w.expired.takeChunks(&w.sent.payloads)
 	w.sending, w.sent = w.sent, w.sending
-	w.sending.payloads = w.sending.payloads[:0]
 }
 
 // collectDue returns the events of q in the current window, in no particular order,
-// and files the others by window. They are valid until the next call for w or q.
+// and files the others by window. They are valid until the next call for w.
 func (w *worker) collectDue(q *queue) []*event {
 	s, due := w.simulation, w.due[:0]
-	var later *bucket
-	laterWindow := int64(-1)
+	w.expired.release()
+	w.consumed.events.release()
+	w.consumed.payloads.release()
+	window := int64(s.now / s.window)
+	if b := q.buckets[window]; b != nil {
+		w.consumed, *b = *b, bucket{}
+		delete(q.buckets, window)
+		q.freeBuckets = append(q.freeBuckets, b)
+	}
 	for _, sender := range s.workers {
-		events := sender.sent.events[q.index]
-		for index := range events {
-			e := &events[index]
+		w.consumed.events.takeChunks(&sender.sent.events[q.index])
+	}
+	var later *bucket
+	for chunk := w.consumed.events.first; chunk != nil; chunk = chunk.next {
+		for index := range chunk.count {
+			e := &chunk.events[index]
 			if e.time < s.windowEnd {
 				due = append(due, e)
 				continue
 			}
-			if window := int64(e.time / s.window); window != laterWindow {
-				later, laterWindow = q.getBucket(window), window
+			if dueWindow := int64(e.time / s.window); later == nil || dueWindow != window {
+				later, window = q.getBucket(dueWindow), dueWindow
 			}
 			if e.payload != nil {
 				e.payload = later.payloads.store(e.payload)
 			}
-			later.events = append(later.events, *e)
+			later.events.push(e)
 		}
-		if len(events) > 0 {
-			sender.sent.events[q.index] = events[:0]
-		}
-	}
-	window := int64(s.now / s.window)
-	if b := q.buckets[window]; b != nil {
-		for index := range b.events {
-			due = append(due, &b.events[index])
-		}
-		delete(q.buckets, window)
-		b.events, b.payloads = b.events[:0], b.payloads[:0]
-		q.freeBuckets = append(q.freeBuckets, b)
 	}
 	w.due, w.eventCount = due, w.eventCount+int64(len(due))
 	return due

@@ -123,11 +123,3 @@ func (h *eventHeap) pop() event {
 	*h = events[:count]
 	return first
 }
-
-// arena stores payloads until it is truncated. Growth leaves earlier payloads valid.
-type arena []byte
-
-func (a *arena) store(payload []byte) []byte {
-	*a = append(*a, payload...)
-	return (*a)[len(*a)-len(payload) : len(*a) : len(*a)]
-}

@@ -133,6 +133,8 @@ func (t *tab) CloseLink(id core.LinkID) {
 func (t *tab) removeLink(l *link) {
 	if l.isOpen {
 		t.uplink.AddLinks(t.Now, -1)
+	} else {
+		t.cancelSetupTimeout(l.id)
 	}
 	t.links.remove(l.id)
 }
@@ -181,8 +183,15 @@ func (t *tab) receivePacket(e *event) {
 
 func (t *tab) openLink(l *link) {
 	l.isOpen = true
+	t.cancelSetupTimeout(l.id)
 	t.traffic.MaxLinkCount = max(t.traffic.MaxLinkCount, t.uplink.AddLinks(t.Now, 1))
 	t.Peer.HandleLinkOpen(t.GetPeerTime(), core.LinkID(l.id))
+}
+
+// cancelSetupTimeout keeps the local events empty for most of a tab's life.
+func (t *tab) cancelSetupTimeout(id uint32) {
+	t.local = slices.DeleteFunc(t.local, func(e event) bool { return e.kind == eventSetupTimeout && e.id == id })
+	slices.SortFunc(t.local, func(a, b event) int { return compareEvents(&a, &b) }) // A sorted slice is a heap.
 }
 
 func (t *tab) failLink(l *link) {

@@ -13,7 +13,7 @@ import (
 )
 
 // maxIdleHeapCapacity is the capacity above which an empty heap of local events is released.
-const maxIdleHeapCapacity = 8
+const maxIdleHeapCapacity = 4
 
 // tab is the harness.Driver of one slot. Fields that every event uses come first.
 type tab struct {

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestSimAndCheckExitStatuses(t *testing.T) {
+	directory := t.TempDir()
+	writeInput := func(name, text string) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	const text = "{warmup: 20s, duration: 30s, tabs: {count: 1}, feeds: {groups: [{count: 3}]}}"
+	valid, trace, report := writeInput("valid.yaml", text), filepath.Join(directory, "trace.jsonl"), filepath.Join(directory, "report.json")
+	violation := writeInput("violation.jsonl", `{"time_us":1,"event":"saved","feed":0,"version":1,"holders":[1]}`)
+	for _, test := range []struct {
+		arguments []string
+		expected  int
+	}{
+		{[]string{"sim", valid, "--trace", trace, "--report", report}, 0},
+		{[]string{"check", trace}, 0},
+		{[]string{"check", violation}, exitFailure},
+		{[]string{"check", valid}, exitBadInput},
+		{[]string{"sim", writeInput("unknown.yaml", "tab: 1")}, exitBadInput},
+		{[]string{"sim", valid, "--election", "lottery"}, exitBadInput},
+		{[]string{"sim", valid, "--max-links", "1"}, exitBadInput},
+		{[]string{"sim", valid, "--workers", "0"}, exitBadInput},
+		{[]string{"sim", valid, "--trace", valid}, exitBadInput},
+		{[]string{"sim", valid, "--report", filepath.Join(directory, "missing", "report.json")}, exitBadInput},
+	} {
+		if status := runCommand(t.Context(), test.arguments); status != test.expected {
+			t.Errorf("%v: exit status is %d, expected %d", test.arguments, status, test.expected)
+		}
+	}
+	for path, expected := range map[string]string{report: `"promises_held": true`, valid: text} {
+		if content, err := os.ReadFile(path); err != nil || !strings.Contains(string(content), expected) {
+			t.Errorf("%s has %.80q with error %v, expected it to contain %q", path, content, err, expected)
+		}
+	}
+}
