@@ -6,7 +6,7 @@ const (
 	MaxFetchesPerVersion = 8
 )
 
-// Report is the result of a run. docs/simulator.md defines its keys.
+// Report is the result of a run. docs/scenarios.md and docs/simulator.md define its keys.
 type Report struct {
 	PromisesHeld    bool    `json:"promises_held"`
 	MeasuredSeconds float64 `json:"measured_seconds"`
