@@ -7,7 +7,7 @@ DEMO_PAGE := examples/dashboard/page
 ROOT_PACKAGES := node_modules/.package-lock.json
 E2E_PACKAGES := e2e/node_modules/.package-lock.json
 
-.PHONY: build build-cli build-package build-demo test test-go test-js test-e2e lint lint-go lint-js demo clean
+.PHONY: build build-cli build-package build-demo test test-go test-js test-e2e test-install lint lint-go lint-js demo clean
 # The browser tests run in real time, so they must not share the cores with another target.
 .NOTPARALLEL:
 
@@ -28,7 +28,7 @@ build-demo: build
 demo: build-demo
 	bin/dashboard $(DEMO_FLAGS)
 
-test: test-go test-js test-e2e
+test: test-go test-js test-e2e test-install
 
 # The namespace has no route to a module proxy, so `go list` downloads the tests' dependencies first.
 test-go:
@@ -42,6 +42,11 @@ test-js: build-package
 test-e2e: build-demo $(E2E_PACKAGES)
 	e2e/install-chromium.sh
 	cd e2e && npm test
+
+# It needs the npm registry, and enters the network namespace by itself.
+test-install: build $(E2E_PACKAGES)
+	e2e/install-chromium.sh
+	npm run test:install
 
 lint: lint-go lint-js
 

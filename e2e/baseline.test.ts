@@ -4,7 +4,7 @@ import { test, type TestContext } from 'node:test';
 import { buildEthereumSources, startAnvil } from './harness/anvil.ts';
 import { launchChromium } from './harness/browser.ts';
 import { assertSafety, waitForAgreement, waitForStatus, waitForUpdates } from './harness/checks.ts';
-import { MOCK_JITTER_MS, MOCK_PERIOD_MS } from './harness/commands.ts';
+import { MOCK_MAX_INTERVAL_MS } from './harness/commands.ts';
 import { Deployment, startMockDeployment } from './harness/deployment.ts';
 import { startGateway, type Gateway } from './harness/gateway.ts';
 import { startNpmTracker } from './harness/npm-tracker.ts';
@@ -90,7 +90,7 @@ test('baseline with the mock provider and fetchmesh tracker', async (context) =>
     deployment,
     gateway,
     providerProcess: provider.process,
-    maxIntervalMs: MOCK_PERIOD_MS + MOCK_JITTER_MS,
+    maxIntervalMs: MOCK_MAX_INTERVAL_MS,
     countRequests: async () => (await provider.getStats()).requests,
     async checkValues() {
       const published = (await (await fetch(`${provider.url}/feeds/0`)).json()) as { version: number; content: string };

@@ -91,3 +91,38 @@ export async function createPage(browser: Browser): Promise<Page> {
   if (process.env.FETCHMESH_E2E_VERBOSE) page.on('console', (message) => console.error(`console: ${message.text()}`));
   return page;
 }
+
+/** Limits a page's HTTP and WebRTC traffic. It must be called once before the page creates its connections. */
+export type NetworkEmulator = (conditions: { offline?: boolean; uploadBytesPerSecond?: number }) => Promise<unknown>;
+
+export async function createNetworkEmulator(page: Page): Promise<NetworkEmulator> {
+  const session = await page.createCDPSession();
+  await session.send('Network.enable');
+  return ({ offline = false, uploadBytesPerSecond = 1e9 }) =>
+    session.send('Network.emulateNetworkConditions', {
+      offline,
+      latency: 0,
+      downloadThroughput: -1,
+      uploadThroughput: uploadBytesPerSecond,
+      packetLoss: offline ? 100 : 0,
+      packetQueueLength: 100,
+    });
+}
+
+declare global {
+  /** Set by `trackConnections`. */
+  var connections: RTCPeerConnection[];
+}
+
+/** Makes the page keep every RTCPeerConnection that it creates in `connections`. */
+export async function trackConnections(page: Page): Promise<void> {
+  await page.evaluateOnNewDocument(() => {
+    globalThis.connections = [];
+    globalThis.RTCPeerConnection = class extends RTCPeerConnection {
+      constructor(configuration?: RTCConfiguration) {
+        super(configuration);
+        connections.push(this);
+      }
+    };
+  });
+}

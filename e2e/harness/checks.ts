@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import type { ObservedState } from '../page/types.ts';
+import { MOCK_MAX_INTERVAL_MS } from './commands.ts';
 import type { Peer } from './peers.ts';
 import { waitUntil } from './wait.ts';
 
@@ -68,14 +69,15 @@ export function assertMonotonicVersions(name: string, states: ObservedState[]): 
 /**
  * Asserts the safety promises over everything that the peers have shown: versions never decrease,
  * a version has one content, and no value is live over 5 s after its successor's publication,
- * which is at most `maxIntervalMs` after its own.
+ * which is at most `maxIntervalMs` after its own. No page may have had an uncaught error.
  */
-export async function assertSafety(peers: Peer[], maxIntervalMs: number): Promise<void> {
+export async function assertSafety(peers: Peer[], maxIntervalMs: number = MOCK_MAX_INTERVAL_MS): Promise<void> {
   const contents = new Map<string, string | undefined>();
   for (const peer of peers) {
     const now = Date.now();
     const states = await peer.listStates();
     assertMonotonicVersions(peer.name, states);
+    assert.deepEqual(await peer.listEventsOfType('uncaught'), []);
     for (const [index, { key, version, content, status, publishedAt }] of states.entries()) {
       if (version === undefined) continue;
       const label = `version ${version} of ${key}`;

@@ -11,7 +11,8 @@ export const REPOSITORY_ROOT: string = fileURLToPath(new URL('../..', import.met
 export const CLI_PATH: string = join(REPOSITORY_ROOT, 'bin/fetchmesh');
 
 export const MOCK_PERIOD_MS = 2000;
-export const MOCK_JITTER_MS = 50;
+const MOCK_JITTER_MS = 50;
+export const MOCK_MAX_INTERVAL_MS: number = MOCK_PERIOD_MS + MOCK_JITTER_MS;
 
 export interface RunningCommand {
   url: string;

@@ -1,5 +1,5 @@
 import { randomUUID } from 'node:crypto';
-import { copyFileSync } from 'node:fs';
+import { copyFileSync, cpSync } from 'node:fs';
 import { join } from 'node:path';
 import { build } from 'esbuild';
 import type { Browser, Page } from 'puppeteer-core';
@@ -94,6 +94,13 @@ export class Deployment {
       sources: sources.map((source) => ({ ...source, url: `${source.url}${source.url.includes('?') ? '&' : '?'}tab=${name}` })),
     };
   }
+}
+
+/** Returns a copy of the built package, for a test that modifies it. */
+export function copyDistDirectory(): string {
+  const directory = createTemporaryDirectory();
+  cpSync(join(REPOSITORY_ROOT, 'dist'), directory, { recursive: true });
+  return directory;
 }
 
 export interface MockDeployment {

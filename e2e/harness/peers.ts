@@ -28,6 +28,10 @@ export abstract class Peer {
   async getState(key: string): Promise<ObservedState | undefined> {
     return (await this.listStates()).findLast((state) => state.key === key);
   }
+
+  async listEventsOfType(type: string): Promise<ObservedEvent[]> {
+    return (await this.listEvents()).filter((event) => event.type === type);
+  }
 }
 
 export class Tab extends Peer {
@@ -72,9 +76,9 @@ export class NativePeer extends Peer {
 
   constructor(scope: Scope, name: string, { options, sources }: PageConfig) {
     super(name);
-    const { namespace, trackers, iceServers } = options;
+    const { namespace, trackers, iceServers, receiveOnly } = options;
     const configPath = join(createTemporaryDirectory(), 'peer.json');
-    writeFileSync(configPath, JSON.stringify({ namespace, trackers, iceServers, sources, stateDirectory: 'state' }));
+    writeFileSync(configPath, JSON.stringify({ namespace, trackers, iceServers, receiveOnly, sources, stateDirectory: 'state' }));
     this.process = startProcess(scope, CLI_PATH, ['peer', configPath, '--stats-interval', '500ms']);
   }
 

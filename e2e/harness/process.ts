@@ -90,3 +90,8 @@ export function findExecutable(...candidates: (string | undefined)[]): string | 
       }
     });
 }
+
+/** Returns the `skip` option of a test that needs an optional program. With CI set, the test runs and fails. */
+export function skipIfMissing(name: string, path: string | undefined): string | false {
+  return path || process.env.CI ? false : `${name} is not installed`;
+}

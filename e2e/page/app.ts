@@ -39,4 +39,6 @@ for (const source of config.sources) {
 }
 for (const type of ['freeze', 'resume']) document.addEventListener(type, () => events.push({ time: Date.now(), type }));
 addEventListener('pageshow', ({ persisted }) => persisted && events.push({ time: Date.now(), type: 'restored_from_cache' }));
-globalThis.probe = { mesh, states, events };
+addEventListener('error', ({ message }) => events.push({ time: Date.now(), type: 'uncaught', message }));
+addEventListener('unhandledrejection', ({ reason }) => events.push({ time: Date.now(), type: 'uncaught', message: String(reason) }));
+globalThis.probe = { mesh, states, events, config, createMesh };

@@ -33,5 +33,5 @@ export interface ObservedEvent {
 
 declare global {
   /** What the test page has observed since it loaded. */
-  var probe: { mesh: Mesh; states: ObservedState[]; events: ObservedEvent[] };
+  var probe: { mesh: Mesh; states: ObservedState[]; events: ObservedEvent[]; config: PageConfig; createMesh(options: MeshOptions): Mesh };
 }
