@@ -4,7 +4,7 @@ feeds:
   groups:
     - {name: prices, count: 6, interval: {min: 2s, max: 4s}}
     - {name: balances, count: 3, cadence: irregular, timing: hint, interval: {min: 4s, max: 12s}}
-    - {name: Rollup blocks, count: 1, interval: {min: 2s, max: 2s}}
-    - {name: Sidechain blocks, count: 1, interval: {min: 5s, max: 5s}}
-    - {name: Mainnet blocks, count: 1, interval: {min: 12s, max: 12s}}
+    - {name: Rollup chain, count: 1, interval: {min: 2s, max: 2s}}
+    - {name: Sidechain, count: 1, interval: {min: 5s, max: 5s}}
+    - {name: Main chain, count: 1, interval: {min: 12s, max: 12s}}
     - {name: background, count: 200, interval: {min: 2s, max: 2s}}

@@ -9,7 +9,7 @@ const SECTION_TITLES = { price: 'Prices', balance: 'Balances', block: 'Blocks' }
 const FAILURES = [
   { name: 'departure', title: 'Kill 30% of peers', description: 'Peer counts go out of date, and the fetches must stay about one per update.' },
   { name: 'winner-crash', title: 'Crash a winner', description: 'It has paid but not announced. A fallback fetches after a timeout.' },
-  { name: 'traffic', title: 'Add 200 busy feeds', description: 'Flooding their announcements would exceed 1 Mbps. Watch the upload.' },
+  { name: 'traffic', title: 'Add 200 busy feeds', description: 'Flooding their announcements would fill a 1 Mbps uplink. Watch the upload.' },
   { name: 'outage', title: 'Stop the provider', description: 'Each value is marked stale within 5 s of its missed update.' },
 ];
 
