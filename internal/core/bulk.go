@@ -6,19 +6,15 @@ import (
 	"time"
 )
 
-// Messages over one packet, and history copies, are sent as fragments under a
-// window that follows the queueing delay, so that they do not delay small updates.
+// Messages over one packet, and history copies, are sent as fragments at the
+// lowest priority, so that they do not delay small updates.
 const (
 	fragmentHeaderBytes = 7
 	fragmentBytes       = maxBodyBytes - fragmentHeaderBytes
 	maxFragmentCount    = (MaxContentBytes+8192)/fragmentBytes + 1
 
-	// initialBulkWindow, in packets, fills 1 Mbit/s at a round trip of 200 ms.
-	initialBulkWindow = 22.0
-	minBulkWindow     = 12.0
-	maxBulkWindow     = 256.0
-	initialLinkWindow = 8
-	targetQueueDelay  = 70 * time.Millisecond
+	initialLinkWindow = 3
+	maxLinkWindow     = 64
 
 	maxBulkTransfers     = 512
 	maxAssembliesPerLink = 16
@@ -72,13 +68,14 @@ func (p *Peer) queueBulk(l *link, m message, replacedFeed FeedID) {
 // pumpBulk sends queued fragments while the windows allow.
 func (p *Peer) pumpBulk() {
 	t := &p.transport
-	if len(t.bulk) == 0 || t.bulkInFlight >= int(t.bulkWindow) {
+	hasRoom := func() bool { return float64(t.inFlightBytes) < bulkShare*t.window }
+	if len(t.bulk) == 0 || !hasRoom() {
 		return
 	}
 	t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool {
 		l := b.link
 		count := max(1, (b.size()+fragmentBytes-1)/fragmentBytes)
-		for b.nextIndex < count && t.bulkInFlight < int(t.bulkWindow) && l.health == healthGood &&
+		for b.nextIndex < count && hasRoom() && l.health == healthGood &&
 			l.bulkInFlight < max(l.bulkWindow, initialLinkWindow) && len(t.unacknowledged) < maxUnacknowledged {
 			p.sendReliable(l, b.buildFragment(count))
 			packet := &t.unacknowledged[len(t.unacknowledged)-1]
@@ -86,7 +83,7 @@ func (p *Peer) pumpBulk() {
 			packet.retryAt += l.roundTrip * time.Duration(l.bulkInFlight/4)
 			b.nextIndex++
 			l.bulkInFlight++
-			t.bulkInFlight++
+			l.bulkFeed = b.feed
 		}
 		return b.nextIndex == count || p.now-b.queuedAt > bulkTimeout
 	})
@@ -105,26 +102,11 @@ func (b *bulkTransfer) buildFragment(count int) message {
 	return message{kind: msgFragment, head: head, record: b.record[max(start, split)-split : max(end, split)-split]}
 }
 
-func (t *transport) releaseBulk(packet *unacknowledged) {
-	if packet.isBulk {
-		packet.link.bulkInFlight--
-		t.bulkInFlight--
-	}
-}
-
-// finishBulkPacket adapts both windows to one acknowledged fragment.
-func (p *Peer) finishBulkPacket(l *link, roundTrip time.Duration) {
-	t := &p.transport
-	if roundTrip-l.clockRoundTrip > 2*targetQueueDelay {
-		t.bulkWindow = max(minBulkWindow, t.bulkWindow-0.25)
-	} else if roundTrip-l.clockRoundTrip < targetQueueDelay && t.bulkInFlight >= int(t.bulkWindow)-1 {
-		t.bulkWindow = min(maxBulkWindow, t.bulkWindow+1)
-	}
-	t.bulkInFlight--
-	l.bulkInFlight--
-	l.bulkWindow = min(max(l.bulkWindow, initialLinkWindow)+1, maxBulkWindow)
-	if l.bulkInFlight == 0 {
-		l.bulkWindow = initialLinkWindow
+// growBulkWindow follows the slow start of the link's own congestion window, so that fragments do not wait in it.
+func (c *channel) growBulkWindow() {
+	c.bulkWindow = min(max(c.bulkWindow, initialLinkWindow)+1, maxLinkWindow)
+	if c.bulkInFlight == 0 {
+		c.bulkWindow = initialLinkWindow
 	}
 }
 

@@ -36,6 +36,7 @@ type discovery struct {
 	findSelfAt   Time
 	// askNearAt is when to ask the nearest routers for theirs, or zero.
 	askNearAt   Time
+	askedNearAt Time
 	nearLostAt  Time
 	mergedAt    Time
 	unreachable []unreachablePeer
@@ -47,7 +48,11 @@ func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID)
 	if firstHop == nil {
 		return
 	}
-	m := p.newRouted(msgFind, feed, []byte{byte(prefixBits), byte(p.role)})
+	w := writer{bytes: []byte{byte(prefixBits), byte(p.role)}}
+	if feed != 0 {
+		w.putUvarint(p.feeds.get(feed).getHeldVersion())
+	}
+	m := p.newRouted(msgFind, feed, w.bytes)
 	m.key, m.origin = key, address{p.id, p.id}
 	p.sendRoutedOver(firstHop, m)
 }
@@ -82,7 +87,11 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 			return false
 		}
 	}
-	p.forwardRouted(p.newReply(m, msgFound, encodeFound(m.key, prefixBits, peers)))
+	w := writer{bytes: encodeFound(m.key, prefixBits, peers)}
+	if m.feed != 0 {
+		w.putUvarint(p.updateProbingRoot(m))
+	}
+	p.forwardRouted(p.newReply(m, msgFound, w.bytes))
 	return true
 }
 
@@ -117,7 +126,7 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 	switch {
 	case m.feed != 0:
 		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.id)^key })
-		p.handleRootProbe(m.feed, isClosest)
+		p.handleRootProbe(m.feed, isClosest, r.getUvarint())
 	case prefixBits == prefixExact && key == uint64(p.id):
 		p.table.hasFoundSelf = true
 		p.table.findSelfAt = p.now + p.addJitter(findSelfInterval)
@@ -194,7 +203,7 @@ func (p *Peer) seekNearRouters() {
 		return
 	}
 	if t.askNearAt != 0 && p.now >= t.askNearAt {
-		t.askNearAt = 0
+		t.askNearAt, t.askedNearAt = 0, p.now
 		for _, r := range t.routers[:min(3, len(t.routers))] {
 			p.sendFind(r.link, uint64(p.id), prefixNeighbor, 0)
 		}
@@ -208,7 +217,7 @@ func (p *Peer) seekNearRouters() {
 }
 
 func (p *Peer) askNearRouters() {
-	p.table.askNearAt = p.now
+	p.table.askNearAt = max(p.now, p.table.askedNearAt+findTimeout/2)
 	p.invalidateTable()
 }
 

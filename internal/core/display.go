@@ -107,10 +107,12 @@ func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
 			status = StatusExpired
 		}
 	}
-	switch j := &p.join; {
-	case j.joinedAt == 0 && !p.isBuyingAlone(f) && j.failureCount > 0 && j.attemptCount == 0:
+	j := &p.join
+	isCutOff := !p.isBuyingAlone(f) && (j.joinedAt == 0 || (len(p.table.routers) == 0 && !p.mayPay()))
+	switch {
+	case isCutOff && j.failureCount > 0 && j.attemptCount == 0:
 		status = StatusTrackerUnreachable
-	case j.joinedAt == 0 && !p.isBuyingAlone(f) && (j.failureCount > 0 || j.isolatedAt != 0):
+	case isCutOff && (j.failureCount > 0 || j.isolatedAt != 0 || j.aloneAt != 0):
 		status = StatusIsolated
 	case f.notice.failure != StatusLive:
 		status = f.notice.failure

@@ -190,8 +190,8 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	n.requireLive(n.listRunning(), descriptor)
 	for _, tab := range n.listRunning() {
-		if transport := &tab.peer.transport; len(transport.bulk) > 0 || transport.bulkInFlight != 0 {
-			t.Errorf("tab %d still queues %d transfers and %d fragments", tab.index, len(transport.bulk), transport.bulkInFlight)
+		if transport := &tab.peer.transport; len(transport.bulk) > 0 || transport.inFlightBytes > 2000 {
+			t.Errorf("tab %d still queues %d transfers and %d bytes", tab.index, len(transport.bulk), transport.inFlightBytes)
 		}
 	}
 }

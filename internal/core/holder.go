@@ -38,9 +38,12 @@ type holding struct {
 	// members is the root's last shortlist, for a replica that takes over.
 	members []member
 	// supersededAt is when the peer learned that the root has a newer version than history.
-	supersededAt            Time
-	activeAt                Time
-	maintainAt, inventoryAt Time
+	supersededAt Time
+	activeAt     Time
+	maintainAt   Time
+	// source is the link of the last store; inventoryHop is that of the last inventory, sent at inventoryAt.
+	source, inventoryHop  *link
+	inventoryAt, copiedAt Time
 }
 
 func (h *holding) getLatest() *Record {
@@ -149,11 +152,16 @@ func (p *Peer) maintainHolding(f *feed) {
 		}
 		return
 	}
+	next := p.selectNextHop(uint64(f.id), 0)
 	if p.now-h.activeAt < 30*time.Second {
-		p.watchLink(p.selectNextHop(uint64(f.id), 0))
+		p.watchLink(next)
 	}
-	if p.now >= h.inventoryAt {
-		h.inventoryAt = p.now + inventoryInterval
+	interval := inventoryInterval
+	if next == h.source && next == h.inventoryHop && p.now-h.copiedAt > 2*inventoryInterval && p.now-h.activeAt < steadyInventoryInterval {
+		interval = steadyInventoryInterval
+	}
+	if p.now-h.inventoryAt >= interval || next != h.inventoryHop {
+		h.inventoryAt, h.inventoryHop = p.now, next
 		p.sendInventory(f)
 	}
 }

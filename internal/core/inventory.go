@@ -9,7 +9,9 @@ import (
 // The root copies what it lacks, fills its replicas, and knows where to send a Get.
 const (
 	inventoryInterval = 3 * time.Second
-	maxKnownHolders   = 12
+	// steadyInventoryInterval applies to a replica that is up to date with an unchanged root.
+	steadyInventoryInterval = 15 * time.Second
+	maxKnownHolders         = 12
 	// maxCopyBytes bounds the copies that answer one inventory or one request.
 	maxCopyBytes = 96 << 10
 	maxWanted    = 128
@@ -89,7 +91,7 @@ func (p *Peer) handleInventory(m *routed, r *reader) {
 		return
 	}
 	root.holders = slices.DeleteFunc(root.holders, func(k knownHolder) bool {
-		return k.peer == m.origin.peer || p.now-k.seenAt > 4*inventoryInterval
+		return k.peer == m.origin.peer || p.now-k.seenAt > 2*steadyInventoryInterval
 	})
 	root.holders = append(root.holders[max(0, len(root.holders)-maxKnownHolders+1):], knownHolder{m.origin, p.now})
 
@@ -133,6 +135,7 @@ func (p *Peer) handleWant(m *routed, r *reader) {
 	if isBehind && f.holding.supersededAt == 0 {
 		f.holding.supersededAt = p.now
 	}
+	f.holding.copiedAt = p.now
 	p.sendCopies(f, m.origin, versions)
 }
 
@@ -144,7 +147,7 @@ func (p *Peer) sendCopies(f *feed, to address, versions []uint64) {
 			queuedCount += 1 + transfer.size()/fragmentBytes
 		}
 	}
-	if queuedCount > maxBulkTransfers/4 {
+	if queuedCount > maxBulkTransfers/4 || p.isCongested() {
 		return
 	}
 	h, size := f.holding, 0
@@ -166,6 +169,7 @@ func (p *Peer) handleCopy(m *routed, r *reader) {
 		return
 	}
 	if record := p.verifyRecord(f, m.record, m.origin.peer); record != nil && record.HasContent {
+		f.holding.copiedAt = p.now
 		isLatest := compareRecords(record, f.holding.proof) > 0
 		p.storeRecord(f, record, m.stamp-min(max(age, 0), maxContractDuration))
 		if isLatest && f.root != nil {

@@ -10,7 +10,9 @@ const (
 	joinInterval   = 2500 * time.Millisecond
 	// heldOfferTimeout is how long a tab that is not yet a router keeps another newcomer's offer.
 	heldOfferTimeout = 7 * time.Second
-	maxHeldOffers    = 6
+	// maxNewcomers bounds the tabs that take all their feeds from one router while they join.
+	maxNewcomers  = 8
+	maxHeldOffers = 6
 	// lingerInterval keeps a new router on the tracker, so that the number of
 	// tabs that can answer grows with the number that arrive.
 	lingerInterval = 6 * time.Second
@@ -309,12 +311,22 @@ func (p *Peer) isValidSignal(signal Signal) bool {
 func (p *Peer) answerTrackerOffer(offer Signal) {
 	existing := p.links.getByPeer(offer.Peer)
 	isLinked := existing != nil && (existing.state < linkReady || offer.Payload[0]&signalFromRouter != 0)
-	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.resolveGlare(offer.Peer) {
+	if isLinked || !p.hasLinkCapacity(reserveTracker) || p.isCongested() || p.countNewcomers() >= maxNewcomers || !p.resolveGlare(offer.Peer) {
 		return
 	}
 	l := p.addLink(offer.Peer, nil)
 	l.isFromTracker, l.setup.offerID = true, offer.OfferID
 	p.host.AcceptOffer(l.id, offer.Payload[1:])
+}
+
+// countNewcomers counts the neighbors from the tracker that are still building their tables.
+func (p *Peer) countNewcomers() (count int) {
+	for _, l := range p.links.all {
+		if l.isFromTracker && !l.isOfferer && (l.state != linkReady || l.role == roleJoining) {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *Peer) answerHeldOffers() {

@@ -25,7 +25,7 @@ func (p *Peer) enterOpenElection(f *feed, level uint8, dueAt Time) {
 	if own.request != nil || dueAt == 0 || (own.dueAt != 0 && own.seed == seed && dueAt <= p.now && own.actAt != never) {
 		return
 	}
-	own.seed, own.dueAt, own.lead = seed, dueAt, defaultLead/2
+	own.seed, own.dueAt, own.lead = seed, dueAt, 0
 	own.hasVersion = f.proof != nil
 	stepCount := max(0, math.Ceil(math.Log2(drawTicket(p.id, f.id, seed)/decodeThreshold(level))))
 	step := float64(openStep) + float64(openStepPerDoubling)*max(0, -math.Log2(decodeThreshold(level)))

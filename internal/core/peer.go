@@ -76,7 +76,7 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	p.id = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
 	p.role = p.getInitialRole()
-	p.transport.bulkWindow = initialBulkWindow
+	p.transport.window = initialWindow
 	p.table.maintainAt = never
 	p.table.nearDistance = maxDistance
 	p.feeds.deadline = never
@@ -240,7 +240,7 @@ func (p *Peer) finishCall() {
 			p.deliverRouted(m)
 		}
 	}
-	p.pumpBulk()
+	p.pumpQueues()
 	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.table.maintainAt, p.feeds.getDeadline()))
 }
 

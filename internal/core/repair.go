@@ -46,7 +46,7 @@ func (p *Peer) repairFeed(f *feed) {
 		return
 	}
 	p.sendSubscribe(f, f.parent)
-	if f.repairCount > 0 && f.sumWeights() > 0 {
+	if f.repairCount > 0 && f.sumWeights() > 0 && !p.isCongested() {
 		p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
 	}
 	f.repairAt = p.now + min(backupDelay<<min(f.repairCount, 4), maxRepairInterval)

@@ -51,8 +51,12 @@ func (p *Peer) encodeState(w *writer, f *feed) {
 	w.putDuration(max(p.now-h.sampledAt, 0) % maxContractDuration)
 	w.putByte(h.callLevel)
 	w.putUint32(h.observationIDs[0])
-	w.putByte(byte(len(f.root.members)))
-	for _, m := range f.root.members {
+	members := h.members
+	if f.root != nil {
+		members = f.root.members
+	}
+	w.putByte(byte(len(members)))
+	for _, m := range members {
 		w.putUint64(uint64(m.peer))
 		w.putUint64(uint64(m.gateway))
 	}
@@ -91,11 +95,16 @@ func (p *Peer) replicate(f *feed) {
 // handOver sends the state of a former root to the new one.
 func (p *Peer) handOver(f *feed) {
 	if h := f.holding; h != nil && h.proof != nil && !f.isPrivate {
-		w := writer{bytes: make([]byte, 0, 256)}
-		p.encodeState(&w, f)
-		p.sendToRoot(f, msgHandover, w.bytes, encodeWithContent(h.proof, h.getLatest()))
+		payload, record := p.encodeHandover(f)
+		p.sendToRoot(f, msgHandover, payload, record)
 		h.inventoryAt, h.maintainAt = 0, p.now
 	}
+}
+
+func (p *Peer) encodeHandover(f *feed) (payload, record []byte) {
+	w := writer{bytes: make([]byte, 0, 256)}
+	p.encodeState(&w, f)
+	return w.bytes, encodeWithContent(f.holding.proof, f.holding.getLatest())
 }
 
 func (p *Peer) handleStore(l *link, r *reader) {
@@ -151,10 +160,10 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 			w := writer{}
 			w.putUint64(uint64(id))
 			w.putUvarint(record.Version)
-			p.sendReliable(source, message{kind: msgStoreAck, head: w.bytes})
+			p.send(source, message{kind: msgStoreAck, head: w.bytes})
 		}
 	}
-	h.members = members
+	h.members, h.source = members, source
 	if isFirst {
 		h.inventoryAt, h.maintainAt = 0, p.now
 	}

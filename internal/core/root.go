@@ -69,7 +69,8 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 }
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer.
-func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
+// A root that holds an older version than the responder waits for its state.
+func (p *Peer) handleRootProbe(id FeedID, isClosest bool, heldVersion uint64) {
 	f := p.feeds.getPublic(id)
 	if f == nil || f.root == nil {
 		return
@@ -78,11 +79,33 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
 	if !isClosest {
 		root.confirmationCount = 0
 		root.probeAt = min(root.probeAt, p.now+rootProbeRetry)
+	} else if heldVersion > f.getHeldVersion() && root.confirmationCount < rootProbeCount && root.probeCount <= 3 {
+		root.probeAt = min(root.probeAt, p.now+rootProbeRetry)
 	} else if root.confirmationCount++; root.confirmationCount == rootProbeCount {
 		root.probeAt, root.probeCount = p.now+p.addJitter(rootProbeInterval), 0
 	}
 	root.actAt = p.now
 	p.scheduleFeed(f)
+}
+
+// getHeldVersion returns the latest stored version, or zero. f may be nil.
+func (f *feed) getHeldVersion() uint64 {
+	if f == nil || f.holding == nil || f.holding.proof == nil {
+		return 0
+	}
+	return f.holding.proof.Version
+}
+
+// updateProbingRoot sends this holder's state to a root that is behind, and returns the held version.
+func (p *Peer) updateProbingRoot(probe *routed) uint64 {
+	f, r := p.feeds.getPublic(probe.feed), reader{bytes: probe.payload[2:]}
+	version := f.getHeldVersion()
+	if version > r.getUvarint() && uint64(probe.origin.peer)^probe.key < uint64(p.id)^probe.key {
+		reply := p.newReply(probe, msgHandover, nil)
+		reply.payload, reply.record = p.encodeHandover(f)
+		p.forwardRouted(reply)
+	}
+	return version
 }
 
 func (p *Peer) runRootTimer(f *feed) {
@@ -134,11 +157,13 @@ func (p *Peer) needsCall(f *feed) bool {
 	if p.options.Config.Election != ElectionOpen {
 		return len(f.root.members) == 0
 	}
-	// Watchers of an open election run their own timers once they have a version.
-	if f.holding != nil && p.now < f.holding.schedule.dueAt {
-		f.root.callAt = f.holding.schedule.dueAt
+	// Watchers of an open election run their own timers once they have a version, unless they lost them in a pause.
+	if h := f.holding; h != nil && h.schedule.checkedAt != 0 {
+		f.root.callAt = max(f.root.callAt, h.schedule.dueAt+FreshnessBound)
+	} else if h != nil {
+		f.root.callAt = max(f.root.callAt, h.schedule.dueAt)
 	}
-	return f.holding == nil || f.holding.schedule.checkedAt == 0
+	return true
 }
 
 // computeCallLevel returns the threshold at which the expected number of
@@ -172,7 +197,7 @@ func (p *Peer) spreadCall(f *feed, level uint8, failure Status) {
 	w.putRaw([]byte{level, byte(failure)})
 	for _, c := range f.children {
 		if c.weight > 0 && c.link.isUsable() {
-			p.sendReliable(c.link, message{kind: msgCall, head: w.bytes})
+			p.send(c.link, message{kind: msgCall, head: w.bytes})
 		}
 	}
 	if f.record == nil && f.notice.failure != failure {

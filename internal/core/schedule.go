@@ -8,6 +8,8 @@ import (
 const (
 	// dueMargin delays a timed request past the latest publish time, to cover clock error.
 	dueMargin = 30 * time.Millisecond
+	guardStep = 30 * time.Millisecond
+	maxGuard  = 300 * time.Millisecond
 	// periodTolerance is how much two intervals may differ and still show a period.
 	periodTolerance = 120 * time.Millisecond
 	// heartbeatInterval is the expected time between a long poll's heartbeats.
@@ -52,20 +54,22 @@ type schedule struct {
 	// pollGap is the budgeted gap; chargedGap is that gap if it set dueAt, and otherwise zero.
 	pollGap, chargedGap time.Duration
 	lead                time.Duration
-	requestCount        uint8 // Responses with the current version.
-	overdueCount        uint8 // Those of them that came after the latest time of the next version.
-	failureCount        uint8
-	failure             Status
-	isPolling           bool // A long poll is open.
-	serial              uint32
+	// guard delays timed requests further while they keep arriving too early.
+	guard        time.Duration
+	requestCount uint8 // Responses with the current version.
+	overdueCount uint8 // Those of them that came after the latest time of the next version.
+	failureCount uint8
+	failure      Status
+	isPolling    bool // A long poll is open.
+	serial       uint32
 }
 
 func (s *schedule) listTimes() [5]*Time {
 	return [...]*Time{&s.checkedAt, &s.publishedAfter, &s.publishedBefore, &s.leaseAt, &s.dueAt}
 }
 
-func (s *schedule) listDurations() [7]*time.Duration {
-	return [...]*time.Duration{&s.minDelay, &s.maxDelay, &s.lastInterval, &s.learnedPeriod, &s.pollGap, &s.chargedGap, &s.lead}
+func (s *schedule) listDurations() [8]*time.Duration {
+	return [...]*time.Duration{&s.minDelay, &s.maxDelay, &s.lastInterval, &s.learnedPeriod, &s.pollGap, &s.chargedGap, &s.lead, &s.guard}
 }
 
 func (s *schedule) encode(w *writer, stamp Time) {
@@ -136,6 +140,11 @@ func (s *schedule) observeVersion(contract *Contract, previous, record *Record, 
 		}
 	case hasPrevious && contract.Timing == TimingDeclared:
 		after = max(after, min(s.publishedAfter+contract.Period-contract.Jitter, before))
+	}
+	if s.requestCount == 1 {
+		s.guard = max(s.guard-time.Millisecond, 0)
+	} else if s.requestCount == 2 && s.chargedGap == 0 && s.publishedBefore-s.publishedAfter < periodTolerance && o.servedAt-s.checkedAt < time.Second {
+		s.guard = min(s.guard+guardStep, maxGuard)
 	}
 	s.publishedAfter, s.publishedBefore, s.requestCount, s.overdueCount = after, before, 0, 0
 	s.observeInterval(contract, interval)
@@ -209,7 +218,7 @@ func (s *schedule) plan(contract *Contract, record *Record, o *observation) {
 // planTimed asks just after the latest publish time. While the phase is
 // uncertain it asks earlier, which halves the uncertainty at the cost of a request.
 func (s *schedule) planTimed(contract *Contract, latest Time) {
-	s.dueAt = latest + dueMargin
+	s.dueAt = latest + dueMargin + s.guard
 	uncertainty := s.publishedBefore - s.publishedAfter
 	tolerated := max(200*time.Millisecond, contract.Jitter/4)
 	if window := latest - s.leaseAt; uncertainty > tolerated && window > tolerated && (s.requestCount <= 1 || window > freshPollGap/2) {
@@ -226,7 +235,7 @@ func (s *schedule) planPoll(latest Time) {
 	if s.learnedPeriod == 0 {
 		return
 	}
-	predicted := s.publishedBefore + s.learnedPeriod + periodTolerance*3/4
+	predicted := s.publishedBefore + s.learnedPeriod + periodTolerance*3/4 + s.guard
 	if s.checkedAt >= predicted && s.checkedAt < predicted+periodTolerance {
 		predicted += 3 * periodTolerance
 	}
@@ -243,6 +252,9 @@ func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) 
 		return
 	}
 	// Simultaneous fetchers must not silence a feed that is only slightly late.
+	if s.overdueCount > 0 && o.servedAt < s.dueAt-150*time.Millisecond {
+		return
+	}
 	delay := getOverdueDelay(min(s.requestCount, s.overdueCount+4))
 	s.overdueCount = min(s.overdueCount+1, 100)
 	if contract.Timing == TimingNone && s.requestCount < 4 && o.servedAt > latest+time.Second {

@@ -7,7 +7,7 @@ import (
 )
 
 // A packet is one byte of type and attempt, a 16-bit sequence number and a body.
-// Its acknowledgement repeats both and adds the receiver's clock.
+// Its acknowledgement repeats both and adds the receiver's clock and uplink delay.
 const (
 	typeMask     = 0x1f
 	attemptShift = 5
@@ -25,9 +25,10 @@ const (
 	linkTimeout       = 5 * time.Second
 	// maxOneWayDelay caps the share of a round trip attributed to the outward
 	// path. Queueing then makes converted times earlier, which shortens leases.
-	maxOneWayDelay = 120 * time.Millisecond
+	maxOneWayDelay = 90 * time.Millisecond
 	// byteTime is the assumed uplink: 1 Mbit/s. It only delays retransmissions.
 	byteTime       = 8 * time.Microsecond
+	ackDelayUnit   = 4 * time.Millisecond
 	maxUplinkDelay = 600 * time.Millisecond
 	// maxUnacknowledged bounds the retransmission queue; further packets are sent once.
 	maxUnacknowledged = 2048
@@ -47,6 +48,9 @@ type channel struct {
 	clockRoundTrip time.Duration
 	clockSampledAt Time
 
+	pingedAt Time
+
+	bulkFeed                     FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow     uint16
 	helloCount, remoteHelloCount uint32
 	assemblies                   []*assembly
@@ -55,28 +59,32 @@ type channel struct {
 
 // unacknowledged is a reliable packet in flight.
 type unacknowledged struct {
-	link       *link
-	sequence   uint16
-	attempt    uint8
-	isBulk     bool
-	isRerouted bool
-	retryAt    Time
+	link        *link
+	sequence    uint16
+	attempt     uint8
+	isBulk      bool
+	isRerouted  bool
+	windowBytes uint16
+	retryAt     Time
 	// firstSentAt and sentAt are when the first and the last attempt were passed to the driver.
 	firstSentAt, sentAt Time
-	uplinkDelay         time.Duration
+	// uplinkDelay and firstUplinkDelay are their modelled waits in the driver's queue.
+	uplinkDelay, firstUplinkDelay time.Duration
 	message
 }
 
 // transport is the reliability state shared by all links.
 type transport struct {
-	deadline       Time
-	unacknowledged []unacknowledged
-	uplinkFreeAt   Time
-	buffer         []byte
-	bulk           []*bulkTransfer
-	bulkInFlight   int
-	bulkWindow     float64
-	assemblyBytes  int
+	deadline         Time
+	unacknowledged   []unacknowledged
+	uplinkFreeAt     Time
+	buffer           []byte
+	bulk             []*bulkTransfer
+	control, updates []queuedMessage
+	inFlightBytes    int
+	window           float64
+	congestedAt      Time
+	assemblyBytes    int
 }
 
 func toStamp(t Time) uint32 { return uint32(t / time.Millisecond) }
@@ -86,15 +94,6 @@ func (p *Peer) fromStamp(stamp, offset uint32) Time {
 	return p.now.Truncate(time.Millisecond) + time.Duration(int32(stamp-offset-toStamp(p.now)))*time.Millisecond
 }
 
-// send transmits m reliably; a message over one packet waits in the bulk queue.
-func (p *Peer) send(l *link, m message) {
-	if m.size() > maxBodyBytes {
-		p.queueBulk(l, m, 0)
-	} else {
-		p.sendReliable(l, m)
-	}
-}
-
 // sendReliable transmits a one-packet message until it is acknowledged, and returns its sequence number.
 func (p *Peer) sendReliable(l *link, m message) uint16 {
 	t := &p.transport
@@ -102,6 +101,8 @@ func (p *Peer) sendReliable(l *link, m message) uint16 {
 	packet := unacknowledged{link: l, sequence: l.nextSequence, firstSentAt: p.now, message: m}
 	p.transmitAttempt(&packet)
 	if len(t.unacknowledged) < maxUnacknowledged {
+		packet.windowBytes, packet.firstUplinkDelay = uint16(m.getWireBytes()), packet.uplinkDelay
+		t.inFlightBytes += m.getWireBytes()
 		t.unacknowledged = append(t.unacknowledged, packet)
 		t.deadline = min(t.deadline, packet.retryAt)
 	}
@@ -121,8 +122,8 @@ func (p *Peer) transmitAttempt(packet *unacknowledged) {
 	header := [...]byte{byte(packet.kind) | attempt<<attemptShift, byte(packet.sequence >> 8), byte(packet.sequence)}
 	p.transmit(l, header[:], packet.head, packet.record)
 	timeout := max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
-	if packet.attempt > 2 || packet.isBulk {
-		timeout *= 2
+	if packet.attempt > 1 {
+		timeout <<= min(packet.attempt-1, 3)
 	}
 	packet.sentAt, packet.uplinkDelay = p.now, p.transport.uplinkFreeAt-p.now
 	packet.retryAt = p.transport.uplinkFreeAt + min(timeout, 2*time.Second)
@@ -141,13 +142,19 @@ func (p *Peer) transmit(l *link, header, head, record []byte) {
 	if l.state == linkClosed {
 		return
 	}
-	cost := float64(len(packet)+packetOverheadBytes) * float64(byteTime) * min(1, initialBulkWindow/t.bulkWindow)
-	t.uplinkFreeAt = min(max(t.uplinkFreeAt, p.now)+time.Duration(cost), p.now+maxUplinkDelay)
+	p.chargeUplink(len(packet))
 	kind := header[0] & typeMask
 	p.stats.SentBytes += uint64(len(packet))
 	p.stats.SentBytesByMessage[kind] += uint64(len(packet))
 	p.stats.SentPacketsByMessage[kind]++
 	p.host.Send(l.id, packet)
+}
+
+// chargeUplink adds one packet to the model of the driver's queue.
+func (p *Peer) chargeUplink(packetBytes int) {
+	t := &p.transport
+	cost := float64(packetBytes+packetOverheadBytes) * float64(byteTime) * (initialWindow / t.window)
+	t.uplinkFreeAt = min(max(t.uplinkFreeAt, p.now)+time.Duration(cost), p.now+maxUplinkDelay)
 }
 
 // HandlePacket processes a packet, which is valid only during the call.
@@ -157,6 +164,7 @@ func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
 	}
 	if l := p.links.getByID(id); l != nil && len(packet) <= MaxPacketBytes {
 		p.stats.ReceivedBytes += uint64(len(packet))
+		p.chargeUplink(0) // The transport acknowledges every packet.
 		if l.state == linkConnecting {
 			p.openLink(l)
 		}
@@ -187,7 +195,8 @@ func (p *Peer) receivePacket(l *link, packet []byte) {
 		p.handleAck(l, attempt, &reader{bytes: packet[1:]})
 	case kind == msgHello || l.state == linkReady:
 		if attempt != attemptUnreliable {
-			ack := [7]byte{byte(msgAck) | attempt<<attemptShift, packet[1], packet[2]}
+			ack := [8]byte{byte(msgAck) | attempt<<attemptShift, packet[1], packet[2]}
+			ack[7] = byte(max(p.transport.uplinkFreeAt-p.now, 0) / ackDelayUnit)
 			binary.BigEndian.PutUint32(ack[headerBytes:], toStamp(p.now))
 			p.transmit(l, ack[:], nil, nil)
 		}
@@ -241,13 +250,16 @@ func (c *channel) markReceived(sequence uint16) bool {
 func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 	t := &p.transport
 	sequence := uint16(r.getByte())<<8 | uint16(r.getByte())
-	stamp := r.getUint32()
-	index := slices.IndexFunc(t.unacknowledged, func(u unacknowledged) bool { return u.link == l && u.sequence == sequence })
-	if r.hasFailed || index < 0 {
+	stamp, remoteDelay := r.getUint32(), time.Duration(r.getByte())*ackDelayUnit
+	index := 0
+	for index < len(t.unacknowledged) && (t.unacknowledged[index].sequence != sequence || t.unacknowledged[index].link != l) {
+		index++
+	}
+	if r.hasFailed || index == len(t.unacknowledged) {
 		return
 	}
 	packet := t.unacknowledged[index]
-	t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1)
+	t.release(index)
 	if packet.retryAt <= t.deadline {
 		t.updateDeadline()
 	}
@@ -256,21 +268,22 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 		sentAt = packet.sentAt
 	}
 	if packet.isBulk {
-		p.finishBulkPacket(l, p.now-sentAt)
+		l.growBulkWindow()
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		p.sampleRoundTrip(l, &packet, sentAt, stamp)
+		t.adaptWindow(l, packet.getWireBytes(), p.now-sentAt)
+		p.sampleRoundTrip(l, &packet, sentAt, stamp, remoteDelay)
 		p.completeLink(l)
 	}
 }
 
 // sampleRoundTrip updates the retransmission timeout and the clock offset. The
 // offset comes from the fastest recent round trip, which had the least queueing.
-func (p *Peer) sampleRoundTrip(l *link, packet *unacknowledged, sentAt Time, remoteStamp uint32) {
+func (p *Peer) sampleRoundTrip(l *link, packet *unacknowledged, sentAt Time, remoteStamp uint32, remoteDelay time.Duration) {
 	elapsed := p.now - sentAt
-	if !l.hasClock || elapsed <= l.clockRoundTrip+(p.now-l.clockSampledAt)/2000 {
-		l.clockRoundTrip, l.clockSampledAt = elapsed, p.now
-		l.clockOffset = remoteStamp - toStamp(sentAt+min(elapsed/2, maxOneWayDelay))
+	if rating := elapsed + remoteDelay; !l.hasClock || rating <= l.clockRoundTrip+(p.now-l.clockSampledAt)/2000 {
+		l.clockRoundTrip, l.clockSampledAt = rating, p.now
+		l.clockOffset = remoteStamp - toStamp(sentAt+min(max(elapsed-remoteDelay, elapsed/2)/2, maxOneWayDelay))
 	}
 	sample := max(elapsed-packet.uplinkDelay, min(elapsed, l.clockRoundTrip))
 	if !l.hasClock {
@@ -296,25 +309,23 @@ func (p *Peer) retransmitDue() {
 		silence time.Duration
 	}
 	var verdicts []verdict
-	kept := t.unacknowledged[:0]
-	for _, packet := range t.unacknowledged {
-		l := packet.link
-		if p.now >= packet.retryAt {
-			isSilent := l.heardAt <= packet.firstSentAt || p.now-l.heardAt > unresponsiveAfter
-			if isSilent && packet.attempt > 0 {
-				verdicts = append(verdicts, verdict{l, p.now - max(l.heardAt, packet.firstSentAt)})
-			}
-			if p.now-packet.firstSentAt > 2*linkTimeout {
-				t.releaseBulk(&packet)
-				continue
-			}
-			packet.attempt++
-			p.retransmit(&packet, isSilent)
+	for index := 0; index < len(t.unacknowledged); index++ {
+		packet := &t.unacknowledged[index]
+		if p.now < packet.retryAt {
+			continue
 		}
-		kept = append(kept, packet)
+		l := packet.link
+		isSilent := l.heardAt <= packet.firstSentAt || p.now-l.heardAt > unresponsiveAfter
+		if isSilent && packet.attempt > 0 {
+			verdicts = append(verdicts, verdict{l, p.now - max(l.heardAt, packet.firstSentAt+packet.firstUplinkDelay)})
+		}
+		if p.now-packet.firstSentAt > 2*linkTimeout {
+			t.release(index)
+			index--
+			continue
+		}
+		p.retransmit(packet, isSilent)
 	}
-	clear(t.unacknowledged[len(kept):])
-	t.unacknowledged = kept
 	t.updateDeadline()
 	for _, v := range verdicts {
 		switch l := v.link; {
@@ -329,30 +340,46 @@ func (p *Peer) retransmitDue() {
 	}
 }
 
-// retransmit resends packet. A silent neighbor also gets a ping, which makes a
-// false suspicion rarer, and an unresponsive one gets only the ping.
+// retransmit resends packet. A silent neighbor gets a ping, which makes a false
+// suspicion rarer, and after the first retransmission nothing else until it answers.
 func (p *Peer) retransmit(packet *unacknowledged, isSilent bool) {
-	l := packet.link
-	if l.health == healthUnresponsive && packet.size() > 0 {
-		packet.retryAt = p.now + unresponsiveAfter/2
+	t, l := &p.transport, packet.link
+	if isSilent && packet.attempt > 0 && l.state == linkReady {
+		// A neighbor that may be gone does not hold the window.
+		t.inFlightBytes -= int(packet.windowBytes)
+		packet.windowBytes, packet.retryAt = 0, p.now+max(l.roundTrip, minRetryTimeout)*time.Duration(3+2*l.health)/2
 	} else {
+		packet.attempt++
 		p.transmitAttempt(packet)
 	}
-	if isSilent && l.state == linkReady && !packet.isBulk {
+	if isSilent && l.state == linkReady && p.now-l.pingedAt > l.roundTrip {
+		l.pingedAt = p.now
 		header := [...]byte{byte(msgPing), byte(packet.sequence>>8) ^ 0x80, byte(packet.sequence)}
 		p.transmit(l, header[:], nil, nil)
 	}
 }
 
+// release removes the unacknowledged packet at index.
+func (t *transport) release(index int) {
+	packet := &t.unacknowledged[index]
+	t.inFlightBytes -= int(packet.windowBytes)
+	if packet.isBulk {
+		packet.link.bulkInFlight--
+	}
+	t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1)
+}
+
 // discardLink drops what is queued for a closed link.
 func (t *transport) discardLink(l *link) {
-	t.bulkInFlight -= int(l.bulkInFlight)
-	l.bulkInFlight = 0
 	for _, a := range l.assemblies {
 		t.assemblyBytes -= a.size
 	}
 	l.assemblies = nil
-	t.unacknowledged = slices.DeleteFunc(t.unacknowledged, func(u unacknowledged) bool { return u.link == l })
+	for index := len(t.unacknowledged) - 1; index >= 0; index-- {
+		if t.unacknowledged[index].link == l {
+			t.release(index)
+		}
+	}
 	t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l })
 }
 
@@ -361,5 +388,6 @@ func (t *transport) discardQueued(links []*link) {
 	for _, l := range links {
 		t.discardLink(l)
 	}
+	t.control, t.updates = nil, nil
 	t.updateDeadline()
 }

@@ -57,6 +57,10 @@ func (p *Peer) reviewFeed(f *feed) {
 	var best *link
 	if !p.isBuyingAlone(f) {
 		best = p.selectNextHop(uint64(f.id), 0)
+		// A table under construction offers a better parent every few milliseconds.
+		if p.role == roleJoining && f.parent != nil && f.parent.state == linkReady && f.parent.health == healthGood && p.now >= f.parent.distrustedUntil {
+			best = f.parent
+		}
 	}
 	isRoot := p.isBuyingAlone(f) && f.isWatched || (!f.isPrivate && best == nil && p.role == roleRouter)
 	p.updateRootRole(f, isRoot && (f.isCarried() || f.holding != nil || f.root != nil))
@@ -148,7 +152,7 @@ func (p *Peer) handleSubscribe(l *link, r *reader) {
 		checkedAt = p.fromStamp(r.getUint32(), l.clockOffset)
 	}
 	descriptor := r.getBytes()
-	if r.hasFailed || p.role != roleRouter {
+	if r.hasFailed || p.role != roleRouter || (weight == 0 && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
@@ -161,7 +165,7 @@ func (p *Peer) handleSubscribe(l *link, r *reader) {
 		index = len(f.children)
 	}
 	f.children = slices.Insert(f.children, index, child{l, weight})
-	if f.proof != nil {
+	if f.proof != nil && !p.transport.isUpdatePending(l, id) {
 		known.Hash = f.record.Hash
 		order := compareRecords(f.record, &known)
 		if !hasRecord || order > 0 {
@@ -185,7 +189,7 @@ func (p *Peer) noteChildChange(f *feed) {
 func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
 	w := writer{}
 	w.putUint64(uint64(id))
-	p.sendReliable(l, message{kind: msgUnsubscribe, head: w.bytes})
+	p.send(l, message{kind: msgUnsubscribe, head: w.bytes})
 }
 
 func (p *Peer) handleUnsubscribe(l *link, r *reader) {

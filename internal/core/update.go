@@ -76,14 +76,10 @@ func (p *Peer) buildUpdate(f *feed, hasContent bool) message {
 }
 
 func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
-	switch {
-	case m.record == nil:
-	case m.size() > maxBodyBytes:
-		p.queueBulk(l, m, f.id)
-	default:
-		sequence = p.sendReliable(l, m)
+	if m.record == nil {
+		return 0
 	}
-	return sequence
+	return p.sendForFeed(l, m, f.id)
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
@@ -106,7 +102,7 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
 		return
 	}
 	for index, c := range f.children {
-		if c.weight >= duplicateWeight && sequences[index] != 0 {
+		if c.weight >= duplicateWeight && sequences[index] != 0 && p.transport.hasRoom() {
 			p.sendUnreliable(c.link, m, sequences[index])
 		}
 	}
@@ -136,7 +132,7 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 		w := writer{}
 		w.putUint64(uint64(id))
 		w.putRaw(record.Hash[:])
-		p.sendReliable(l, message{kind: msgPull, head: w.bytes})
+		p.send(l, message{kind: msgPull, head: w.bytes})
 		f.repairAt = p.now + 2*initialDeliveryDelay
 		p.scheduleFeed(f)
 		return
@@ -150,7 +146,7 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 // handlePull sends the content with the requested hash, or the newer one that replaced it.
 func (p *Peer) handlePull(l *link, r *reader) {
 	f := p.feeds.getPublic(FeedID(r.getUint64()))
-	if r.getRaw(len(Record{}.Hash)); !r.hasFailed && f != nil && f.proof != nil {
+	if r.getRaw(len(Record{}.Hash)); !r.hasFailed && f != nil && f.proof != nil && !p.transport.isUpdatePending(l, f.id) {
 		p.sendUpdate(f, l, p.buildUpdate(f, true))
 	}
 }

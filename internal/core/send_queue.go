@@ -1,0 +1,115 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// All reliable packets share one window of unacknowledged bytes, which follows
+// the queueing delay. What does not fit waits here and not in the driver, so
+// that acknowledgements and control messages go first, a newer update replaces
+// an older one, and an overloaded peer is slow without appearing to be gone.
+const (
+	// initialWindow fills 1 Mbit/s for 240 ms.
+	initialWindow = 30_000.0
+	minWindow     = 8_000.0
+	maxWindow     = 400_000.0
+	// targetQueueDelay is the queueing under which a full window grows; over three times that, it shrinks.
+	targetQueueDelay = 50 * time.Millisecond
+	// bulkShare is the part of the window up to which fragments are sent.
+	bulkShare = 0.8
+
+	maxQueuedMessages = 1024
+	queueTimeout      = 4 * time.Second
+	// congestionDelay is the wait in the queue from which a peer declines optional work.
+	congestionDelay = 300 * time.Millisecond
+)
+
+type queuedMessage struct {
+	link     *link
+	feed     FeedID // Set for updates.
+	queuedAt Time
+	message
+}
+
+func (m message) getWireBytes() int { return m.size() + headerBytes + 2*packetOverheadBytes }
+
+func (t *transport) hasRoom() bool { return float64(t.inFlightBytes) < t.window }
+
+func (p *Peer) isCongested() bool {
+	t := &p.transport
+	return p.now-t.congestedAt < tickInterval
+}
+
+// send transmits m reliably, when the window allows.
+func (p *Peer) send(l *link, m message) { p.sendForFeed(l, m, 0) }
+
+// sendForFeed is send for an update of feed, which replaces a queued one. It
+// returns the sequence number if m was transmitted at once, and otherwise zero.
+func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
+	t := &p.transport
+	switch {
+	case m.size() > maxBodyBytes:
+		p.queueBulk(l, m, feed)
+		return 0
+	case t.hasRoom() && len(t.control) == 0 && (feed == 0 || len(t.updates) == 0):
+		return p.sendReliable(l, m)
+	}
+	queue := &t.control
+	if feed != 0 {
+		queue = &t.updates
+		// A confirmation is smaller than the content that it confirms, and must not replace it.
+		if index := slices.IndexFunc(t.updates, func(q queuedMessage) bool {
+			return q.link == l && q.feed == feed && q.size() <= m.size()+16
+		}); index >= 0 {
+			t.updates[index].message = m
+			return 0
+		}
+	}
+	if len(*queue) < maxQueuedMessages {
+		*queue = append(*queue, queuedMessage{l, feed, p.now, m})
+	}
+	return 0
+}
+
+// pumpQueues sends what waits, while the window allows. Control messages and
+// updates take turns, so that neither starves; fragments get what is left.
+func (p *Peer) pumpQueues() {
+	t := &p.transport
+	for t.hasRoom() && len(t.control)+len(t.updates) > 0 {
+		for _, queue := range [...]*[]queuedMessage{&t.control, &t.control, &t.updates} {
+			if len(*queue) == 0 {
+				*queue = nil
+				continue
+			}
+			q := (*queue)[0]
+			*queue = (*queue)[1:]
+			if p.now-q.queuedAt > congestionDelay {
+				t.congestedAt = p.now
+			}
+			if q.link.state != linkClosed && p.now-q.queuedAt < queueTimeout {
+				p.sendReliable(q.link, q.message)
+			}
+		}
+	}
+	p.pumpBulk()
+}
+
+// isUpdatePending reports whether an update of feed is queued for l or in flight to it.
+func (t *transport) isUpdatePending(l *link, feed FeedID) bool {
+	return slices.ContainsFunc(t.updates, func(q queuedMessage) bool { return q.link == l && q.feed == feed }) ||
+		slices.ContainsFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l && b.feed == feed }) ||
+		(l.bulkInFlight > 0 && l.bulkFeed == feed)
+}
+
+// adaptWindow follows one acknowledgement's round trip, if the window is what limits the rate.
+func (t *transport) adaptWindow(l *link, packetBytes int, roundTrip time.Duration) {
+	if len(t.control)+len(t.updates) == 0 && (len(t.bulk) == 0 || float64(t.inFlightBytes+packetBytes) < bulkShare*t.window) {
+		return
+	}
+	if delay := roundTrip - l.clockRoundTrip; delay < targetQueueDelay {
+		t.window = min(maxWindow, t.window+float64(packetBytes)/2)
+	} else if delay > 3*targetQueueDelay {
+		t.window = max(minWindow, t.window-float64(packetBytes)/8)
+	}
+}
