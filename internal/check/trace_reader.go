@@ -78,7 +78,7 @@ type Trace struct {
 
 // CheckTraces merges traces by time and returns their report. It keeps one line of
 // each in memory. Every error but that of ctx is bad input, and names the line.
-func CheckTraces(ctx context.Context, traces []Trace) (*Report, error) {
+func CheckTraces(ctx context.Context, traces []Trace) (*Report, error) { //nolint:revive // Traces alone would not be a verb.
 	names := &traceNames{tabs: map[string]int{}, feeds: map[string]int{}}
 	var readers []*traceReader
 	for _, trace := range traces {

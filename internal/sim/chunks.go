@@ -1,6 +1,11 @@
 package sim
 
-import "sync"
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+)
 
 // Events and payloads in flight live in pooled chunks, so that memory follows
 // the current load. Growing slices would each keep the size of their busiest window.
@@ -8,13 +13,18 @@ const (
 	// eventsPerChunk makes an eventChunk fit the allocator's size class of 1 KiB.
 	eventsPerChunk = 15
 	// payloadChunkBytes makes a payloadChunk fit the size class of 8 KiB.
-	payloadChunkBytes = 8<<10 - 64
+	payloadChunkBytes    = 8<<10 - 64
+	payloadPrefetchBytes = 512
 )
 
 var (
 	eventChunks   = sync.Pool{New: func() any { return new(eventChunk) }}
 	payloadChunks = sync.Pool{New: func() any { return new(payloadChunk) }}
+	// packetBuffers hold the packets that wait for the congestion window.
+	packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
 )
+
+type packetBuffer = [core.MaxPacketBytes]byte
 
 type eventChunk struct {
 	next   *eventChunk
@@ -29,6 +39,7 @@ func (l *eventList) push(e *event) {
 	chunk := l.first
 	if chunk == nil || chunk.count == eventsPerChunk {
 		chunk = eventChunks.Get().(*eventChunk)
+		prefetch(unsafe.Pointer(chunk), unsafe.Sizeof(*chunk))
 		chunk.next, chunk.count = l.first, 0
 		if l.first = chunk; l.last == nil {
 			l.last = chunk
@@ -80,6 +91,7 @@ func (a *arena) store(payload []byte) []byte {
 	}
 	stored := a.free[:len(payload):len(payload)]
 	a.free = a.free[copy(stored, payload):]
+	prefetch(unsafe.Pointer(unsafe.SliceData(a.free)), payloadPrefetchBytes)
 	return stored
 }
 

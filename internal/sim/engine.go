@@ -8,8 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/harness"
+	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
 )
 
 // The number of partitions depends only on the number of slots, because it
@@ -42,16 +44,22 @@ type worker struct {
 	sending, sent outbox
 	expired       arena
 	eventCount    int64
-	// due, sorted and offsets are the scratch space of runPartition.
+	// due, sorted, offsets and active are the scratch space of runPartition.
 	due, sorted []*event
 	offsets     []int32
+	active      []activeTab
 	// consumed holds the memory of due until the next collectDue.
-	consumed bucket
-	// freePackets has buffers for packets that wait for the congestion window.
-	freePackets [][]byte
+	consumed    bucket
+	description [linkmodel.DescriptionBytes]byte
 	// current is the tab that is running, for the message of a panic.
 	current *tab
 	_       [64]byte
+}
+
+// activeTab is a tab of a partition that has events or timers in this window.
+type activeTab struct {
+	index int
+	inbox []*event
 }
 
 // bucket holds the events of one queue that are due in one later window.
@@ -126,6 +134,7 @@ func (w *worker) collectDue(q *queue) []*event {
 	}
 	var later *bucket
 	for chunk := w.consumed.events.first; chunk != nil; chunk = chunk.next {
+		prefetch(unsafe.Pointer(chunk.next), unsafe.Sizeof(*chunk))
 		for index := range chunk.count {
 			e := &chunk.events[index]
 			if e.time < s.windowEnd {
@@ -178,18 +187,27 @@ func (w *worker) runPartition(p *partition) {
 		*offset++
 	}
 
-	w.recorder.CrashTokenCount = p.crashTokenCount
-	var start int32
+	active, start := w.active[:0], int32(0)
 	for index, wakeTime := range p.wakeTimes {
-		inbox := sorted[start:offsets[index]]
-		if start = offsets[index]; len(inbox) == 0 && wakeTime >= s.windowEnd {
-			continue
+		if offsets[index] > start || wakeTime < s.windowEnd {
+			active = append(active, activeTab{index, sorted[start:offsets[index]]})
 		}
-		if len(inbox) > 1 {
-			slices.SortFunc(inbox, compareEvents)
+		start = offsets[index]
+	}
+	w.active, w.recorder.CrashTokenCount = active, p.crashTokenCount
+	for position, current := range active {
+		// The two stages overlap the cache misses of the next tabs with the work of this one.
+		if position+2 < len(active) {
+			p.tabs[active[position+2].index].prefetchFields(active[position+2].inbox)
 		}
-		w.current = &p.tabs[index]
-		p.wakeTimes[index] = w.current.runWindow(w, inbox)
+		if position+1 < len(active) {
+			p.tabs[active[position+1].index].prefetchReferences(active[position+1].inbox)
+		}
+		if len(current.inbox) > 1 {
+			slices.SortFunc(current.inbox, compareEvents)
+		}
+		w.current = &p.tabs[current.index]
+		p.wakeTimes[current.index] = w.current.runWindow(w, current.inbox)
 	}
 	p.crashTokenCount, w.current = w.recorder.CrashTokenCount, nil
 }

@@ -41,24 +41,11 @@ func (t *tab) passDescription(l *link) {
 		author: t.address, linkID: l.id, natKind: uint32(slices.Index(natKinds[:], t.GetClass().NAT)),
 		offerer: l.remote, offerLinkID: l.remoteID,
 	}
-	encoded := t.worker.takeBuffer()[:linkmodel.DescriptionBytes]
-	clear(encoded)
+	encoded := t.worker.description[:]
 	for index, field := range d.listFields() {
 		binary.LittleEndian.PutUint32(encoded[4*index:], *field)
 	}
 	t.Peer.HandleDescription(t.GetPeerTime(), core.LinkID(l.id), encoded)
-	t.worker.freePackets = append(t.worker.freePackets, encoded)
-}
-
-// takeBuffer returns an empty buffer for one packet. The caller appends it to freePackets after use.
-func (w *worker) takeBuffer() []byte {
-	count := len(w.freePackets)
-	if count == 0 {
-		return make([]byte, 0, core.MaxPacketBytes)
-	}
-	buffer := w.freePackets[count-1]
-	w.freePackets = w.freePackets[:count-1]
-	return buffer[:0]
 }
 
 func (t *tab) addLink(l link) {
@@ -153,7 +140,7 @@ func (t *tab) Send(id core.LinkID, packet []byte) {
 	case releaseAt == t.Now:
 		t.transmit(l, packet, isLost, &path)
 	case releaseAt-t.Now < linkmodel.MaxQueueDelay:
-		t.schedule(event{time: releaseAt, kind: eventRelease, id: l.id, isLost: isLost, payload: append(t.worker.takeBuffer(), packet...)})
+		t.schedule(event{time: releaseAt, kind: eventRelease, id: l.id, isLost: isLost, payload: append(packetBuffers.Get().(*packetBuffer)[:0], packet...)})
 	}
 }
 
@@ -210,7 +197,7 @@ func (t *tab) handleLinkEvent(e *event) {
 	case e.kind == eventRelease:
 		path := t.getPath(l.remote)
 		t.transmit(l, e.payload, e.isLost, &path)
-		t.worker.freePackets = append(t.worker.freePackets, e.payload)
+		packetBuffers.Put((*packetBuffer)(e.payload[:core.MaxPacketBytes]))
 	case e.kind == eventLinkClose:
 		t.failLink(l)
 	case l.isOpen:

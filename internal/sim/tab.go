@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -14,6 +15,9 @@ import (
 
 // maxIdleHeapCapacity is the capacity above which an empty heap of local events is released.
 const maxIdleHeapCapacity = 4
+
+// maxPrefetchedEventCount keeps a busy tab from evicting the state of the running one.
+const maxPrefetchedEventCount = 16
 
 // tab is the harness.Driver of one slot. Fields that every event uses come first.
 type tab struct {
@@ -61,6 +65,25 @@ func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
 			t.advanceClock(next)
 			t.handleEvent(&e)
 			w.eventCount++
+		}
+	}
+}
+
+// prefetchFields loads the tab's own fields and its events.
+func (t *tab) prefetchFields(inbox []*event) {
+	prefetch(unsafe.Pointer(t), unsafe.Offsetof(t.Slot)+unsafe.Offsetof(t.Slot.Observed))
+	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
+		prefetch(unsafe.Pointer(e), unsafe.Sizeof(*e))
+	}
+}
+
+// prefetchReferences loads what the results of prefetchFields point to.
+func (t *tab) prefetchReferences(inbox []*event) {
+	prefetch(unsafe.Pointer(t.Peer), unsafe.Sizeof(*t.Peer))
+	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
+		if entries := t.links.entries; e.kind == eventPacket && len(entries) > 0 {
+			prefetch(unsafe.Pointer(&entries[int(e.id)&(len(entries)-1)]), 2*unsafe.Sizeof(link{}))
+			prefetch(unsafe.Pointer(unsafe.SliceData(e.payload)), uintptr(len(e.payload)))
 		}
 	}
 }
