@@ -58,6 +58,14 @@ type durability struct {
 	probeCount       int64
 	failedProbeCount int64
 	probeTime        histogram
+	// isSeparated may be nil.
+	isSeparated func(a, b int, from, until time.Duration) bool
+}
+
+// SetSeparation supplies the partitions that KindSide cannot express. isSeparated
+// reports whether tabs a and b could not reach each other at any time in [from, until].
+func (o *Observer) SetSeparation(isSeparated func(a, b int, from, until time.Duration) bool) {
+	o.durability.isSeparated = isSeparated
 }
 
 func (d *durability) getLife(tab int) *life {
@@ -158,7 +166,7 @@ func (o *Observer) observeRetrieve(now int64, event *Event) {
 		}
 	}
 	if event.Probe == nil {
-		event.Probe = o.findProbeConditions(now, l, p)
+		event.Probe = o.findProbeConditions(now, event.Tab, p)
 	}
 	o.countProbe(now, event.Tab, p, event.IsOK, event.Probe)
 }
@@ -166,7 +174,7 @@ func (o *Observer) observeRetrieve(now int64, event *Event) {
 // abandonProbes ends the probes of a tab that stops. Those over their time limit have failed.
 func (o *Observer) abandonProbes(now int64, tab int, l *life) {
 	for _, p := range l.probes {
-		if conditions := o.findProbeConditions(now, l, p); now-p.startedAt > conditions.TimeLimitMicroseconds {
+		if conditions := o.findProbeConditions(now, tab, p); now-p.startedAt > conditions.TimeLimitMicroseconds {
 			o.countProbe(now, tab, p, false, conditions)
 		}
 	}
@@ -175,7 +183,8 @@ func (o *Observer) abandonProbes(now int64, tab int, l *life) {
 
 // findProbeConditions considers the time from the probe's start until now or its
 // time limit, whichever is earlier: a holder that dies later is no excuse.
-func (o *Observer) findProbeConditions(now int64, prober *life, p probe) *ProbeConditions {
+func (o *Observer) findProbeConditions(now int64, proberTab int, p probe) *ProbeConditions {
+	prober, isSeparated := o.durability.getLife(proberTab), o.durability.isSeparated
 	conditions := &ProbeConditions{TimeLimitMicroseconds: probeTimeLimit}
 	for _, at := range o.durability.partitionTimes {
 		if at >= p.startedAt-partitionMargin && at <= now {
@@ -184,6 +193,9 @@ func (o *Observer) findProbeConditions(now int64, prober *life, p probe) *ProbeC
 	}
 	span := interval{p.startedAt, min(now, p.startedAt+conditions.TimeLimitMicroseconds)}
 	for _, tab := range o.ListHolders(p.feed, p.version) {
+		if isSeparated != nil && isSeparated(proberTab, tab, time.Duration(span.from)*time.Microsecond, time.Duration(span.until)*time.Microsecond) {
+			continue
+		}
 		holder := o.durability.getLife(tab)
 		if holder.isRunning(span) && holder.getSide(span.from) == prober.getSide(span.from) && holder.getSide(span.until) == prober.getSide(span.until) {
 			conditions.HasLiveHolder = true

@@ -32,6 +32,8 @@ type Report struct {
 	Groups   map[string]GroupReport `json:"groups"`
 	Classes  map[string]ClassReport `json:"classes"`
 	Timeline []IntervalReport       `json:"timeline"`
+	// Swarm describes the hosts of a swarm run. Package swarm sets it.
+	Swarm any `json:"swarm,omitempty"`
 }
 
 // Cost holds the keys that the provider observes.

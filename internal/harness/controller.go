@@ -48,6 +48,8 @@ type Controller struct {
 	population Population
 	random     *rand.Rand
 	openCount  int
+	// The Controller probes from the slots that equal shareIndex modulo shareCount.
+	shareIndex, shareCount int
 	// saved is in time order. Its last newCount elements are new since the last Advance.
 	saved       []savedVersion
 	newCount    int
@@ -60,9 +62,15 @@ type Controller struct {
 
 // NewController returns the controller of the run.
 func (h *Harness) NewController(population Population) *Controller {
+	return h.NewControllerShare(population, 0, 1)
+}
+
+// NewControllerShare returns one of count controllers that divide the slots, the
+// probe rate and the saved versions among them. count is at most the number of slots.
+func (h *Harness) NewControllerShare(population Population, index, count int) *Controller {
 	return &Controller{
-		harness: h, population: population, random: h.Workload.NewRandom("controller", 0, 0),
-		nextProbeAt: h.Workload.MeasureStart, refillAt: h.Workload.MeasureStart, isCrashDone: map[holderCrash]bool{},
+		harness: h, population: population, random: h.Workload.NewRandom("controller", uint64(index), 0), shareIndex: index, shareCount: count,
+		nextProbeAt: h.Workload.MeasureStart + time.Duration(index)*probeInterval, refillAt: h.Workload.MeasureStart, isCrashDone: map[holderCrash]bool{},
 	}
 }
 
@@ -103,7 +111,7 @@ func (c *Controller) Advance(now, until time.Duration) (crashTokenCount int) {
 		}
 	}
 	c.newCount = 0
-	for ; c.nextProbeAt < until; c.nextProbeAt += probeInterval {
+	for ; c.nextProbeAt < until; c.nextProbeAt += time.Duration(c.shareCount) * probeInterval {
 		for len(c.saved) > 0 && c.saved[0].at < c.nextProbeAt-probeAge {
 			c.saved = c.saved[1:]
 		}
@@ -143,8 +151,9 @@ func (c *Controller) crashHolders(now time.Duration, event *workload.Event, save
 }
 
 func (c *Controller) scheduleProbe(at time.Duration, saved savedVersion, excludedSlots []int) {
+	slotCount := (len(c.harness.Workload.Slots) - c.shareIndex + c.shareCount - 1) / c.shareCount
 	for range maxProbeDrawCount {
-		if slot := c.random.IntN(len(c.harness.Workload.Slots)); c.population.IsCounted(slot) && !slices.Contains(excludedSlots, slot) {
+		if slot := c.shareIndex + c.shareCount*c.random.IntN(slotCount); c.population.IsCounted(slot) && !slices.Contains(excludedSlots, slot) {
 			c.population.ScheduleProbe(at, slot, saved.feed, saved.version)
 			return
 		}

@@ -36,6 +36,13 @@ func (s *Slot) applyAction(a action) {
 	}
 }
 
+// SetPaused starts or ends a pause that the driver observed, such as a stop of its process.
+func (s *Slot) SetPaused(isPaused bool) {
+	if s.Peer != nil {
+		s.applyPause(!isPaused)
+	}
+}
+
 func (s *Slot) applyPause(isEnd bool) {
 	switch {
 	case !isEnd:

@@ -1,0 +1,181 @@
+package swarm
+
+import (
+	"time"
+
+	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/harness"
+	"github.com/fetchmesh/fetchmesh/internal/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/workload"
+)
+
+const (
+	// idleSleep is how long a worker sleeps when nothing is due. It is part of the reported lag.
+	idleSleep = time.Millisecond
+	// pauseThreshold is the gap between two clock readings of a worker from which its tabs count as paused.
+	pauseThreshold = 500 * time.Millisecond
+)
+
+// interval is a period of the run.
+type interval struct{ From, Until time.Duration }
+
+func (i interval) overlaps(other interval) bool {
+	return i.From <= other.Until && other.From <= i.Until
+}
+
+// worker runs a fixed set of tabs on one goroutine. Tabs see the real time at which
+// an event runs, not the time at which it was due, so lag is never hidden.
+type worker struct {
+	host     *host
+	recorder *harness.Recorder
+	tabs     []tab
+	queue    eventQueue
+	inbox    inbox[event]
+	// now is the latest clock reading. resumedAt is the end of the last pause, or the first reading.
+	now, resumedAt time.Duration
+	// forwardedCount is the number of recorder.Events that the controllers have seen.
+	forwardedCount int
+	// result accumulates the fields of the next workerResult.
+	result workerResult
+	lag    *hdrhistogram.Histogram
+
+	resultRequests chan struct{}
+	results        chan workerResult
+}
+
+func newWorker(h *host, tabCount, firstSlot, slotStep int) *worker {
+	w := &worker{
+		host: h, recorder: h.harness.NewRecorder(), tabs: make([]tab, tabCount), lag: newLagHistogram(),
+		resultRequests: make(chan struct{}, 1), results: make(chan workerResult, 1),
+	}
+	for index := range w.tabs {
+		t := &w.tabs[index]
+		h.harness.InitSlot(&t.Slot, firstSlot+index*slotStep, t)
+		t.worker, t.Recorder, t.flushAt, t.timerAt, t.id = w, w.recorder, workload.Never, workload.Never, -1
+		t.scheduleTimer()
+	}
+	return w
+}
+
+func (w *worker) run() error {
+	h := w.host
+	for !h.clock.isSynchronized.Load() {
+		if !h.sleep(clockSampleInterval / 4) {
+			return nil
+		}
+	}
+	w.now = h.clock.getTime()
+	w.resumedAt = w.now
+	for end := h.workload.MeasureEnd; w.readClock() < end && h.ctx.Err() == nil; {
+		for _, e := range w.inbox.drain() {
+			w.queue.push(e)
+		}
+		dueAt := w.now
+		if !w.queue.hasDue(dueAt) {
+			time.Sleep(idleSleep)
+		}
+		for w.queue.hasDue(dueAt) && w.readClock() < end {
+			e := w.queue.pop()
+			w.runEvent(&e)
+		}
+		select {
+		case <-w.resultRequests:
+			w.results <- w.takeResult(false)
+		default:
+		}
+	}
+	for index := range w.tabs {
+		if t := &w.tabs[index]; t.Peer != nil && h.ctx.Err() == nil {
+			t.advanceClock(w.now)
+			t.finishMeasurement()
+			w.recorder.Shard.CloseTab(&t.Observed, w.now)
+		}
+	}
+	select {
+	case w.results <- w.takeResult(true):
+	case <-h.ctx.Done():
+	}
+	return nil
+}
+
+// readClock advances w.now, up to the end of the run, and handles a pause since the previous reading.
+func (w *worker) readClock() time.Duration {
+	for end := w.host.workload.MeasureEnd; ; {
+		pausedAt := w.now
+		w.now = min(max(w.host.clock.getTime(), w.now), end)
+		if w.now-pausedAt < pauseThreshold || w.now <= 0 {
+			return w.now
+		}
+		w.result.Pauses, w.resumedAt = append(w.result.Pauses, interval{pausedAt, w.now}), w.now
+		for index := range w.tabs {
+			if t := &w.tabs[index]; t.Peer != nil {
+				t.advanceClock(pausedAt)
+				t.SetPaused(true)
+			}
+		}
+		for index := 0; index < len(w.tabs) && w.now < end; index++ {
+			if t := &w.tabs[index]; t.Peer != nil {
+				// The time to resume all tabs is lag, not another pause.
+				w.now = min(max(w.host.clock.getTime(), w.now), end)
+				t.advanceClock(w.now)
+				t.SetPaused(false)
+				t.scheduleTimer()
+			}
+		}
+	}
+}
+
+func (w *worker) runEvent(e *event) {
+	t := e.tab
+	if e.mode == modeTimer && e.time != t.timerAt {
+		return
+	}
+	_ = w.lag.RecordValue(min(w.now-max(e.time, w.resumedAt), maxLag).Microseconds()) // The value is in range.
+	if e.mode == modeDetached {
+		e.run()
+		return
+	}
+	tokens := &w.host.controller.crashTokens
+	tokenCount := int(tokens.Load())
+	w.recorder.CrashTokenCount = tokenCount
+	t.advanceClock(w.now)
+	if e.mode != modeTimer {
+		t.handleEvent(e)
+	} else if t.timerAt = workload.Never; t.GetWakeTime() <= w.now {
+		t.Run()
+	}
+	t.scheduleTimer()
+	t.publishState()
+	if usedCount := tokenCount - w.recorder.CrashTokenCount; usedCount > 0 {
+		tokens.Add(int64(-usedCount))
+	}
+	w.forwardObservations()
+}
+
+func (w *worker) forwardObservations() {
+	for ; w.forwardedCount < len(w.recorder.Events); w.forwardedCount++ {
+		w.host.controller.forwardObservation(&w.recorder.Events[w.forwardedCount])
+	}
+}
+
+func (w *worker) takeResult(isFinal bool) workerResult {
+	w.forwardObservations()
+	result := w.result
+	result.Time, result.isFinal, result.lag = w.now, isFinal, w.lag
+	result.Events, result.EventCounts = w.recorder.Events, w.recorder.EventCounts
+	result.Partial = w.recorder.Shard.TakePartial()
+	result.ClosePreview = w.recorder.Shard.PreviewClose(func(yield func(*check.Tab) bool) {
+		for index := range w.tabs {
+			if t := &w.tabs[index]; t.Peer != nil {
+				if result.TabCount++; !yield(&t.Observed) {
+					return
+				}
+			}
+		}
+	}, w.now)
+	w.result, w.lag, w.forwardedCount = workerResult{}, newLagHistogram(), 0
+	w.recorder.Events, w.recorder.EventCounts = nil, map[scenario.EventType]int{}
+	return result
+}
