@@ -71,7 +71,7 @@ func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
 
 // prefetchFields loads the tab's own fields and its events.
 func (t *tab) prefetchFields(inbox []*event) {
-	prefetch(unsafe.Pointer(t), unsafe.Offsetof(t.Slot)+unsafe.Offsetof(t.Slot.Observed))
+	prefetch(unsafe.Pointer(t), unsafe.Offsetof(t.Observed))
 	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
 		prefetch(unsafe.Pointer(e), unsafe.Sizeof(*e))
 	}
