@@ -78,7 +78,7 @@ func (f *clusterFlags) runCluster(command *cobra.Command, arguments []string) (e
 	if err != nil || report == nil {
 		return err
 	}
-	return writeReport(command.OutOrStdout(), report, f.reportPath)
+	return f.writeReports(command, source, report)
 }
 
 func (f *clusterFlags) buildOptions(command *cobra.Command, scenarioPath string) (options cluster.Options, err error) {
@@ -101,8 +101,8 @@ func (f *clusterFlags) buildOptions(command *cobra.Command, scenarioPath string)
 		options.Start = time.Unix(f.startSeconds, 0)
 	}
 	if len(options.Hosts) > 1 {
-		if f.tracePath == "" || f.reportPath != "" {
-			return options, newBadInputError(errors.New("several hosts need --trace and no --report: fetchmesh check computes the report from their traces"))
+		if f.tracePath == "" || f.reportPath != "" || f.htmlPath != "" {
+			return options, newBadInputError(errors.New("several hosts need --trace and no --report or --html: fetchmesh check computes the report from their traces"))
 		}
 		if f.port == 0 {
 			options.Port = defaultClusterPort

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/htmlreport"
 	"github.com/fetchmesh/fetchmesh/internal/scenario"
 )
 
@@ -29,6 +30,7 @@ type runFlags struct {
 	duration              time.Duration
 	seed                  uint64
 	reportPath, tracePath string
+	htmlPath              string
 	election, delivery    string
 	config                core.Config
 }
@@ -40,6 +42,7 @@ func (f *runFlags) addFlags(command *cobra.Command) {
 	set.DurationVar(&f.duration, "duration", 0, "replaces the scenario's duration")
 	set.Uint64Var(&f.seed, "seed", 0, "replaces the scenario's seed")
 	set.StringVar(&f.reportPath, "report", "", "write the report to this JSON file")
+	set.StringVar(&f.htmlPath, "html", "", "write the report with plots to this self-contained HTML file")
 	set.StringVar(&f.tracePath, "trace", "", "write the trace to this JSON Lines file")
 	set.StringVar(&f.election, "election", electionFlagValues[f.config.Election], "how the fetcher is chosen: "+strings.Join(electionFlagValues, ", "))
 	set.StringVar(&f.delivery, "delivery", deliveryFlagValues[f.config.Delivery], "pull: announce, then pull by hash; push: standing pull")
@@ -48,6 +51,7 @@ func (f *runFlags) addFlags(command *cobra.Command) {
 }
 
 // loadScenario reads the scenario at path, or the default one if path is empty, with the flags' overrides.
+// It also validates --html.
 func (f *runFlags) loadScenario(command *cobra.Command, path string) (*scenario.Scenario, error) {
 	var overrides scenario.Overrides
 	if command.Flags().Changed("tabs") {
@@ -63,7 +67,7 @@ func (f *runFlags) loadScenario(command *cobra.Command, path string) (*scenario.
 	if err != nil {
 		return nil, newBadInputError(err)
 	}
-	return source, nil
+	return source, validateOutputPath("html", f.htmlPath, path, f.reportPath, f.tracePath)
 }
 
 // buildConfig returns the protocol's parameters.
@@ -122,4 +126,20 @@ func writeReport(output io.Writer, report *check.Report, reportPath string) erro
 		return exitError{code: exitFailure}
 	}
 	return err
+}
+
+// writeReports is writeReport for --report, followed by the page of --html.
+func (f *runFlags) writeReports(command *cobra.Command, source *scenario.Scenario, report *check.Report) error {
+	reportErr := writeReport(command.OutOrStdout(), report, f.reportPath)
+	if f.htmlPath == "" {
+		return reportErr
+	}
+	page, err := htmlreport.Render(fmt.Sprintf("%s: %s, %d tabs, seed %d", command.CommandPath(), source.Name, source.Tabs.Count, source.Seed), report)
+	if err == nil {
+		err = os.WriteFile(f.htmlPath, page, 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("--html: %w", err)
+	}
+	return reportErr
 }

@@ -113,7 +113,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (er
 	}
 	command.PrintErrf("%s, seed %d: simulated %d tabs for %v after %v of warmup, %.1f million events in %.1f s\n",
 		source.Name, source.Seed, source.Tabs.Count, source.Duration, source.Warmup, float64(eventCount)/1e6, time.Since(start).Seconds())
-	return writeReport(command.OutOrStdout(), report, f.reportPath)
+	return f.writeReports(command, source, report)
 }
 
 // configureHeap tunes the Go runtime for source. GOGC and GOMEMLIMIT in the environment take precedence.

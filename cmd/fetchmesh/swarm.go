@@ -101,7 +101,7 @@ func (f *swarmFlags) runSwarm(command *cobra.Command, arguments []string) (err e
 		return err
 	}
 	fmt.Fprint(command.OutOrStdout(), report.Swarm.(*swarm.Report).FormatSummary())
-	return writeReport(command.OutOrStdout(), report, f.reportPath)
+	return f.writeReports(command, source, report)
 }
 
 func (f *swarmFlags) completeOptions(command *cobra.Command, source *scenario.Scenario) (err error) {

@@ -47,7 +47,7 @@ type Chart struct {
 	IsLogX bool
 	// PointLabels annotates the points of the first line.
 	PointLabels []string
-	// Limit is drawn as a dashed horizontal line, unless it is zero.
+	// Limit bounds the value of all feeds together. It is drawn as a dashed horizontal line, unless it is zero.
 	Limit float64
 }
 
@@ -71,12 +71,13 @@ func (c Chart) RenderSVG() ([]byte, error) {
 		limit := plotter.NewFunction(func(float64) float64 { return c.Limit })
 		limit.Dashes = []vg.Length{4, 3}
 		figure.Add(limit)
-		legend.Add("limit", limit)
+		legend.Add("limit of all", limit)
 	}
 	figure.Y.Min, figure.Y.Max = 0, 1.08*max(figure.Y.Max, c.Limit, 0)
 	if figure.Y.Max == 0 {
 		figure.Y.Max = 1
 	}
+	figure.Y.Tick.Marker = buildTicks(listRoundValues(figure.Y.Max))
 
 	canvas := vgsvg.New(width, height)
 	area := draw.New(canvas)
@@ -143,11 +144,31 @@ func (c Chart) addLines(figure *plot.Plot, legend *plot.Legend) error {
 		figure.X.Scale, figure.X.Min, figure.X.Max = plot.LogScale{}, figure.X.Min/1.2, figure.X.Max*1.2
 	}
 	if c.XTicks != nil {
-		var ticks plot.ConstantTicks
-		for _, value := range c.XTicks {
-			ticks = append(ticks, plot.Tick{Value: value, Label: strconv.FormatFloat(value, 'f', -1, 64)})
-		}
-		figure.X.Tick.Marker = ticks
+		figure.X.Tick.Marker = buildTicks(c.XTicks)
 	}
 	return nil
+}
+
+// listRoundValues returns 4 to 8 values from zero up to limit, at a step of 1, 2 or 5 times a
+// power of ten. The library's own ticks often label only three values, or steps such as 0.9.
+func listRoundValues(limit float64) (values []float64) {
+	magnitude := math.Pow(10, math.Floor(math.Log10(limit))-1)
+	step := magnitude
+	for _, factor := range []float64{2, 5, 10, 20} {
+		if limit/step >= 8 {
+			step = factor * magnitude
+		}
+	}
+	for index := 0.0; index*step <= limit; index++ {
+		values = append(values, index*step)
+	}
+	return values
+}
+
+func buildTicks(values []float64) (ticks plot.ConstantTicks) {
+	for _, value := range values {
+		// 32 bits hide the rounding error of a multiple of the step.
+		ticks = append(ticks, plot.Tick{Value: value, Label: strconv.FormatFloat(value, 'f', -1, 32)})
+	}
+	return ticks
 }
