@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -33,6 +34,7 @@ type comparison struct {
 	scenarioPaths, tuningNames, watcherTuningNames []string
 	outputDirectory, baselinePath                  string
 	jobCount, pollingTabCount                      int
+	timeout                                        time.Duration
 	shouldReuseGossipsub                           bool
 }
 
@@ -48,10 +50,11 @@ func newCompareCommand() *cobra.Command {
 	set := command.Flags()
 	set.StringSliceVar(&c.scenarioPaths, "scenarios", []string{"scenarios/static.yaml", "scenarios/static-lossless.yaml"}, "scenario files, without churn or events")
 	set.StringSliceVar(&c.tuningNames, "tunings", []string{"default", "d8", "d4-wide", "d2-wider"}, "gossipsub tunings with a free publisher, of "+strings.Join(gossipsub.ListTuningNames(), ", "))
-	set.StringSliceVar(&c.watcherTuningNames, "watcher-tunings", []string{"d8", "d2-wider"}, "gossipsub tunings in which a watcher publishes")
+	set.StringSliceVar(&c.watcherTuningNames, "watcher-tunings", []string{"d8", "d4-wide", "d2-wider"}, "gossipsub tunings in which a watcher publishes")
 	set.StringVar(&c.outputDirectory, "output", "results/compare", "directory for the reports and comparison.md")
 	set.StringVar(&c.baselinePath, "baseline", "", "a fetchmesh binary for the baseline configuration (default: this checkout's)")
 	set.IntVar(&c.jobCount, "jobs", 6, "number of simultaneous runs, of one core each")
+	set.DurationVar(&c.timeout, "timeout", 15*time.Minute, "real time after which a run is killed and the comparison fails")
 	set.IntVar(&c.pollingTabCount, "polling-tabs", 150000, "further number of tabs at which polling is counted")
 	set.BoolVar(&c.shouldReuseGossipsub, "reuse-gossipsub", false, "keep the gossipsub reports of an earlier run with the same flags")
 	return command
@@ -142,14 +145,16 @@ func (c *comparison) runJob(entry job) (result, error) {
 	if err := os.Remove(reportPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return result{}, err
 	}
-	process := exec.Command(entry.command[0], slices.Concat(entry.command[1:], []string{entry.scenarioPath, "--report", reportPath}, c.formatArguments())...)
+	ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
+	defer cancel()
+	process := exec.CommandContext(ctx, entry.command[0], slices.Concat(entry.command[1:], []string{entry.scenarioPath, "--report", reportPath}, c.formatArguments())...)
 	process.Env = append(os.Environ(), "GOMAXPROCS=1")
 	startedAt := time.Now()
 	output, runErr := process.CombinedOutput()
 	// `fetchmesh sim` exits with status 1 and a report when a promise does not hold, as in the baseline.
 	report, err := readReport(reportPath)
 	if err != nil {
-		return result{}, fmt.Errorf("%s: %w\n%s", label, errors.Join(runErr, err), output)
+		return result{}, fmt.Errorf("%s: %w\n%s", label, errors.Join(ctx.Err(), runErr, err), output)
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", label, time.Since(startedAt).Round(time.Second))
 	if entry.isFetchmesh && !report.PromisesHeld {
