@@ -1,5 +1,6 @@
 // Measures what fetchmesh costs one Chromium tab that is a router with about 45 links and 20 feeds, while
-// native peers leave and join. Linux only. Usage: npm run bench -- [--minutes 30] [--no-transfer]
+// native peers leave and join. Linux only. Usage: npm run bench -- [--minutes 30] [--leaf] [--no-transfer] [--dist DIRECTORY]
+// With --leaf the tab is receive-only, so it has a few links and neither pays nor holds versions.
 import { readdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -14,17 +15,18 @@ import type { MeshStats } from '../src/index.ts';
 
 const FEED_COUNT = 20;
 // In a mesh this small only leaves, which keep 4 links each, can bring a router to 45 links.
-const ROUTER_COUNT = 5;
-const LEAF_COUNT = 60;
-/** Gives the native peers a mean session of about 10 minutes. */
-const CHURN_INTERVAL_MS = 9000;
+const ROUTER_COUNT = 3;
+const TARGET_LINK_COUNT = 45;
+const MAX_PEER_COUNT = 120;
+const CHURN_INTERVAL_MS = 10_000;
 const CRASH_FRACTION = 0.3;
-const WARMUP_MS = 45_000;
+const WARMUP_MS = 30_000;
 const CLOCK_TICKS_PER_SECOND = 100;
 
 const { values: flags } = parseArgs({
   options: {
     minutes: { type: 'string', default: '30' },
+    leaf: { type: 'boolean', default: false },
     'no-transfer': { type: 'boolean', default: false },
     dist: { type: 'string', default: join(REPOSITORY_ROOT, 'dist') },
   },
@@ -111,7 +113,7 @@ const startup = await page.evaluate(`(async () => {
   const { createMesh, httpSource } = await import('/dist/index.js');
   const startup = {};
   const recordFirst = (name) => (startup[name] ??= Math.round(performance.now() - startedAt));
-  globalThis.mesh = createMesh({ ...${JSON.stringify(options)}, onEvent: ({ type }) => type === 'joined' && recordFirst('joinedMs') });
+  globalThis.mesh = createMesh({ ...${JSON.stringify(options)}, receiveOnly: ${flags.leaf}, onEvent: ({ type }) => type === 'joined' && recordFirst('joinedMs') });
   await new Promise((resolve) => {
     for (const source of ${JSON.stringify(sources)}) {
       mesh.subscribe(httpSource({ ...source, decode: (content) => content }), ({ status }) => status === 'live' && resolve(recordFirst('firstLiveMs')));
@@ -120,22 +122,29 @@ const startup = await page.evaluate(`(async () => {
   return startup;
 })()`);
 console.log('startup', startup);
-while (peers.length < ROUTER_COUNT + LEAF_COUNT) {
-  peers.push(startNativePeer(peers.length));
-  await sleep(250);
+const getStats = (): Promise<MeshStats> => page.evaluate('mesh.getStats()') as Promise<MeshStats>;
+
+async function addMissingLeaves(): Promise<void> {
+  while (!flags.leaf && peers.length < MAX_PEER_COUNT && (await getStats()).linkCount < TARGET_LINK_COUNT) {
+    peers.push(startNativePeer(peers.length));
+    await sleep(500);
+  }
 }
-setInterval(() => {
+
+function replaceRandomPeer(): void {
   const index = Math.floor(Math.random() * peers.length);
   peers[index]?.sendSignal(Math.random() < CRASH_FRACTION ? 'SIGKILL' : 'SIGTERM');
   peers[index] = startNativePeer(index);
-}, CHURN_INTERVAL_MS);
+}
+
+await addMissingLeaves();
+if (!flags.leaf) setInterval(replaceRandomPeer, CHURN_INTERVAL_MS);
 await sleep(WARMUP_MS);
 
-const getStats = (): Promise<MeshStats> => page.evaluate('mesh.getStats()') as Promise<MeshStats>;
 let previous = { ...(await getStats()), ...(await takeSample()) };
 console.log(['minute', 'links', 'updates', 'paid', 'main_ms_per_update', 'core_percent', 'added_mb', 'payload_kbps'].join('\t'));
 for (let minute = 1; minute <= Number(flags.minutes); minute++) {
-  await sleep(60_000);
+  await Promise.all([sleep(60_000), addMissingLeaves()]);
   const current = { ...(await getStats()), ...(await takeSample()) };
   const getChange = (name: 'seconds' | 'mainThreadSeconds' | 'cpuSeconds' | 'displayCount' | 'paidRequestCount' | 'sentBytes'): number => current[name] - previous[name];
   const row = [
