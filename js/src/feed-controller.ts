@@ -88,6 +88,8 @@ export class FeedController<T> implements EngineSubscriber {
 
   setMode(mode: Mode | undefined, isSuspended: boolean): void {
     if (mode !== this.mode) {
+      this.mode = mode;
+      this.context.engine.updateStorageKey(this);
       clearTimeout(this.handoverTimer);
       this.handoverTimer = mode === 'mesh' && this.poller ? setTimeout(() => this.endHandover(), HANDOVER_TIMEOUT_MS) : undefined;
       if (mode !== 'mesh') this.display.withdraw('mesh');
@@ -95,7 +97,6 @@ export class FeedController<T> implements EngineSubscriber {
     }
     // A page that returns from the back-forward cache shows its old pixels before any script runs.
     if (isSuspended) this.display.revokeLeases();
-    this.mode = mode;
     this.isSuspended = isSuspended;
     this.update();
   }
@@ -147,8 +148,13 @@ export class FeedController<T> implements EngineSubscriber {
     return this.display.getRecord();
   }
 
-  handleRecord(entry: Entry, origin: Origin): void {
-    this.meshCandidate = { transport: 'mesh', entry, origin, lease: undefined };
+  /** A stored version bounds all later ones, so it must be one that the page will show and need not verify first. */
+  getStorageKey(): string | undefined {
+    return this.mode === 'mesh' && !this.feed.hasVerifier ? this.display.storageKey : undefined;
+  }
+
+  handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
+    this.meshCandidate = { transport: 'mesh', entry, origin, isStored, lease: undefined };
     this.comparator?.addMeshEntry(entry);
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
   }

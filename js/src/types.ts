@@ -90,7 +90,7 @@ export type MeshEvent =
   | { type: 'mode_changed'; key: string; mode: Mode }
   | { type: 'error'; error: Error };
 
-/** A snapshot of a tab's counters, at most a second old. */
+/** A snapshot of a tab's counters, at most 1.5 s old. */
 export interface MeshStats {
   /** `failed` means that the Worker or the WebAssembly module could not run. */
   engine: 'stopped' | 'starting' | 'running' | 'failed';

@@ -1,6 +1,7 @@
 // Direct mode has its own request builder and response parser, because it must work without WebAssembly.
 // These tests run each case through it and through the built module, and expect the same result.
 import { readFileSync } from 'node:fs';
+import { setImmediate as waitForTask } from 'node:timers/promises';
 import { afterAll, beforeAll, expect, test, vi } from 'vitest';
 import { fetchReading } from '../src/direct/fetch-reading.ts';
 import type { ProviderError } from '../src/direct/provider-error.ts';
@@ -41,10 +42,13 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
   messages.length = 0;
   driver.handleMessage({ type: 'subscribe', handle, document, parameters: JSON.stringify(parameters), restored: undefined });
   try {
+    await waitForTask();
     expect(findMessage('subscription_failed')).toBeUndefined();
     const { request, httpRequest } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000, interval: 2 });
     driver.handleMessage({ type: 'response', request, status, headers: Object.entries(headers).flat().join('\n'), body: new TextEncoder().encode(body) });
+    await waitForTask();
     if (findMessage('check_content')) driver.handleMessage({ type: 'content_accepted', request });
+    await waitForTask();
     const entry = findMessage('record')?.entry;
     if (!entry) return [httpRequest, { failure: findMessage('freshness')?.status ?? 'none' }];
     const content = new TextDecoder().decode(entry.content);
@@ -182,8 +186,9 @@ test.for(cases)('both parsers agree on %s', { timeout: 30_000 }, async ([, feed,
   expect(moduleOutcome).toEqual(expected);
 });
 
-test('the module names the invalid key of a source', () => {
+test('the module names the invalid key of a source', async () => {
   const { document } = getDefinition(declareHttp({ timing: { mode: 'hint' } }));
   driver.handleMessage({ type: 'subscribe', handle: nextHandle++, document, parameters: '{}', restored: undefined });
+  await waitForTask();
   expect(findMessage('subscription_failed')?.message).toContain('needs response.nextAt');
 });

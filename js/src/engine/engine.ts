@@ -40,7 +40,9 @@ const COUNTERS = ['displayCount', 'sharedDisplayCount', 'sentBytes', 'receivedBy
 export interface EngineSubscriber extends RequestOwner {
   /** Returns the record below which the core must display nothing. */
   getRestoredRecord(): Uint8Array | undefined;
-  handleRecord(entry: Entry, origin: Origin): void;
+  /** Returns the key under which the Worker stores each record before it delivers it, if it should. */
+  getStorageKey(): string | undefined;
+  handleRecord(entry: Entry, origin: Origin, isStored: boolean): void;
   /** Applies to the last record. `lease` is set if `status` is `live`. */
   handleFreshness(status: CoreStatus, lease: Deadline | undefined): void;
   handleInvalidSource(error: Error): void;
@@ -129,6 +131,13 @@ export class Engine {
     };
   }
 
+  /** Applies a change in the result of the subscriber's `getStorageKey`. */
+  updateStorageKey(changed: EngineSubscriber): void {
+    for (const [handle, subscriber] of this.subscribers) {
+      if (subscriber === changed) this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
+    }
+  }
+
   get(feed: FeedDefinition, version: bigint): Promise<Entry | undefined> {
     return new Promise((resolve, reject) => {
       const handle = this.nextHandle++;
@@ -174,6 +183,7 @@ export class Engine {
 
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
     this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: subscriber.getRestoredRecord() });
+    this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
 
   private sendGet(handle: number, { feed, version }: PendingGet): void {
@@ -278,7 +288,7 @@ export class Engine {
     switch (message.type) {
       case 'record':
         this.gets.get(message.handle)?.finish(message.entry);
-        return subscriber?.handleRecord(message.entry, message.origin);
+        return subscriber?.handleRecord(message.entry, message.origin, message.isStored ?? false);
       case 'freshness': {
         const lease = message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined;
         return subscriber?.handleFreshness(message.status, lease);

@@ -59,6 +59,7 @@ export type PageMessage =
   | RequestReport
   | { type: 'start'; wasmUrl: string; options: EngineOptions }
   | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined }
+  | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }
   | { type: 'visibility'; isHidden: boolean }
@@ -67,7 +68,7 @@ export type PageMessage =
 export type WorkerMessage =
   | LinkCommand
   | RequestCommand
-  | { type: 'record'; handle: number; entry: Entry; origin: Origin }
+  | { type: 'record'; handle: number; entry: Entry; origin: Origin; isStored?: boolean }
   | { type: 'freshness'; handle: number; status: CoreStatus; leaseMs: number; sentAtWallMs: number }
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
   | { type: 'preconnect'; handle: number }

@@ -50,6 +50,7 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   /** The source document for the mesh engine. */
   readonly document: string;
   readonly isVersioned: boolean;
+  readonly hasVerifier: boolean;
   readonly pollIntervalMs: number;
   readonly format: DirectFormat;
   /** Verifies, parses and validates content. Rejects if it must not be shown or shared. */
@@ -121,6 +122,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     options,
     document: JSON.stringify({ ...declaration.document, key, trust, pollIntervalMs: undefined }),
     isVersioned,
+    hasVerifier: verify !== undefined,
     pollIntervalMs: getPollIntervalMs(options),
     format,
     async decode(content) {

@@ -2,6 +2,7 @@ import type { CoreEventKind, CoreStatus, EngineOptions, PageMessage, WorkerMessa
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
 import { Links } from './links.ts';
+import { Outbox } from './outbox.ts';
 import { TrackerSockets } from './tracker-sockets.ts';
 import { WasmPeer } from './wasm-peer.ts';
 
@@ -17,7 +18,6 @@ const formatId = (id: bigint): string => toUnsigned(id).toString(16).padStart(16
 
 /** Connects the WebAssembly module to the page, the data channels and the trackers. */
 export class Driver {
-  private outbox: WorkerMessage[] = [];
   private statsTimer: ReturnType<typeof setInterval> | undefined;
   private linkCount = 0;
   private isHidden = false;
@@ -26,19 +26,19 @@ export class Driver {
   private readonly links: Links;
   private readonly trackers: TrackerSockets;
   private readonly options: EngineOptions;
-  private readonly postMessages: (messages: WorkerMessage[]) => void;
+  private readonly outbox: Outbox;
 
   constructor(options: EngineOptions, postMessages: (messages: WorkerMessage[]) => void) {
+    const outbox = new Outbox(postMessages);
+    this.outbox = outbox;
     this.options = options;
-    this.postMessages = postMessages;
     this.peer = new WasmPeer({
-      onCallFinished: () => this.flush(),
       onTimer: (latenessMs) => {
         if (this.isHidden && latenessMs > THROTTLED_LATENESS_MS) this.setThrottled(true);
       },
-      onCrash: (error) => this.post({ type: 'crashed', message: toError(error).message }),
+      onCrash: (error) => outbox.post({ type: 'crashed', message: toError(error).message }),
     });
-    this.links = new Links(this.peer, (command) => this.post(command));
+    this.links = new Links(this.peer, (command) => outbox.post(command));
     this.trackers = new TrackerSockets(options.trackers, this.peer);
   }
 
@@ -57,7 +57,10 @@ export class Driver {
     switch (message.type) {
       case 'subscribe':
         return peer.call('subscribe', [message.handle], message.document, message.parameters, message.restored ?? '');
+      case 'set_storage_key':
+        return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
+        this.outbox.setStorageKey(message.handle, undefined);
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
         return peer.call('get', [message.handle, message.version], message.document, message.parameters);
@@ -90,24 +93,12 @@ export class Driver {
     this.peer.call('setTimersThrottled', [isThrottled]);
   }
 
-  /** Messages of one call travel together, so that a version and its lease cost the page one task. */
-  private post(message: WorkerMessage): void {
-    if (this.outbox.push(message) === 1) queueMicrotask(() => this.flush());
-  }
-
-  private flush(): void {
-    if (this.outbox.length === 0) return;
-    const messages = this.outbox;
-    this.outbox = [];
-    this.postMessages(messages);
-  }
-
   private createImports(): WasmImports {
-    const { peer, links, trackers } = this;
+    const { peer, links, trackers, outbox } = this;
     return {
       send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
       openLink: (link, ...offer) => links.open(link, peer.readText(...offer) || undefined),
-      acceptAnswer: (link, ...answer) => this.post({ type: 'accept_answer', link, answer: peer.readText(...answer) }),
+      acceptAnswer: (link, ...answer) => outbox.post({ type: 'accept_answer', link, answer: peer.readText(...answer) }),
       closeLink: (link) => links.close(link),
 
       connectTrackers: () => trackers.connect(),
@@ -124,37 +115,40 @@ export class Driver {
           content: peer.viewBytes(contentAddress, contentSize).slice(),
           record: peer.viewBytes(...record).slice(),
         };
-        this.post({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
+        outbox.postFeedMessage({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
       },
       reportFreshness: (handle, address, size, staleTimeMs) => {
         const status = peer.readText(address, size) as CoreStatus;
-        this.post({ type: 'freshness', handle, status, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
+        outbox.postFeedMessage({ type: 'freshness', handle, status, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
       },
-      failSubscription: (handle, ...message) => this.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
-      failGet: (handle, ...message) => this.post({ type: 'get_failed', handle, message: peer.readText(...message) }),
+      failSubscription: (handle, ...message) => outbox.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
+      failGet: (handle, ...message) => outbox.post({ type: 'get_failed', handle, message: peer.readText(...message) }),
 
-      preconnect: (handle) => this.post({ type: 'preconnect', handle }),
+      preconnect: (handle) => outbox.post({ type: 'preconnect', handle }),
       fetch: (request, handle, ...slices) => {
         const [method = '', url = '', headers = '', body] = [0, 2, 4, 6].map((index) => peer.readText(slices[index] ?? 0, slices[index + 1] ?? 0));
         const headerPairs = [...headers.matchAll(/(.+)\n(.*)/g)].map(([, name = '', value = '']): [string, string] => [name, value]);
         const httpRequest = { method, url, headers: headerPairs, body: body || undefined };
-        this.post({ type: 'fetch', request, handle, httpRequest, isStream: slices[8] !== 0 });
+        outbox.post({ type: 'fetch', request, handle, httpRequest, isStream: slices[8] !== 0 });
       },
-      checkContent: (request, ...content) => this.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
-      finishFetch: (request, ...message) => this.post({ type: 'finish_fetch', request, message: peer.readText(...message) }),
+      checkContent: (request, ...content) => outbox.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
+      finishFetch: (request, ...message) => outbox.post({ type: 'finish_fetch', request, message: peer.readText(...message) }),
 
       reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
         const [displayCount, sharedDisplayCount, sentBytes, receivedBytes] = counters;
         const gauges = { linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount };
         const identity = { peerId: formatId(peerId), isJoined: isJoined !== 0, isRouter: isRouter !== 0 };
         this.linkCount = linkCount;
-        this.post({ type: 'stats', stats: { ...identity, ...gauges, displayCount, sharedDisplayCount, sentBytes, receivedBytes } });
+        const stats = { ...identity, ...gauges, displayCount, sharedDisplayCount, sentBytes, receivedBytes };
+        // The first statistics tell the page that the engine runs.
+        outbox[this.statsTimer === undefined ? 'post' : 'postTelemetry']({ type: 'stats', stats });
       },
       reportEvent: (address, size, handle, feed, version) => {
         const kind = peer.readText(address, size) as CoreEventKind;
-        this.post({ type: 'event', kind, handle, feedId: formatId(feed), version: toUnsigned(version) });
+        const isFrequent = kind === 'held' || kind === 'saved';
+        outbox[isFrequent ? 'postTelemetry' : 'post']({ type: 'event', kind, handle, feedId: formatId(feed), version: toUnsigned(version) });
       },
-      reportError: (...message) => this.post({ type: 'error', message: peer.readText(...message) }),
+      reportError: (...message) => outbox.post({ type: 'error', message: peer.readText(...message) }),
     };
   }
 }

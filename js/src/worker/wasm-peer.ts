@@ -9,8 +9,6 @@ const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 
 export interface WasmPeerHandlers {
-  /** Called after every call into the module. */
-  onCallFinished(): void;
   /** Called with the delay of each timer beyond its due time. */
   onTimer(latenessMs: number): void;
   /** Called once if the module throws. Later calls are ignored. */
@@ -74,7 +72,6 @@ export class WasmPeer {
       this.stop();
       this.handlers.onCrash(error);
     }
-    this.handlers.onCallFinished();
   }
 
   receivePacket(link: number, packet: ArrayBuffer): void {

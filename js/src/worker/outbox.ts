@@ -1,0 +1,66 @@
+import type { WorkerMessage } from '../engine/messages.ts';
+import { ValueStore } from '../value-store.ts';
+
+/** How long telemetry waits for another message to travel with. */
+const TELEMETRY_DELAY_MS = 500;
+
+type FeedMessage = Extract<WorkerMessage, { type: 'record' | 'freshness' }>;
+
+/** The Worker's messages to the page. Each batch costs the main thread one task, so messages travel together. */
+export class Outbox {
+  private readonly batch: WorkerMessage[] = [];
+  private isFlushQueued = false;
+  private telemetryTimer: ReturnType<typeof setTimeout> | undefined;
+  private readonly storageKeys = new Map<number, string>();
+  /** The last pending write of each subscription, which its later messages follow. */
+  private readonly writes = new Map<number, Promise<void>>();
+  private readonly store = new ValueStore(({ message }) => this.post({ type: 'error', message }));
+  private readonly postMessages: (messages: WorkerMessage[]) => void;
+
+  constructor(postMessages: (messages: WorkerMessage[]) => void) {
+    this.postMessages = postMessages;
+  }
+
+  post(message: WorkerMessage): void {
+    this.batch.push(message);
+    if (this.isFlushQueued) return;
+    this.isFlushQueued = true;
+    queueMicrotask(() => this.flush());
+  }
+
+  postTelemetry(message: WorkerMessage): void {
+    this.batch.push(message);
+    this.telemetryTimer ??= setTimeout(() => this.flush(), TELEMETRY_DELAY_MS);
+  }
+
+  /** With a key, each record of the subscription is stored before the page receives it. */
+  setStorageKey(handle: number, storageKey: string | undefined): void {
+    if (storageKey === undefined) this.storageKeys.delete(handle);
+    else this.storageKeys.set(handle, storageKey);
+  }
+
+  /** Keeps the order of one subscription's messages, because a lease applies to the record before it. */
+  postFeedMessage(message: FeedMessage): void {
+    const { handle } = message;
+    const storageKey = this.storageKeys.get(handle);
+    const previous = this.writes.get(handle);
+    if (message.type === 'record' && storageKey !== undefined) {
+      message.isStored = true;
+      const written = this.store.write(storageKey, message.entry);
+      const write = Promise.all([previous, written]).then(() => {
+        if (this.writes.get(handle) === write) this.writes.delete(handle);
+      });
+      this.writes.set(handle, write);
+    }
+    const pending = this.writes.get(handle);
+    if (pending) void pending.then(() => this.post(message));
+    else this.post(message);
+  }
+
+  private flush(): void {
+    clearTimeout(this.telemetryTimer);
+    this.telemetryTimer = undefined;
+    this.isFlushQueued = false;
+    this.postMessages(this.batch.splice(0));
+  }
+}
