@@ -24,6 +24,7 @@ This predicts that messages small enough for two to fit in one MTU have no tail.
 
 Measured on real loopback sockets with an added 80 ms one way and 2% loss in each direction, pion to pion: 60 links, one
 send per second for 40 s. The variants ran side by side on a shared host. Ranges are over four runs, in ms; p50 was 81 in all.
+This table has `MaxRetransmits` 0 in link.go; the next section explains why it is now 1.
 
     go test ./internal/webrtc -run '^$' -bench LatencyTail -benchtime 1x
 
@@ -41,9 +42,28 @@ effect off, and pacing is left to the core's own window. Loss stayed at 2 to 3%,
 The cap on the timeout gains nothing in this experiment once the window is fixed. It stays because abandoned bytes hold the
 send buffer until the timer fires, which after a long blackout would otherwise be up to 60 s; that is derived, not measured.
 
+## One retransmission costs less than none
+
+With `MaxRetransmits` 0, pion marks a packet abandoned as it first sends it. Every acknowledgement that arrives with data in flight
+then triggers a FORWARD-TSN, which is itself acknowledged. My sparse experiment could not show that; `fetchmesh cluster` did. With 20 peers and
+an unlimited uplink, mean upload was 317 to 342 kbps with 0 and 146 to 156 kbps with 1 (three runs each, real sockets). The benchmark, three runs each:
+
+| traffic | `MaxRetransmits` | datagrams per packet | lost | p99, ms |
+| --- | --- | --- | --- | --- |
+| 200 B every 200 ms | 0 | 3.00 to 3.08 | 2.1 to 2.2% | 82 to 84 |
+| | 1 (chosen) | 2.19 to 2.24 | under 0.1% | 443 |
+| 600 B every second | 0 | 4.20 to 4.22 | 2.3 to 2.8% | 82 to 85 |
+| | 1 | 4.26 to 4.28 | under 0.1% | 1,002 to 1,006 |
+| 15 x 1,100 B every second | 0 | 1.53 to 1.60 | 2.0 to 2.2% | 86 to 90 |
+| | 1 | 1.52 to 1.56 | about 0.1% | 569 to 570 |
+
+The higher p99 is the 2% of packets that were lost before and now arrive late, which the core treats like any reordered duplicate.
+First transmissions still leave at once: in one further run p97 was 86 and 85 ms for the first two kinds of traffic, and 132 ms for bursts.
+The limit applies to the sender only, so browsers keep 0.
+
 ## What remains
 
-Bursts still have a tail in steps of one round trip (242 and 404 ms), for about 1% of packets. My first guess, that the window
+Bursts still have a tail in steps of one round trip (242 and 404 ms), for about 1% of packets with `MaxRetransmits` 0. My first guess, that the window
 explained everything, was wrong: pion also limits each pass of its write loop to 1.25 to 4 packets during tail-loss recovery, and
 has no setting for it. A copy of pion/sctp with that limit disabled gave p99 83 to 86, p99.9 88 to 91 and max 91 to 100 ms over three
 runs, which confirms the cause. I did not ship the copy: a `replace` directive does not reach programs that import this

@@ -18,7 +18,8 @@ func BenchmarkLatencyTail(b *testing.B) {
 	for _, traffic := range []struct {
 		name               string
 		bytes, burstLength int
-	}{{"100B", 100, 1}, {"600B", 600, 1}, {"16KB", 1100, 15}} {
+		interval           time.Duration
+	}{{"100B", 100, 1, time.Second}, {"600B", 600, 1, time.Second}, {"16KB", 1100, 15, time.Second}, {"steady", 200, 1, 200 * time.Millisecond}} {
 		for _, variant := range []struct {
 			name string
 			tune func(*pion.SettingEngine)
@@ -28,14 +29,17 @@ func BenchmarkLatencyTail(b *testing.B) {
 			{"window", func(settings *pion.SettingEngine) { settings.SetSCTPMinCwnd(maxBufferedBytes) }},
 			{"shipped", tuneSCTP},
 		} {
-			b.Run(traffic.name+"/"+variant.name, func(b *testing.B) { measureLatency(b, variant.tune, traffic.bytes, traffic.burstLength) })
+			b.Run(traffic.name+"/"+variant.name, func(b *testing.B) {
+				measureLatency(b, variant.tune, traffic.bytes, traffic.burstLength, traffic.interval)
+			})
 		}
 	}
 }
 
-// measureLatency sends one burst per second on each link, at 80 ms one way and 2% loss.
-func measureLatency(b *testing.B, tune func(*pion.SettingEngine), packetBytes, burstLength int) {
-	const linkCount, burstCount = 60, 40
+// measureLatency sends one burst per interval on each link, at 80 ms one way and 2% loss.
+func measureLatency(b *testing.B, tune func(*pion.SettingEngine), packetBytes, burstLength int, interval time.Duration) {
+	const linkCount, duration = 60, 40 * time.Second
+	burstCount := int(duration / interval)
 	var isImpaired atomic.Bool
 	var datagramCount atomic.Int64
 	network := startNetwork(b, tune, func(send func()) {
@@ -62,11 +66,11 @@ func measureLatency(b *testing.B, tune func(*pion.SettingEngine), packetBytes, b
 					binary.BigEndian.PutUint64(packet, uint64(time.Since(origin)))
 					pair[0].Send(packet)
 				}
-				time.Sleep(time.Second)
+				time.Sleep(interval)
 			}
 		})
 		group.Go(func() {
-			for end := time.After((burstCount + 4) * time.Second); ; {
+			for end := time.After(duration + 4*time.Second); ; {
 				select {
 				case packet := <-pair[1].packets:
 					latencies[index] = append(latencies[index], time.Since(origin)-time.Duration(binary.BigEndian.Uint64(packet)))
@@ -79,7 +83,7 @@ func measureLatency(b *testing.B, tune func(*pion.SettingEngine), packetBytes, b
 	group.Wait()
 	sorted := slices.Concat(latencies[:]...)
 	slices.Sort(sorted)
-	for _, percentile := range []float64{50, 99, 99.9, 100} {
+	for _, percentile := range []float64{50, 97, 99, 99.9, 100} {
 		b.ReportMetric(sorted[int(percentile/100*float64(len(sorted)-1))].Seconds()*1000, fmt.Sprintf("p%v-ms", percentile))
 	}
 	sentCount := float64(linkCount * burstCount * burstLength)

@@ -94,8 +94,11 @@ func (l *Link) run(ctx context.Context, network *Network, offer []byte) error {
 
 // establish exchanges descriptions and waits for the channel to open. offer is nil on the offering side.
 func (l *Link) establish(ctx context.Context, connection *pion.PeerConnection, offer []byte) error {
+	// With MaxRetransmits 0, pion abandons a packet as it sends it, and then answers
+	// acknowledgements with FORWARD-TSN packets that double a busy link's upload.
+	// The limit is local to the sender; see journal/pion-latency-tail.md.
 	channel, err := connection.CreateDataChannel("", &pion.DataChannelInit{
-		Negotiated: new(true), ID: new(uint16(0)), Ordered: new(false), MaxRetransmits: new(uint16(0)),
+		Negotiated: new(true), ID: new(uint16(0)), Ordered: new(false), MaxRetransmits: new(uint16(1)),
 	})
 	if err != nil {
 		return err

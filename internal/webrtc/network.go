@@ -1,6 +1,6 @@
 // Package webrtc carries a native peer's links over pion. A link has one
-// negotiated data channel with id 0, unordered and without retransmission, and
-// its descriptions include all candidates, exactly as in the browser.
+// negotiated data channel with id 0, unordered and unreliable, and its
+// descriptions include all candidates, as in the browser.
 package webrtc
 
 import (
