@@ -8,7 +8,7 @@ import (
 
 const (
 	// budgetMemory is the time constant with which past requests are forgotten.
-	budgetMemory = 180 * time.Second
+	budgetMemory = 90 * time.Second
 	// freshPollGap is the longest gap that leaves time for delivery within FreshnessBound.
 	freshPollGap   = 3700 * time.Millisecond
 	defaultPollGap = 4600 * time.Millisecond
@@ -16,16 +16,31 @@ const (
 	maxProviders   = 8
 )
 
-// budget is this peer's share of one provider's recent totals. Roots add to
-// their share and gossip evens the shares out, so the ratios approach those of the mesh.
-type budget struct {
-	provider  providerKey
-	updatedAt Time
-	updates   float64
+// totals counts a provider's recent requests and updates.
+type totals struct {
+	updates float64
 	// timedRequests counts the requests that no choice of poll gap would save.
 	timedRequests float64
 	// polledSeconds is the sum of the gaps of all other requests.
 	polledSeconds float64
+}
+
+// scaleAndAdd sets t to t*factor + other*otherFactor.
+func (t *totals) scaleAndAdd(factor float64, other totals, otherFactor float64) {
+	t.updates = t.updates*factor + other.updates*otherFactor
+	t.timedRequests = t.timedRequests*factor + other.timedRequests*otherFactor
+	t.polledSeconds = t.polledSeconds*factor + other.polledSeconds*otherFactor
+}
+
+// budget is this peer's share of one provider's totals. Gossip evens the shares
+// out, so their ratios approach those of the mesh.
+type budget struct {
+	provider  providerKey
+	updatedAt Time
+	totals
+	// unsent is what this peer counted as a root. It goes to the next gossip
+	// partner, because it would outweigh the peer's own share in a large mesh.
+	unsent totals
 }
 
 // getBudget returns the provider's totals, decayed to the present, or nil at the limit.
@@ -42,24 +57,24 @@ func (p *Peer) getBudget(provider providerKey) *budget {
 	b := &g.budgets[index]
 	decay := math.Exp(float64(b.updatedAt-p.now) / float64(budgetMemory))
 	b.updatedAt = p.now
-	for _, total := range b.listTotals() {
-		*total *= decay
-	}
+	b.scaleAndAdd(decay, totals{}, 0)
 	return b
-}
-
-func (b *budget) listTotals() [3]*float64 {
-	return [...]*float64{&b.updates, &b.timedRequests, &b.polledSeconds}
 }
 
 // chargeRequest counts one request that found updateCount versions. pollGap is zero for a timed request.
 func (p *Peer) chargeRequest(provider providerKey, updateCount float64, pollGap time.Duration) {
-	if b := p.getBudget(provider); b != nil {
-		b.updates += updateCount
-		b.polledSeconds += pollGap.Seconds()
-		if pollGap == 0 {
-			b.timedRequests++
-		}
+	b := p.getBudget(provider)
+	if b == nil {
+		return
+	}
+	request := totals{updates: updateCount, polledSeconds: pollGap.Seconds()}
+	if pollGap == 0 {
+		request.timedRequests = 1
+	}
+	if len(p.table.routers) < nearCount || provider.isPrivate() {
+		b.scaleAndAdd(1, request, 1)
+	} else {
+		b.unsent.scaleAndAdd(1, request, 1)
 	}
 }
 
@@ -79,25 +94,27 @@ func (p *Peer) computePollGap(provider providerKey) time.Duration {
 func (p *Peer) encodeBudgets(w *writer) {
 	for index := range p.gossip.budgets {
 		if provider := p.gossip.budgets[index].provider; !provider.isPrivate() {
+			b := p.getBudget(provider)
+			// The partner halves this, and so gains all of what was unsent.
+			sent := b.totals
+			sent.scaleAndAdd(1, b.unsent, 2)
+			b.unsent = totals{}
 			w.putUint32(uint32(provider))
-			for _, total := range p.getBudget(provider).listTotals() {
-				w.putFloat(*total)
-			}
+			w.putFloat(sent.updates)
+			w.putFloat(sent.timedRequests)
+			w.putFloat(sent.polledSeconds)
 		}
 	}
 }
 
 func (p *Peer) mergeBudgets(r *reader) {
 	for len(r.bytes) > 0 {
-		provider := providerKey(r.getUint32())
-		remote := [...]float64{r.getFloat(), r.getFloat(), r.getFloat()}
+		provider, remote := providerKey(r.getUint32()), totals{r.getFloat(), r.getFloat(), r.getFloat()}
 		if r.hasFailed || provider.isPrivate() {
 			return
 		}
 		if b := p.getBudget(provider); b != nil {
-			for index, total := range b.listTotals() {
-				*total = (*total + remote[index]) / 2
-			}
+			b.scaleAndAdd(0.5, remote, 0.5)
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 	}
 	id, kind := binary.BigEndian.Uint16(header), messageType(header[6])
 	index, count := int(binary.BigEndian.Uint16(header[2:])), int(binary.BigEndian.Uint16(header[4:]))
-	if index >= count || count > maxFragmentCount || kind <= msgHello || len(r.bytes) == 0 {
+	if index >= count || count > maxFragmentCount || kind <= msgBundle || len(r.bytes) == 0 {
 		return
 	}
 	if t.assemblyBytes+len(r.bytes) > maxAssemblyBytes {

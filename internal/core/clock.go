@@ -8,13 +8,15 @@ import (
 
 const (
 	clockSampleCount = 9
-	// robustSampleCount samples are enough for their median to be trusted over their maximum.
+	// robustSampleCount sources are enough for the median to be trusted over the highest samples.
 	robustSampleCount = 7
 	// independentSourceCount neighbors must report a provider's clock before a new tab shows a value as live.
 	independentSourceCount = 3
 	// clockSettleTime ends that wait in a mesh with fewer sources.
-	clockSettleTime   = 2 * time.Second
-	clockSampleMaxAge = 5 * time.Minute
+	clockSettleTime = 2 * time.Second
+	// retransmissionAllowance covers a lost packet in the response behind the only samples.
+	retransmissionAllowance = 400 * time.Millisecond
+	clockSampleMaxAge       = 5 * time.Minute
 )
 
 // providerKey is a hash of Descriptor.Provider. The lowest bit marks the
@@ -45,8 +47,8 @@ type clockSample struct {
 // sample of each of several sources. A replayed or lagging response gives too
 // low a sample, and a higher offset ends leases earlier.
 type providerClock struct {
-	provider providerKey
-	count    int
+	provider           providerKey
+	count, sourceCount int
 	// median times requests; safe bounds leases.
 	median, safe time.Duration
 	hasOwnSample bool
@@ -73,33 +75,51 @@ func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime 
 		c = &p.clocks[len(p.clocks)-1]
 	}
 	wasTrusted := p.isClockTrusted(c)
-	samples := slices.DeleteFunc(c.samples[:c.count], func(s clockSample) bool {
-		return (s.source == source && source != 0) || p.now-s.takenAt > clockSampleMaxAge
-	})
+	samples := slices.DeleteFunc(c.samples[:c.count], func(s clockSample) bool { return p.now-s.takenAt > clockSampleMaxAge })
 	if len(samples) == clockSampleCount {
-		samples = slices.Delete(samples, 0, 1)
+		// The oldest sample of a source that has another one goes first, so that no source displaces the others.
+		index := slices.IndexFunc(samples, func(s clockSample) bool { return s.source == source || countSamples(samples, s.source) > 1 })
+		samples = slices.Delete(samples, max(index, 0), max(index, 0)+1)
 	}
 	samples = append(samples, clockSample{source, time.Duration(providerTime)*time.Millisecond - localTime, p.now})
-	c.count, c.hasOwnSample = len(samples), c.hasOwnSample || source == 0
+	c.count, c.sourceCount, c.hasOwnSample = len(samples), 0, c.hasOwnSample || source == 0
 	var offsets [clockSampleCount]time.Duration
 	for index, s := range samples {
 		offsets[index] = s.offset
+		if s.source == 0 || countSamples(samples[:index], s.source) == 0 {
+			c.sourceCount++
+		}
 	}
 	slices.Sort(offsets[:c.count])
-	c.median, c.safe = offsets[c.count/2], offsets[c.count-1]
-	if c.count >= robustSampleCount {
+	switch c.median = offsets[c.count/2]; {
+	case c.sourceCount >= robustSampleCount:
 		c.safe = c.median
+	case c.count >= robustSampleCount:
+		c.safe = offsets[c.count-2]
+	case c.count > independentSourceCount:
+		c.safe = offsets[c.count-1]
+	default:
+		c.safe = offsets[c.count-1] + retransmissionAllowance
 	}
 	if !wasTrusted && p.isClockTrusted(c) {
 		p.updateAllStatuses()
 	}
 }
 
+func countSamples(samples []clockSample, source PeerID) (count int) {
+	for index := range samples {
+		if samples[index].source == source {
+			count++
+		}
+	}
+	return count
+}
+
 func (p *Peer) isClockTrusted(c *providerClock) bool {
 	if c == nil || c.count == 0 {
 		return false
 	}
-	return c.count >= independentSourceCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
+	return c.sourceCount >= independentSourceCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
 }
 
 func (c *providerClock) toLocal(providerTime int64) Time {
@@ -133,8 +153,7 @@ func (p *Peer) mergeClocks(l *link, r *reader) {
 			return
 		}
 		c := p.getClock(provider)
-		if c == nil || (c.count < clockSampleCount && !c.hasOwnSample &&
-			!slices.ContainsFunc(c.samples[:c.count], func(s clockSample) bool { return s.source == l.peer })) {
+		if c == nil || (c.sourceCount < robustSampleCount && countSamples(c.samples[:c.count], l.peer) == 0) {
 			p.addClockSample(provider, l.peer, int64(reading), readAt)
 		}
 	}

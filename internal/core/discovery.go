@@ -37,10 +37,16 @@ type discovery struct {
 	// askNearAt is when to ask the nearest routers for theirs, or zero.
 	askNearAt   Time
 	askedNearAt Time
+	foundSelfAt Time
+	// lostAt holds the last times at which a link became unresponsive, latest first.
+	lostAt      [3]Time
 	nearLostAt  Time
 	mergedAt    Time
 	unreachable []unreachablePeer
 }
+
+// isTurbulent reports whether several links failed in the last seconds, as in a partition.
+func (d *discovery) isTurbulent(now Time) bool { return now-d.lostAt[len(d.lostAt)-1] < 10*time.Second }
 
 // sendFind looks for a router that shares prefixBits with key. The find never
 // returns to its origin, so it can test whether another router is closer.
@@ -128,7 +134,7 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.id)^key })
 		p.handleRootProbe(m.feed, isClosest, r.getUvarint())
 	case prefixBits == prefixExact && key == uint64(p.id):
-		p.table.hasFoundSelf = true
+		p.table.hasFoundSelf, p.table.foundSelfAt = true, p.now
 		p.table.findSelfAt = p.now + p.addJitter(findSelfInterval)
 	case prefixBits < prefixExact && !hasMatch:
 		s := p.getSearch(p.getSlot(PeerID(key)))
@@ -223,6 +229,10 @@ func (p *Peer) askNearRouters() {
 
 // noteLostRouter starts the repair of the nearest links. It runs before l leaves the table.
 func (p *Peer) noteLostRouter(l *link) {
+	if l.health == healthUnresponsive && l.state == linkReady {
+		copy(p.table.lostAt[1:], p.table.lostAt[:])
+		p.table.lostAt[0] = p.now
+	}
 	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance {
 		p.table.nearLostAt = p.now
 		p.askNearRouters()

@@ -76,7 +76,7 @@ func (p *Peer) runGossip() {
 		}
 	}
 	if quietest != nil {
-		p.sendReliable(quietest, p.buildGossip(true))
+		p.sendReliable(quietest, p.buildGossip(quietest, true))
 	}
 }
 
@@ -86,10 +86,13 @@ func blendGeometrically(current, sample, weight float64) float64 {
 	return current * math.Exp(weight*math.Log(sample/current))
 }
 
-func (p *Peer) buildGossip(isRequest bool) message {
+func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	w := newWriter()
 	w.putFlags(isRequest)
 	p.encodeEstimates(&w)
+	if p.role == roleRouter && l.role == roleRouter {
+		p.encodeBudgets(&w)
+	}
 	return message{kind: msgGossip, head: w.bytes}
 }
 
@@ -97,7 +100,7 @@ func (p *Peer) handleGossip(l *link, r *reader) {
 	var isRequest bool
 	if r.getFlags(&isRequest); isRequest {
 		l.nextSequence++
-		p.sendUnreliable(l, p.buildGossip(false), l.nextSequence)
+		p.sendUnreliable(l, p.buildGossip(l, false), l.nextSequence)
 	}
 	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
 }
@@ -105,7 +108,6 @@ func (p *Peer) handleGossip(l *link, r *reader) {
 func (p *Peer) encodeEstimates(w *writer) {
 	w.putFloat(p.gossip.spacing)
 	p.encodeClocks(w)
-	p.encodeBudgets(w)
 }
 
 // mergeEstimates takes in a neighbor's estimates. isExchange means that the

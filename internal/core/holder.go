@@ -41,9 +41,10 @@ type holding struct {
 	supersededAt Time
 	activeAt     Time
 	maintainAt   Time
-	// source is the link of the last store; inventoryHop is that of the last inventory, sent at inventoryAt.
-	source, inventoryHop  *link
-	inventoryAt, copiedAt Time
+	source       *link // The link of the last store.
+	inventoryAt  Time
+	// urgentCount is the number of inventories still to be sent at the short interval.
+	urgentCount int
 }
 
 func (h *holding) getLatest() *Record {
@@ -140,7 +141,7 @@ func (p *Peer) maintainHolding(f *feed) {
 		return
 	}
 	h.maintainAt = p.now + p.addJitter(holderWatchInterval)
-	if !isActive {
+	if f.root == nil && h.source == nil || !isActive {
 		h.maintainAt = p.now + p.addJitter(inventoryInterval)
 	}
 	if p.isBuyingAlone(f) || len(h.history) == 0 {
@@ -153,15 +154,19 @@ func (p *Peer) maintainHolding(f *feed) {
 		return
 	}
 	next := p.selectNextHop(uint64(f.id), 0)
-	if p.now-h.activeAt < 30*time.Second {
+	if next == h.source && p.now-h.activeAt < 30*time.Second {
 		p.watchLink(next)
 	}
-	interval := inventoryInterval
-	if next == h.source && next == h.inventoryHop && p.now-h.copiedAt > 2*inventoryInterval && p.now-h.activeAt < steadyInventoryInterval {
-		interval = steadyInventoryInterval
+	// A lost link to the root, or many lost links, mean that the root may have changed.
+	if (h.source != nil && h.source != next) || p.table.isTurbulent(p.now) {
+		h.source, h.urgentCount = nil, urgentInventoryCount
 	}
-	if p.now-h.inventoryAt >= interval || next != h.inventoryHop {
-		h.inventoryAt, h.inventoryHop = p.now, next
+	interval := steadyInventoryInterval
+	if h.urgentCount > 0 {
+		interval = inventoryInterval
+	}
+	if p.now-h.inventoryAt >= interval {
+		h.inventoryAt, h.urgentCount = p.now, max(h.urgentCount-1, 0)
 		p.sendInventory(f)
 	}
 }

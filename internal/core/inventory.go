@@ -8,8 +8,9 @@ import (
 // Every holder, wherever it sits, routes the list of its versions to the root.
 // The root copies what it lacks, fills its replicas, and knows where to send a Get.
 const (
-	inventoryInterval = 3 * time.Second
-	// steadyInventoryInterval applies to a replica that is up to date with an unchanged root.
+	inventoryInterval    = 3 * time.Second
+	urgentInventoryCount = 3
+	// steadyInventoryInterval applies while nothing suggests that the root lacks a version or has changed.
 	steadyInventoryInterval = 15 * time.Second
 	maxKnownHolders         = 12
 	// maxCopyBytes bounds the copies that answer one inventory or one request.
@@ -135,7 +136,9 @@ func (p *Peer) handleWant(m *routed, r *reader) {
 	if isBehind && f.holding.supersededAt == 0 {
 		f.holding.supersededAt = p.now
 	}
-	f.holding.copiedAt = p.now
+	if len(versions) > 0 {
+		f.holding.urgentCount = max(f.holding.urgentCount, 1)
+	}
 	p.sendCopies(f, m.origin, versions)
 }
 
@@ -169,7 +172,7 @@ func (p *Peer) handleCopy(m *routed, r *reader) {
 		return
 	}
 	if record := p.verifyRecord(f, m.record, m.origin.peer); record != nil && record.HasContent {
-		f.holding.copiedAt = p.now
+		f.holding.urgentCount = max(f.holding.urgentCount, 1)
 		isLatest := compareRecords(record, f.holding.proof) > 0
 		p.storeRecord(f, record, m.stamp-min(max(age, 0), maxContractDuration))
 		if isLatest && f.root != nil {

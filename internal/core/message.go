@@ -15,6 +15,7 @@ const (
 	msgRelayed
 	msgFragment
 	msgHello
+	msgBundle
 	msgGossip
 	msgSubscribe
 	msgUnsubscribe
@@ -44,7 +45,7 @@ const (
 // MessageNames returns the name of each message type, for Stats.
 func MessageNames() []string {
 	return []string{
-		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "gossip", "subscribe", "unsubscribe",
+		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "subscribe", "unsubscribe",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "handover", "inventory", "want", "copy", "get", "got",
 	}
@@ -69,6 +70,12 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 	switch kind {
 	case msgHello:
 		p.handleHello(from, r)
+	case msgBundle:
+		forEachPart(body, func(kind messageType, part []byte) {
+			if from.state == linkReady {
+				p.dispatchMessage(from, kind, part)
+			}
+		})
 	case msgFragment:
 		p.handleFragment(from, r)
 	case msgGossip:

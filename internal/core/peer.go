@@ -55,6 +55,7 @@ type Peer struct {
 	fetcher            fetcherState
 	gets               []*pendingGet
 	lastRequestID      RequestID
+	repairDebtUntil    Time
 	heldBytes          int
 	bannedSigners      []bannedSigner
 	signingKey         ed25519.PrivateKey // Derived on first use.
@@ -143,6 +144,7 @@ func (p *Peer) Close(now Time) {
 	for _, entry := range p.feeds.entries {
 		p.resign(entry.feed)
 	}
+	p.pumpQueues()
 	p.isClosed = true
 	p.closeAllLinks()
 	p.disconnectTracker()
@@ -196,7 +198,7 @@ func (p *Peer) recoverFromPause() {
 	p.updateAllStatuses()
 	p.transport.discardQueued(p.links.all)
 	p.noteAlone()
-	p.table.hasChanged = true
+	p.table.hasChanged, p.table.nearLostAt = true, p.now
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
 		f.membership, f.root = nil, nil

@@ -76,13 +76,17 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher PeerID) (isNew bool) {
 	h, contract := f.holding, &f.descriptor.Contract
 	s, previous := &h.schedule, h.proof
+	order := compareRecords(record, previous)
+	if order <= 0 && s.checkedAt != 0 && o.servedAt < s.checkedAt-periodTolerance {
+		// A delayed report is overtaken by what the holder already knows.
+		return false
+	}
 	s.serial++
 	if o.lead > 0 && (s.lead == 0 || o.lead < s.lead) {
 		s.lead = o.lead
 	} else if o.lead > 0 {
 		s.lead += (o.lead - s.lead) / 16
 	}
-	order := compareRecords(record, previous)
 	if order > 0 && !record.HasContent {
 		// The fetcher confirmed a version that this holder lacks; the next request names no known version.
 		record, o.outcome = nil, OutcomeFailed
@@ -115,14 +119,14 @@ func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher
 	if record.HasContent {
 		p.storeRecord(f, record, p.now)
 	}
+	if order < 0 {
+		s.observeLag(o)
+		return false
+	}
 	if !o.isHeartbeat {
 		s.requestCount = min(s.requestCount+1, 100)
 	}
 	s.plan(contract, h.proof, o)
-	if order < 0 {
-		// A lagging replica says nothing about the current version, so ask again soon.
-		s.dueAt = max(min(s.dueAt, s.leaseAt+freshPollGap), o.servedAt+getOverdueDelay(s.requestCount))
-	}
 	return isNew
 }
 

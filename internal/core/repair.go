@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A parent is tested only when an update is overdue: first by a repeated
-// subscription, which a dead parent does not acknowledge, then by a backup
+// A parent is tested only when an update is overdue: first by a ping, which a
+// dead parent does not acknowledge, then by a repeated subscription and a backup
 // parent, which gets around one that withholds.
 const (
 	initialDeliveryDelay = 800 * time.Millisecond
@@ -15,7 +15,10 @@ const (
 	backupDelay          = 900 * time.Millisecond
 	maxRepairInterval    = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
-	backupInterval   = 15 * time.Second
+	backupInterval = 15 * time.Second
+	// One repair is allowed per repairCost, with a burst of maxRepairDebt, so that repairs cannot overload a late mesh.
+	repairCost       = 700 * time.Millisecond
+	maxRepairDebt    = 3 * time.Second
 	distrustInterval = 60 * time.Second
 )
 
@@ -45,9 +48,21 @@ func (p *Peer) repairFeed(f *feed) {
 	if f.parent == nil {
 		return
 	}
-	p.sendSubscribe(f, f.parent)
-	if f.repairCount > 0 && f.sumWeights() > 0 && !p.isCongested() {
-		p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
+	switch l := f.parent; {
+	case f.repairCount == 0:
+		if p.now-max(l.heardAt, l.pingedAt) > overdueMargin {
+			l.pingedAt = p.now
+			p.sendReliable(l, message{kind: msgPing})
+		}
+	case p.isCongested() || p.repairDebtUntil-p.now > maxRepairDebt:
+		f.repairAt = p.now + p.addJitter(backupDelay)
+		return
+	default:
+		p.repairDebtUntil = max(p.repairDebtUntil, p.now) + repairCost
+		p.sendSubscribe(f, l)
+		if f.sumWeights() > 0 {
+			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
+		}
 	}
 	f.repairAt = p.now + min(backupDelay<<min(f.repairCount, 4), maxRepairInterval)
 	f.repairCount = min(f.repairCount+1, 100)

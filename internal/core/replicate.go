@@ -97,7 +97,7 @@ func (p *Peer) handOver(f *feed) {
 	if h := f.holding; h != nil && h.proof != nil && !f.isPrivate {
 		payload, record := p.encodeHandover(f)
 		p.sendToRoot(f, msgHandover, payload, record)
-		h.inventoryAt, h.maintainAt = 0, p.now
+		h.inventoryAt, h.maintainAt, h.urgentCount = 0, p.now+holderWatchInterval/3, 2
 	}
 }
 
@@ -140,7 +140,7 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 	if record == nil {
 		return
 	}
-	isFirst := f.holding == nil || p.now-f.holding.activeAt > 4*inventoryInterval
+	isFirst := source != nil && (f.holding == nil || f.holding.source != source)
 	h := p.openHolding(f)
 	isAhead := compareRecords(record, h.proof) > 0
 	if record.HasContent {
@@ -163,9 +163,9 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 			p.send(source, message{kind: msgStoreAck, head: w.bytes})
 		}
 	}
-	h.members, h.source = members, source
+	h.members = members
 	if isFirst {
-		h.inventoryAt, h.maintainAt = 0, p.now
+		h.source, h.inventoryAt, h.maintainAt = source, 0, p.now
 	}
 	if source == nil {
 		p.reviewFeed(f)

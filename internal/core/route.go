@@ -219,16 +219,21 @@ func (p *Peer) rerouteUnacknowledged(l *link) {
 	var messages []*routed
 	for index := range p.transport.unacknowledged {
 		packet := &p.transport.unacknowledged[index]
-		if packet.link != l || packet.kind < msgFind || packet.isRerouted {
+		if packet.link != l || packet.isRerouted || (packet.kind < msgFind && packet.kind != msgBundle) {
 			continue
 		}
-		m := p.decodeRouted(packet.kind, &reader{bytes: slices.Concat(packet.head, packet.record)}, 0)
-		if m == nil {
-			continue
+		consider := func(kind messageType, body []byte) {
+			if m := p.decodeRouted(kind, &reader{bytes: body}, 0); kind >= msgFind && m != nil {
+				if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
+					packet.isRerouted = true
+					messages = append(messages, m)
+				}
+			}
 		}
-		if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
-			packet.isRerouted = true
-			messages = append(messages, m)
+		if body := slices.Concat(packet.head, packet.record); packet.kind == msgBundle {
+			forEachPart(body, consider)
+		} else {
+			consider(packet.kind, body)
 		}
 	}
 	for _, m := range messages {

@@ -58,6 +58,7 @@ type schedule struct {
 	guard        time.Duration
 	requestCount uint8 // Responses with the current version.
 	overdueCount uint8 // Those of them that came after the latest time of the next version.
+	lagCount     uint8 // Responses with an older version.
 	failureCount uint8
 	failure      Status
 	isPolling    bool // A long poll is open.
@@ -79,7 +80,7 @@ func (s *schedule) encode(w *writer, stamp Time) {
 	for _, duration := range s.listDurations() {
 		w.putDuration(*duration)
 	}
-	w.putRaw([]byte{s.requestCount, s.overdueCount, s.failureCount, byte(s.failure)})
+	w.putRaw([]byte{s.requestCount, s.lagCount, s.overdueCount, s.failureCount, byte(s.failure)})
 	w.putFlags(s.isPolling, s.checkedAt != 0)
 	w.putUint32(s.serial)
 }
@@ -91,7 +92,7 @@ func (s *schedule) decode(r *reader, stamp Time) {
 	for _, duration := range s.listDurations() {
 		*duration = max(r.getDuration(), 0)
 	}
-	s.requestCount, s.overdueCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getByte(), r.getFailure()
+	s.requestCount, s.lagCount, s.overdueCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getByte(), r.getByte(), r.getFailure()
 	var isChecked bool
 	if r.getFlags(&s.isPolling, &isChecked); !isChecked {
 		s.checkedAt = 0
@@ -113,6 +114,14 @@ func (s *schedule) observeFailure(o *observation, jitter float64) {
 	s.failureCount = min(s.failureCount+1, 100)
 	s.dueAt = o.servedAt + max(delay, min(o.retryAfter, maxRetryAfter)+time.Duration(jitter*float64(time.Second))*min(o.retryAfter, 1))
 	s.chargedGap, s.isPolling = 0, false
+}
+
+// observeLag follows a response with an older version, which says nothing about the current one.
+func (s *schedule) observeLag(o *observation) {
+	if o.servedAt >= s.dueAt-periodTolerance-s.guard {
+		s.lagCount = min(s.lagCount+1, 100)
+		s.dueAt, s.chargedGap, s.isPolling = o.servedAt+getOverdueDelay(s.lagCount), 0, false
+	}
 }
 
 // observeVersion narrows down when record, which follows previous, was published.
@@ -146,7 +155,7 @@ func (s *schedule) observeVersion(contract *Contract, previous, record *Record, 
 	} else if s.requestCount == 2 && s.chargedGap == 0 && s.publishedBefore-s.publishedAfter < periodTolerance && o.servedAt-s.checkedAt < time.Second {
 		s.guard = min(s.guard+guardStep, maxGuard)
 	}
-	s.publishedAfter, s.publishedBefore, s.requestCount, s.overdueCount = after, before, 0, 0
+	s.publishedAfter, s.publishedBefore, s.requestCount, s.overdueCount, s.lagCount = after, before, 0, 0, 0
 	s.observeInterval(contract, interval)
 }
 

@@ -19,6 +19,7 @@ const (
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 
+	partHeaderBytes   = 3
 	maxQueuedMessages = 1024
 	queueTimeout      = 4 * time.Second
 	// congestionDelay is the wait in the queue from which a peer declines optional work.
@@ -52,7 +53,7 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 	case m.size() > maxBodyBytes:
 		p.queueBulk(l, m, feed)
 		return 0
-	case t.hasRoom() && len(t.control) == 0 && (feed == 0 || len(t.updates) == 0):
+	case feed != 0 && t.hasRoom() && len(t.updates) == 0:
 		return p.sendReliable(l, m)
 	}
 	queue := &t.control
@@ -77,22 +78,61 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 func (p *Peer) pumpQueues() {
 	t := &p.transport
 	for t.hasRoom() && len(t.control)+len(t.updates) > 0 {
-		for _, queue := range [...]*[]queuedMessage{&t.control, &t.control, &t.updates} {
-			if len(*queue) == 0 {
-				*queue = nil
-				continue
-			}
-			q := (*queue)[0]
-			*queue = (*queue)[1:]
-			if p.now-q.queuedAt > congestionDelay {
-				t.congestedAt = p.now
-			}
-			if q.link.state != linkClosed && p.now-q.queuedAt < queueTimeout {
-				p.sendReliable(q.link, q.message)
-			}
-		}
+		p.sendBundle(&t.control)
+		p.sendBundle(&t.updates)
 	}
 	p.pumpBulk()
+}
+
+// sendBundle sends the first message of queue, in one packet with the later
+// ones for the same link. The longer the queue, the less each message costs.
+func (p *Peer) sendBundle(queue *[]queuedMessage) {
+	if len(*queue) == 0 {
+		return
+	}
+	first := (*queue)[0]
+	if p.now-first.queuedAt > congestionDelay {
+		p.transport.congestedAt = p.now
+	}
+	var bundle writer
+	keptCount := 0
+	for _, q := range (*queue)[1:] {
+		if q.link == first.link && len(bundle.bytes)+first.size()+q.size()+2*partHeaderBytes <= maxBodyBytes {
+			bundle.putPart(q.message)
+		} else {
+			(*queue)[keptCount] = q
+			keptCount++
+		}
+	}
+	clear((*queue)[keptCount:])
+	if *queue = (*queue)[:keptCount]; keptCount == 0 && cap(*queue) > 8 {
+		*queue = nil
+	}
+	if first.link.state == linkClosed || p.now-first.queuedAt > queueTimeout {
+		return
+	}
+	if len(bundle.bytes) > 0 {
+		var head writer
+		head.putPart(first.message)
+		first.message = message{kind: msgBundle, head: head.bytes, record: bundle.bytes}
+	}
+	p.sendReliable(first.link, first.message)
+}
+
+func (w *writer) putPart(m message) {
+	w.putByte(byte(m.kind))
+	w.putUvarint(uint64(m.size()))
+	w.putRaw(m.head)
+	w.putRaw(m.record)
+}
+
+// forEachPart calls visit for each message in a bundle.
+func forEachPart(body []byte, visit func(kind messageType, part []byte)) {
+	for r := (reader{bytes: body}); len(r.bytes) > 0; {
+		if kind, part := messageType(r.getByte()), r.getBytes(); !r.hasFailed && kind > msgBundle {
+			visit(kind, part)
+		}
+	}
 }
 
 // isUpdatePending reports whether an update of feed is queued for l or in flight to it.

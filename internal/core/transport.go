@@ -49,6 +49,8 @@ type channel struct {
 	clockSampledAt Time
 
 	pingedAt Time
+	// remoteDelay is the uplink delay in the neighbor's last acknowledgement.
+	remoteDelay time.Duration
 
 	bulkFeed                     FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow     uint16
@@ -122,6 +124,9 @@ func (p *Peer) transmitAttempt(packet *unacknowledged) {
 	header := [...]byte{byte(packet.kind) | attempt<<attemptShift, byte(packet.sequence >> 8), byte(packet.sequence)}
 	p.transmit(l, header[:], packet.head, packet.record)
 	timeout := max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
+	if p.now-l.heardAt < tickInterval {
+		timeout = max(timeout, l.clockRoundTrip+l.remoteDelay*3/2)
+	}
 	if packet.attempt > 1 {
 		timeout <<= min(packet.attempt-1, 3)
 	}
@@ -251,6 +256,7 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 	t := &p.transport
 	sequence := uint16(r.getByte())<<8 | uint16(r.getByte())
 	stamp, remoteDelay := r.getUint32(), time.Duration(r.getByte())*ackDelayUnit
+	l.remoteDelay = remoteDelay
 	index := 0
 	for index < len(t.unacknowledged) && (t.unacknowledged[index].sequence != sequence || t.unacknowledged[index].link != l) {
 		index++
@@ -366,7 +372,9 @@ func (t *transport) release(index int) {
 	if packet.isBulk {
 		packet.link.bulkInFlight--
 	}
-	t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1)
+	if t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1); len(t.unacknowledged) == 0 && cap(t.unacknowledged) > 16 {
+		t.unacknowledged = nil
+	}
 }
 
 // discardLink drops what is queued for a closed link.

@@ -9,8 +9,9 @@ const (
 	// handoverInterval keeps the former parent while the new one starts to deliver.
 	handoverInterval = 1500 * time.Millisecond
 	// weightReportDelay batches the changes of a subtree's size.
-	weightReportDelay = 300 * time.Millisecond
-	maxWeight         = 1 << 24
+	weightReportDelay  = 1000 * time.Millisecond
+	parentHoldInterval = 6 * time.Second
+	maxWeight          = 1 << 24
 )
 
 // child is a neighbor that subscribed through this peer.
@@ -23,7 +24,8 @@ type child struct {
 // subscription is a peer's position in a feed's tree. The parent of a router is
 // closer to the feed than the router, so the tree has no loop.
 type subscription struct {
-	parent *link
+	parent      *link
+	parentSince Time
 	// backup is a second parent, kept until backupUntil or until the parent delivers.
 	backup         *link
 	backupUntil    Time
@@ -57,8 +59,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	var best *link
 	if !p.isBuyingAlone(f) {
 		best = p.selectNextHop(uint64(f.id), 0)
-		// A table under construction offers a better parent every few milliseconds.
-		if p.role == roleJoining && f.parent != nil && f.parent.state == linkReady && f.parent.health == healthGood && p.now >= f.parent.distrustedUntil {
+		if best != f.parent && p.mayKeepParent(f) {
 			best = f.parent
 		}
 	}
@@ -74,12 +75,33 @@ func (p *Peer) reviewFeed(f *feed) {
 	weight := f.sumWeights()
 	if best != f.parent {
 		p.changeParent(f, best)
-	} else if best != nil && (2*weight > 3*f.reportedWeight || 3*weight < 2*f.reportedWeight) {
+	} else if best != nil && (weight >= 2*f.reportedWeight || 2*weight <= f.reportedWeight) && (weight != f.reportedWeight) {
 		p.sendSubscribe(f, best)
 	}
 	if f.backup != nil {
 		p.scheduleReview(f, f.backupUntil)
 	}
+}
+
+// mayKeepParent reports whether f stays with a working parent for now, although a
+// better one exists: a growing table offers a better one every few milliseconds.
+func (p *Peer) mayKeepParent(f *feed) bool {
+	l := f.parent
+	if l == nil || l.state != linkReady || l.role != roleRouter || l.health != healthGood || p.now < l.distrustedUntil ||
+		uint64(l.peer)^uint64(f.id) >= p.getProgressLimit(uint64(f.id)) {
+		return false
+	}
+	if p.role == roleJoining {
+		return true
+	}
+	changeAt := max(f.parentSince+parentHoldInterval, p.table.promotedAt+time.Duration(uint64(f.id)%uint64(parentHoldInterval)))
+	if p.isCongested() {
+		changeAt = p.now + tickInterval
+	}
+	if p.now < changeAt {
+		p.scheduleReview(f, changeAt)
+	}
+	return p.now < changeAt
 }
 
 func (p *Peer) scheduleReview(f *feed, at Time) {
@@ -90,7 +112,7 @@ func (p *Peer) scheduleReview(f *feed, at Time) {
 
 func (p *Peer) changeParent(f *feed, parent *link) {
 	former := f.parent
-	f.parent = parent
+	f.parent, f.parentSince = parent, p.now
 	if parent == f.backup {
 		f.backup = nil
 	}
