@@ -48,10 +48,10 @@ func (d *driver) findSubscription(id core.FeedID) *subscription {
 	return nil
 }
 
-// subscribe takes the arguments source document, parameters and restored record, which may be empty.
+// Subscribe takes the arguments source document, parameters and restored record, which may be empty.
 //
 //go:wasmexport subscribe
-func subscribe(nowMs float64, handle uint32) {
+func Subscribe(nowMs float64, handle uint32) {
 	if err := beginCall(nowMs).addSubscription(handle); err != nil {
 		hostFailSubscription(handle, err.Error())
 	}
@@ -78,7 +78,7 @@ func (d *driver) addSubscription(handle uint32) error {
 }
 
 //go:wasmexport unsubscribe
-func unsubscribe(nowMs float64, handle uint32) {
+func Unsubscribe(nowMs float64, handle uint32) {
 	d := beginCall(nowMs)
 	if index := slices.IndexFunc(d.subscriptions, func(s *subscription) bool { return s.handle == handle }); index >= 0 {
 		d.peer.Unsubscribe(d.now, d.subscriptions[index].id)
@@ -86,10 +86,10 @@ func unsubscribe(nowMs float64, handle uint32) {
 	}
 }
 
-// get takes the arguments source document and parameters.
+// Get takes the arguments source document and parameters.
 //
 //go:wasmexport get
-func get(nowMs float64, handle uint32, version uint64) {
+func Get(nowMs float64, handle uint32, version uint64) {
 	d := beginCall(nowMs)
 	feed, err := parseFeedArguments()
 	var id core.RequestID

@@ -13,21 +13,21 @@ import (
 var packetBuffer [core.MaxPacketBytes]byte
 
 //go:wasmexport getPacketAddress
-func getPacketAddress() unsafe.Pointer { return unsafe.Pointer(&packetBuffer) }
+func GetPacketAddress() unsafe.Pointer { return unsafe.Pointer(&packetBuffer) }
 
 //go:wasmexport getMaxPacketBytes
-func getMaxPacketBytes() uint32 { return core.MaxPacketBytes }
+func GetMaxPacketBytes() uint32 { return core.MaxPacketBytes }
 
 //go:wasmexport handlePacket
-func handlePacket(nowMs float64, link, size uint32) {
+func HandlePacket(nowMs float64, link, size uint32) {
 	d := beginCall(nowMs)
 	d.peer.HandlePacket(d.now, core.LinkID(link), packetBuffer[:size])
 }
 
-// handleDescription takes the local SDP as its argument.
+// HandleDescription takes the local SDP as its argument.
 //
 //go:wasmexport handleDescription
-func handleDescription(nowMs float64, link uint32) {
+func HandleDescription(nowMs float64, link uint32) {
 	d := beginCall(nowMs)
 	description, err := sdp.Compact(string(arguments[0]))
 	if err != nil {
@@ -39,13 +39,13 @@ func handleDescription(nowMs float64, link uint32) {
 }
 
 //go:wasmexport handleLinkOpen
-func handleLinkOpen(nowMs float64, link uint32) {
+func HandleLinkOpen(nowMs float64, link uint32) {
 	d := beginCall(nowMs)
 	d.peer.HandleLinkOpen(d.now, core.LinkID(link))
 }
 
 //go:wasmexport handleLinkClosed
-func handleLinkClosed(nowMs float64, link uint32) {
+func HandleLinkClosed(nowMs float64, link uint32) {
 	d := beginCall(nowMs)
 	d.peer.HandleLinkClosed(d.now, core.LinkID(link))
 }

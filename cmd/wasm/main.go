@@ -39,10 +39,10 @@ var (
 
 func main() {}
 
-// pushArgument returns the address to which the Worker writes the next byte argument.
+// PushArgument returns the address to which the Worker writes the next byte argument.
 //
 //go:wasmexport pushArgument
-func pushArgument(size uint32) unsafe.Pointer {
+func PushArgument(size uint32) unsafe.Pointer {
 	arguments = append(arguments, make([]byte, size))
 	return unsafe.Pointer(unsafe.SliceData(arguments[len(arguments)-1]))
 }
@@ -68,10 +68,10 @@ func beginCall(nowMs float64) *driver {
 	return d
 }
 
-// start creates the peer from the arguments namespace and seed.
+// Start creates the peer from the arguments namespace and seed.
 //
 //go:wasmexport start
-func start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isReceiveOnly, hasDirectFallback bool) {
+func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isReceiveOnly, hasDirectFallback bool) {
 	d := &instance
 	d.namespace = string(arguments[0])
 	d.advanceClock(nowMs)
@@ -92,10 +92,10 @@ func start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 	d.trackers = trackerGroup{codec: wire.NewCodec(d.namespace, d.peer.ID()), sockets: make([]trackerSocket, trackerCount)}
 }
 
-// finishCall completes the previous call, and returns the time at which to call handleTimer.
+// FinishCall completes the previous call, and returns the time at which to call handleTimer.
 //
 //go:wasmexport finishCall
-func finishCall() float64 {
+func FinishCall() float64 {
 	d := &instance
 	clear(arguments)
 	arguments = arguments[:0]
@@ -108,10 +108,10 @@ func finishCall() float64 {
 }
 
 //go:wasmexport handleTimer
-func handleTimer(nowMs float64) { beginCall(nowMs) }
+func HandleTimer(nowMs float64) { beginCall(nowMs) }
 
 //go:wasmexport handleSleep
-func handleSleep(nowMs float64) {
+func HandleSleep(nowMs float64) {
 	// The timer must not run first: it would act on leases that the stopped clock makes look valid.
 	d := &instance
 	d.advanceClock(nowMs)
@@ -119,21 +119,21 @@ func handleSleep(nowMs float64) {
 }
 
 //go:wasmexport setTimersThrottled
-func setTimersThrottled(nowMs float64, isThrottled bool) {
+func SetTimersThrottled(nowMs float64, isThrottled bool) {
 	d := beginCall(nowMs)
 	d.peer.SetTimersThrottled(d.now, isThrottled)
 }
 
 //go:wasmexport closePeer
-func closePeer(nowMs float64) {
+func ClosePeer(nowMs float64) {
 	d := beginCall(nowMs)
 	d.peer.Close(d.now)
 }
 
-// readStats calls hostReportStats.
+// ReadStats calls hostReportStats.
 //
 //go:wasmexport readStats
-func readStats(nowMs float64) {
+func ReadStats(nowMs float64) {
 	d := beginCall(nowMs)
 	stats := d.peer.GetStats()
 	hostReportStats(uint64(d.peer.ID()), stats.IsJoined, stats.IsRouter, int32(stats.LinkCount), stats.PeerCountEstimate,

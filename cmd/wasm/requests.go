@@ -55,19 +55,19 @@ func parseHeaders(text []byte) []provider.Header {
 	return headers
 }
 
-// handleResponse takes the arguments headers and body.
+// HandleResponse takes the arguments headers and body.
 //
 //go:wasmexport handleResponse
-func handleResponse(nowMs float64, id, status uint32) {
+func HandleResponse(nowMs float64, id, status uint32) {
 	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
 		return r.feed.ParseResponse(provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
 	})
 }
 
-// handleStreamLine takes the arguments headers and line. An empty line is the end of the body.
+// HandleStreamLine takes the arguments headers and line. An empty line is the end of the body.
 //
 //go:wasmexport handleStreamLine
-func handleStreamLine(nowMs float64, id uint32) {
+func HandleStreamLine(nowMs float64, id uint32) {
 	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
 		if r.stream == nil {
 			r.stream = r.feed.NewStream(parseHeaders(arguments[0]))
@@ -97,20 +97,20 @@ func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResul
 	}
 }
 
-// acceptContent reports that the content of hostCheckContent is valid.
+// AcceptContent reports that the content of hostCheckContent is valid.
 //
 //go:wasmexport acceptContent
-func acceptContent(nowMs float64, id uint32) {
+func AcceptContent(nowMs float64, id uint32) {
 	d := beginCall(nowMs)
 	if r := d.requests[core.RequestID(id)]; r != nil {
 		d.finishRequest(id, *r.unchecked, "")
 	}
 }
 
-// failRequest reports a network error or invalid content. Its argument is the message.
+// FailRequest reports a network error or invalid content. Its argument is the message.
 //
 //go:wasmexport failRequest
-func failRequest(nowMs float64, id uint32) {
+func FailRequest(nowMs float64, id uint32) {
 	if d := beginCall(nowMs); d.requests[core.RequestID(id)] != nil {
 		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, string(arguments[0]))
 	}

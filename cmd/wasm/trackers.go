@@ -81,10 +81,10 @@ func (d *driver) AnswerThroughTracker(answer core.Signal) {
 	}
 }
 
-// handleTrackerState reports that a socket opened, or that it failed or closed.
+// HandleTrackerState reports that a socket opened, or that it failed or closed.
 //
 //go:wasmexport handleTrackerState
-func handleTrackerState(nowMs float64, index uint32, isOpen bool) {
+func HandleTrackerState(nowMs float64, index uint32, isOpen bool) {
 	d := beginCall(nowMs)
 	g := &d.trackers
 	if socket := g.sockets[index]; !socket.isDialing && !socket.isOpen {
@@ -101,10 +101,10 @@ func handleTrackerState(nowMs float64, index uint32, isOpen bool) {
 	}
 }
 
-// handleTrackerMessage takes the message as its argument.
+// HandleTrackerMessage takes the message as its argument.
 //
 //go:wasmexport handleTrackerMessage
-func handleTrackerMessage(nowMs float64, index uint32) {
+func HandleTrackerMessage(nowMs float64, index uint32) {
 	d := beginCall(nowMs)
 	g := &d.trackers
 	if !g.sockets[index].isOpen {
@@ -127,10 +127,10 @@ func handleTrackerMessage(nowMs float64, index uint32) {
 	}
 }
 
-// handleTrackerTimeout ends the wait started by hostStartTrackerTimeout.
+// HandleTrackerTimeout ends the wait started by hostStartTrackerTimeout.
 //
 //go:wasmexport handleTrackerTimeout
-func handleTrackerTimeout(nowMs float64) { beginCall(nowMs).reportTrackerProgress(true) }
+func HandleTrackerTimeout(nowMs float64) { beginCall(nowMs).reportTrackerProgress(true) }
 
 // reportTrackerProgress reports the open connection or the highest count, once
 // every tracker has responded or the wait has timed out. Without that wait, a
