@@ -32,7 +32,7 @@ const MaxDescriptionBytes = 4096
 // Host carries out a Peer's effects. Byte slices are valid only during the
 // call, except those in a Record, which are immutable.
 type Host interface {
-	// Send transmits a packet on an unordered channel with no retransmission.
+	// Send transmits a packet on an unordered channel that may lose it.
 	Send(link LinkID, packet []byte)
 	// CreateOffer starts a connection. The driver calls HandleDescription with
 	// the offer, including all candidates, or HandleLinkClosed.

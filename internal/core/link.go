@@ -176,7 +176,7 @@ func (p *Peer) openLink(l *link) {
 // sendHello sends this peer's identity and role, at the start and whenever they change.
 func (p *Peer) sendHello(l *link) {
 	w := newWriter()
-	w.putByte(protocolVersion)
+	w.putByte(ProtocolVersion)
 	w.putUint64(uint64(p.id))
 	w.putByte(byte(p.role))
 	w.putUint32(p.options.Device)
@@ -194,7 +194,7 @@ func (p *Peer) handleHello(l *link, r *reader) {
 	count := uint32(r.getUvarint())
 	var isSpare, isEstablished bool
 	r.getFlags(&isSpare, &isEstablished)
-	if r.hasFailed || version != protocolVersion || peer != l.peer || remoteRole > roleRouter {
+	if r.hasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
 	}

@@ -1,7 +1,7 @@
 package core
 
-// protocolVersion is sent in every hello. Peers with different values do not link.
-const protocolVersion = 1
+// ProtocolVersion is sent in every hello. Peers with different values do not link.
+const ProtocolVersion = 1
 
 // messageType is the low five bits of a packet's first byte.
 type messageType uint8

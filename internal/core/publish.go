@@ -67,6 +67,8 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 	if !isLiteral || !isUnannounced {
 		p.announceHolding(f)
 		p.startRound(f)
+	} else {
+		f.root.holdUntil = p.now + 2*(p.now-m.stamp) + 2*fallbackStep
 	}
 	p.replicate(f)
 	p.scheduleFeed(f)

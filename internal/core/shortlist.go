@@ -168,8 +168,12 @@ func compareBools(a, b bool) int {
 // endTerms dismisses one member whose term is over, if others can replace it.
 func (p *Peer) endTerms(f *feed, isPolling bool) {
 	root := f.root
-	if p.options.Config.Election == ElectionClaims && !isPolling && int(f.sumWeights()) > maxShortlistSize {
-		root.members = slices.DeleteFunc(root.members, func(m member) bool { return m.isRanked })
+	if p.options.Config.Election == ElectionClaims && !isPolling && int(f.sumWeights()) > maxShortlistSize && root.dueAt <= p.now {
+		for _, m := range slices.Clone(root.members) {
+			if m.isRanked {
+				p.dismiss(f, m.address)
+			}
+		}
 	}
 	index := slices.IndexFunc(root.members, func(m member) bool { return p.now >= m.termEnd })
 	if index >= 0 && !isPolling && len(root.members) >= maxShortlistSize-1 && int(f.sumWeights()) > len(root.members) {

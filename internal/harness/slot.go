@@ -41,7 +41,7 @@ type Slot struct {
 	timerAt, actionAt, lastTimerAt time.Duration
 	pauseCount                     int32
 
-	isCrashing, isHidden, isMisbehaving bool
+	isCrashing, isMisbehaving bool
 
 	Index, Generation int
 	// DisplayedBytes sums the contents handed to the application. The driver resets it.
@@ -153,9 +153,6 @@ func (s *Slot) FinishCall() {
 		return
 	}
 	s.timerAt = max(min(s.Peer.NextDeadline(), workload.Never)-s.clockOffset, s.Now, s.lastTimerAt+minTimerInterval)
-	if s.isHidden {
-		s.timerAt = (s.timerAt + s.clockOffset + time.Second - 1).Truncate(time.Second) - s.clockOffset
-	}
 }
 
 // Crash ends the tab without a message, and replaces it.
@@ -170,7 +167,7 @@ func (s *Slot) openTab() {
 	s.tab = w.DrawTab(s.Index, s.Generation)
 	s.clockOffset = time.Duration(w.DrawUniform("monotonic clock", uint64(s.Index), uint64(s.Generation))*float64(time.Hour)) - s.Now
 	s.endAt, s.swapAt = s.Now+max(s.tab.Session, time.Millisecond), s.Now+w.DrawSwapDelay(s.Index, s.Generation, 0)
-	s.lastTimerAt, s.isHidden = s.Now-minTimerInterval, s.tab.Class.IsHidden
+	s.lastTimerAt = s.Now - minTimerInterval
 	s.pauseCount, s.swapCount, s.crashDrawCount, s.isMisbehaving, s.probes = 0, 0, 0, false, nil
 	feeds := s.listWatchedFeeds()
 	if !s.tab.IsReload {
@@ -196,9 +193,6 @@ func (s *Slot) openTab() {
 	}
 	s.Peer = peer
 	s.updateFaults()
-	if s.isHidden {
-		peer.SetTimersThrottled(s.GetPeerTime(), true)
-	}
 	for _, feed := range feeds {
 		s.subscribe(feed)
 	}
@@ -207,6 +201,8 @@ func (s *Slot) openTab() {
 // closeTab ends the tab and opens the next one, unless the slot has left.
 func (s *Slot) closeTab(isCrash bool) {
 	if !isCrash {
+		// A probe that its own tab abandons has no result, as after a crash.
+		s.probes = nil
 		s.Peer.Close(s.GetPeerTime())
 	}
 	s.driver.EndTab(isCrash)
