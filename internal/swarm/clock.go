@@ -12,7 +12,8 @@ const (
 	// clockSampleCount is the number of recent exchanges among which the fastest sets the offset.
 	clockSampleCount = 64
 	// minClockSampleCount is the number of exchanges before a host runs tabs.
-	minClockSampleCount = 3
+	minClockSampleCount    = 3
+	synchronizationTimeout = 30 * time.Second
 )
 
 type clockSample struct{ offset, roundTrip time.Duration }

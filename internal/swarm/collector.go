@@ -58,11 +58,12 @@ type collector struct {
 	peerCounts peerCountTimeline
 	// lagTimeline is indexed by timeline interval.
 	lagTimeline []*hdrhistogram.Histogram
+	warmupLag   *hdrhistogram.Histogram
 }
 
 func newCollector(h *host, publishes []check.Event) *collector {
 	c := &collector{host: h, publishes: publishes, observer: h.newHarness(publishes).Observer, hosts: make([]hostRecord, len(h.options.Hosts))}
-	c.shard = c.observer.NewShard()
+	c.shard, c.warmupLag = c.observer.NewShard(), newLagHistogram()
 	for index := range c.hosts {
 		c.hosts[index].lag, c.hosts[index].outages = newLagHistogram(), map[outageKey]time.Duration{}
 	}
@@ -137,16 +138,19 @@ func (c *collector) addUsage(record *hostRecord, previous, received *checkpoint)
 	}
 	record.maxTabCount = max(record.maxTabCount, tabCount)
 	measured := (previous.Time+received.Time)/2 - c.host.workload.MeasureStart
-	lag := newLagHistogram()
-	snapshot := lag.Export()
-	if measured < 0 || received.Time > c.host.workload.MeasureEnd || len(received.LagCounts) != len(snapshot.Counts) {
+	snapshot := newLagHistogram().Export()
+	if received.Time > c.host.workload.MeasureEnd || len(received.LagCounts) != len(snapshot.Counts) {
+		return
+	}
+	snapshot.Counts = received.LagCounts
+	lag := hdrhistogram.Import(snapshot)
+	if measured < 0 {
+		c.warmupLag.Merge(lag)
 		return
 	}
 	runningTime := max(received.Time-previous.Time-pausedTime, 0)
 	record.runningTime, record.cpuTime = record.runningTime+runningTime, record.cpuTime+received.CPUTime-previous.CPUTime
 	record.tabSeconds += float64(tabCount) * runningTime.Seconds()
-	snapshot.Counts = received.LagCounts
-	lag = hdrhistogram.Import(snapshot)
 	for len(c.lagTimeline) <= int(measured/sampleInterval) {
 		c.lagTimeline = append(c.lagTimeline, newLagHistogram())
 	}

@@ -29,6 +29,7 @@ const (
 type Report struct {
 	WarmupSeconds float64 `json:"warmup_seconds"`
 	Usage
+	WarmupLagMilliseconds check.Percentiles `json:"warmup_lag_ms"`
 	// LagTimeline has the lag of all hosts in each interval of the report's timeline.
 	LagTimeline     []check.Percentiles `json:"lag_timeline_ms"`
 	OverloadedHosts []int               `json:"overloaded_hosts"`
@@ -131,7 +132,7 @@ func (c *collector) summarizeHosts() *Report {
 		report.Datagrams.add(summary.Datagrams)
 		tabSeconds, cpuTime = tabSeconds+record.tabSeconds, cpuTime+record.cpuTime
 	}
-	report.LagMilliseconds, report.EventCount = summarizeLag(lag), lag.TotalCount()
+	report.LagMilliseconds, report.WarmupLagMilliseconds, report.EventCount = summarizeLag(lag), summarizeLag(c.warmupLag), lag.TotalCount()
 	report.CPUCores, report.TabsPerCore = computeRate(cpuTime.Seconds(), c.host.workload.Scenario.Duration), computeRate(tabSeconds, cpuTime)
 	for _, intervalLag := range c.lagTimeline {
 		report.LagTimeline = append(report.LagTimeline, summarizeLag(intervalLag))
@@ -149,7 +150,8 @@ func (r *Report) FormatSummary() string {
 	}
 	fmt.Fprintf(&text, "hosts      %d finished, %d lost, %d missing; %d paused, %d partitions, %d unverified saves\n",
 		states[StateFinished], states[StateLost], states[StateMissing], pausedCount, len(r.Partitions), r.UnverifiedSaves)
-	fmt.Fprintf(&text, "lag        p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", r.LagMilliseconds.P50, r.LagMilliseconds.P99, r.LagMilliseconds.Max)
+	fmt.Fprintf(&text, "lag        p50 %.1f ms, p99 %.1f ms, max %.1f ms; in warmup p99 %.1f ms, max %.1f ms\n",
+		r.LagMilliseconds.P50, r.LagMilliseconds.P99, r.LagMilliseconds.Max, r.WarmupLagMilliseconds.P99, r.WarmupLagMilliseconds.Max)
 	fmt.Fprintf(&text, "cpu        %.2f cores, %.0f tabs per core\n", r.CPUCores, r.TabsPerCore)
 	fmt.Fprintf(&text, "datagrams  %d sent, %d lost, %d send errors\n", r.Datagrams.Sent, r.Datagrams.Lost, r.Datagrams.SendErrors)
 	if len(r.OverloadedHosts) > 0 {

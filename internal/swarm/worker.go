@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"fmt"
 	"time"
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
@@ -61,9 +62,12 @@ func newWorker(h *host, tabCount, firstSlot, slotStep int) *worker {
 
 func (w *worker) run() error {
 	h := w.host
-	for !h.clock.isSynchronized.Load() {
+	for deadline := max(h.clock.getTime(), 0) + synchronizationTimeout; !h.clock.isSynchronized.Load(); {
 		if !h.sleep(clockSampleInterval / 4) {
 			return nil
+		}
+		if h.clock.getTime() > deadline {
+			return fmt.Errorf("host 0 has not answered on UDP address %v within %v of the start", h.options.Hosts[0], synchronizationTimeout)
 		}
 	}
 	w.now = h.clock.getTime()
