@@ -33,6 +33,7 @@ func mergeCheckpoints(t *testing.T, checkpoints ...checkpoint) (*check.Report, *
 		}
 		received.Workers = slices.Clone(received.Workers)
 		for index := range received.Workers {
+			received.Workers[index].Events = slices.Clone(received.Workers[index].Events)
 			received.Workers[index].Partial.Totals, received.Workers[index].ClosePreview.Totals = empty.Totals, empty.Totals
 		}
 		if err := c.addCheckpoint(&received); err != nil {

@@ -34,6 +34,8 @@ type link struct {
 	remote     endpoint
 	remoteSlot int
 	model      linkmodel.Link
+	// next belongs to linkTable.
+	next *link
 }
 
 func parseDescription(encoded []byte) (d description, isValid bool) {
@@ -57,18 +59,19 @@ func (t *tab) sendToRemote(l *link, kind messageKind, arrival time.Duration, pay
 // scheduleWhileOpening runs action at time at, if l has neither opened nor closed by then.
 func (t *tab) scheduleWhileOpening(at time.Duration, l *link, action func(*link)) {
 	t.schedule(at, modeDeferred, func() {
-		if t.links[l.id] == l && !l.isOpen {
+		if t.links.get(l.id) == l && !l.isOpen {
 			action(l)
 		}
 	})
 }
 
 func (t *tab) addLink(id core.LinkID) *link {
-	if id == 0 || t.links[id] != nil {
+	if id == 0 || t.links.get(id) != nil {
 		panic(fmt.Errorf("the peer started link %d, expected a new id over 0", id))
 	}
-	t.links[id] = &link{id: id}
-	return t.links[id]
+	l := &link{id: id}
+	t.links.add(l)
+	return l
 }
 
 func (t *tab) passDescription(l *link) {
@@ -104,7 +107,7 @@ func (t *tab) AcceptOffer(id core.LinkID, encoded []byte) {
 
 // AcceptAnswer implements core.Host. A pair that cannot link learns so only by timeout.
 func (t *tab) AcceptAnswer(id core.LinkID, encoded []byte) {
-	l := t.links[id]
+	l := t.links.get(id)
 	if l == nil || l.remote.Link != 0 || !t.IsAlive() {
 		return
 	}
@@ -124,7 +127,7 @@ func (t *tab) AcceptAnswer(id core.LinkID, encoded []byte) {
 
 // CloseLink implements core.Host. The notice is one packet, which follows the earlier ones and may be lost.
 func (t *tab) CloseLink(id core.LinkID) {
-	l := t.links[id]
+	l := t.links.get(id)
 	if l == nil || !t.IsAlive() {
 		return
 	}
@@ -143,7 +146,7 @@ func (t *tab) Send(id core.LinkID, packet []byte) {
 	if len(packet) > core.MaxPacketBytes {
 		panic(fmt.Errorf("the peer sent a packet of %d bytes, expected at most %d", len(packet), core.MaxPacketBytes))
 	}
-	l := t.links[id]
+	l := t.links.get(id)
 	if l == nil || !l.isOpen || !t.IsAlive() {
 		return
 	}
@@ -154,7 +157,7 @@ func (t *tab) Send(id core.LinkID, packet []byte) {
 	case releaseAt-t.Now < linkmodel.MaxQueueDelay:
 		held := bytes.Clone(packet)
 		t.schedule(releaseAt, modeDropped, func() {
-			if t.links[id] == l {
+			if t.links.get(id) == l {
 				t.transmitPacket(l, held, isLost)
 			}
 		})
@@ -173,7 +176,7 @@ func (t *tab) transmitPacket(l *link, packet []byte, isLost bool) {
 }
 
 func (t *tab) handleLinkMessage(m *message) {
-	l := t.links[core.LinkID(m.id)]
+	l := t.links.get(core.LinkID(m.id))
 	switch {
 	case l == nil:
 	case m.kind == messageLinkClose:
@@ -184,7 +187,7 @@ func (t *tab) handleLinkMessage(m *message) {
 		// A packet also shows that the remote side is open: it has overtaken the last handshake flight.
 		t.openLink(l)
 	}
-	if m.kind == messagePacket && l != nil && t.links[l.id] == l && t.IsAlive() {
+	if m.kind == messagePacket && l != nil && t.links.get(l.id) == l && t.IsAlive() {
 		l.model.Acknowledge(t.Now, &t.uplink)
 		t.Peer.HandlePacket(t.GetPeerTime(), l.id, m.payload)
 	}
@@ -210,7 +213,7 @@ func (t *tab) removeLink(l *link) {
 	if l.isOpen {
 		t.uplink.AddLinks(t.Now, -1)
 	}
-	delete(t.links, l.id)
+	t.links.remove(l)
 }
 
 func (t *tab) failLink(l *link) {
@@ -219,8 +222,8 @@ func (t *tab) failLink(l *link) {
 }
 
 func (t *tab) failCutLinks() {
-	for _, l := range t.links {
-		if l.isOpen && t.getPath(l).IsCut && t.IsAlive() {
+	for _, l := range t.links.listAll() {
+		if t.links.get(l.id) == l && l.isOpen && t.getPath(l).IsCut && t.IsAlive() {
 			t.failLink(l)
 		}
 	}

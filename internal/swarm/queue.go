@@ -22,9 +22,10 @@ const (
 // event is a message or, if it has run or modeTimer, a local action at message.time.
 type event struct {
 	message
-	tab  *tab
-	run  func()
-	mode eventMode
+	run func()
+	// tabIndex is an index of worker.tabs.
+	tabIndex uint32
+	mode     eventMode
 }
 
 type heapEntry struct {

@@ -62,6 +62,11 @@ func (c *collector) buildReport() (*check.Report, error) {
 	}
 	report := c.observer.Finish()
 	report.Swarm = hosts
+	for name, group := range report.Groups {
+		// A host does not know when another host's tab fetched, so these would cover only the fetchers.
+		group.PublishToFetchedMilliseconds, group.FetchedToDisplayMilliseconds = check.Percentiles{}, check.Percentiles{}
+		report.Groups[name] = group
+	}
 	if trace != nil {
 		if err := trace.Flush(); err != nil {
 			return nil, fmt.Errorf("write the trace: %w", err)

@@ -76,7 +76,7 @@ func (h *host) produceCheckpoints(first checkpoint, queue chan<- []byte) error {
 		case <-h.ctx.Done():
 		}
 		now := max(h.clock.getTime(), 0)
-		if current.IsFinal || !h.sleep(min(now+checkpointInterval, h.workload.MeasureEnd)-h.clock.getTime()+idleSleep) {
+		if current.IsFinal || !h.sleep(min(now+checkpointInterval, h.workload.MeasureEnd)-h.clock.getTime()+minBatchInterval) {
 			return nil
 		}
 		sequence := current.Sequence + 1

@@ -148,13 +148,21 @@ func (h *host) createWorkers() {
 	h.controller = newController(h, share, shareCount)
 }
 
-// getTab returns the tab of slot, or nil if this host does not have the slot.
-func (h *host) getTab(slot int) *tab {
-	if slot < 0 || slot >= len(h.workload.Slots) || h.options.findHost(slot) != h.options.HostIndex {
-		return nil
+// findWorker returns the worker of slot and an index of its tabs, or nil if another host has the slot.
+func (h *host) findWorker(slot int) (w *worker, tabIndex uint32) {
+	if h.options.findHost(slot) != h.options.HostIndex {
+		return nil, 0
 	}
 	index := slot / h.options.countTabHosts()
-	return &h.workers[index%len(h.workers)].tabs[index/len(h.workers)]
+	return h.workers[index%len(h.workers)], uint32(index / len(h.workers))
+}
+
+// getTab returns the tab of slot, or nil if another host has the slot.
+func (h *host) getTab(slot int) *tab {
+	if w, tabIndex := h.findWorker(slot); w != nil {
+		return &w.tabs[tabIndex]
+	}
+	return nil
 }
 
 // startTask runs task in a goroutine. An error or a panic ends the run.

@@ -18,20 +18,21 @@ const sampleInterval = 10 * time.Second
 // estimateSampleCount is about the number of peer-count estimates per interval, over all hosts.
 const estimateSampleCount = 5000
 
-// tab is the harness.Driver of one slot. Only its worker uses it, except for state and worker.
+// tab is the harness.Driver of one slot. Only its worker uses it, except for state, worker and tabIndex.
 type tab struct {
-	worker *worker
+	worker   *worker
+	tabIndex uint32
 	// id is the number of the current tab, or -1.
 	id int
 	// timerAt is the time of the one modeTimer event that is valid, and flushAt the end of the second that traffic covers.
 	timerAt, flushAt time.Duration
 	// state is for the controller: twice the id, plus 1 if the tab is counted.
 	state  atomic.Int64
-	links  map[core.LinkID]*link
 	random rand.PCG
 	uplink linkmodel.Uplink
 	harness.Slot
 
+	links   linkTable
 	traffic check.Traffic
 	// reportedStats has the message counters that the Shard has or must not count.
 	reportedStats core.Stats
@@ -45,12 +46,12 @@ var _ harness.Driver = (*tab)(nil)
 
 // schedule runs action at time at. Only the tab's worker may call it.
 func (t *tab) schedule(at time.Duration, mode eventMode, action func()) {
-	t.worker.queue.push(event{message: message{time: at, target: t.id}, tab: t, run: action, mode: mode})
+	t.worker.queue.push(event{message: message{time: at, target: t.id}, tabIndex: t.tabIndex, run: action, mode: mode})
 }
 
 // post runs action on the tab's worker at time at, unless the tab with id has ended. Any goroutine may call it.
 func (t *tab) post(at time.Duration, id int, mode eventMode, action func()) {
-	t.worker.inbox.add(event{message: message{time: at, target: id}, tab: t, run: action, mode: mode})
+	t.worker.inbox.add(event{message: message{time: at, target: id}, tabIndex: t.tabIndex, run: action, mode: mode})
 }
 
 // scheduleTimer keeps an earlier timer event, which finds nothing due and schedules the next.
@@ -92,7 +93,7 @@ func (t *tab) handleEvent(e *event) {
 // StartTab implements harness.Driver.
 func (t *tab) StartTab() {
 	h := t.worker.host
-	t.id, t.links = t.GetTabID(), map[core.LinkID]*link{}
+	t.id = t.GetTabID()
 	t.random.Seed(h.workload.ComputeHash("link model", uint64(t.id), 0), uint64(t.id))
 	t.uplink = linkmodel.NewUplink(t.Now, t.GetClass().UploadKbps)
 	t.flushAt = h.workload.MeasureStart%time.Second + t.Now.Truncate(time.Second)
@@ -117,7 +118,7 @@ func (t *tab) EndTab(isCrash bool) {
 		}
 	}
 	t.finishMeasurement()
-	t.id, t.flushAt, t.links, t.deferred = -1, workload.Never, nil, nil
+	t.id, t.flushAt, t.links, t.deferred = -1, workload.Never, linkTable{}, nil
 	t.traffic, t.reportedStats, t.provider = check.Traffic{}, core.Stats{}, providerClient{}
 }
 

@@ -178,8 +178,8 @@ func (t *transport) dispatchMessage(sender int, m message) {
 		}
 	default:
 		slot, _ := h.harness.SplitTabID(m.target)
-		if target := h.getTab(slot); target != nil {
-			target.worker.inbox.add(event{message: m, tab: target})
+		if w, tabIndex := h.findWorker(slot); w != nil {
+			w.inbox.add(event{message: m, tabIndex: tabIndex})
 		}
 	}
 }

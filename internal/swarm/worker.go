@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
@@ -13,8 +14,8 @@ import (
 )
 
 const (
-	// idleSleep is how long a worker sleeps when nothing is due. It is part of the reported lag.
-	idleSleep = time.Millisecond
+	// minBatchInterval is the least time between two batches of a worker. It is part of the reported lag.
+	minBatchInterval = 2 * time.Millisecond
 	// pauseThreshold is the gap between two clock readings of a worker from which its tabs count as paused.
 	pauseThreshold = 500 * time.Millisecond
 )
@@ -34,6 +35,9 @@ type worker struct {
 	tabs     []tab
 	queue    eventQueue
 	inbox    inbox[event]
+	// batch and order are the scratch space of runBatch.
+	batch []event
+	order []uint64
 	// now is the latest clock reading. resumedAt is the end of the last pause, or the first reading.
 	now, resumedAt time.Duration
 	// forwardedCount is the number of recorder.Events that the controllers have seen.
@@ -54,7 +58,7 @@ func newWorker(h *host, tabCount, firstSlot, slotStep int) *worker {
 	for index := range w.tabs {
 		t := &w.tabs[index]
 		h.harness.InitSlot(&t.Slot, firstSlot+index*slotStep, t)
-		t.worker, t.Recorder, t.flushAt, t.timerAt, t.id = w, w.recorder, workload.Never, workload.Never, -1
+		t.worker, t.tabIndex, t.Recorder, t.flushAt, t.timerAt, t.id = w, uint32(index), w.recorder, workload.Never, workload.Never, -1
 		t.scheduleTimer()
 	}
 	return w
@@ -76,14 +80,9 @@ func (w *worker) run() error {
 		for _, e := range w.inbox.drain() {
 			w.queue.push(e)
 		}
-		dueAt := w.now
-		if !w.queue.hasDue(dueAt) {
-			time.Sleep(idleSleep)
-		}
-		for w.queue.hasDue(dueAt) && w.readClock() < end {
-			e := w.queue.pop()
-			w.runEvent(&e)
-		}
+		startedAt := w.now
+		w.runBatch()
+		time.Sleep(startedAt + minBatchInterval - w.now)
 		select {
 		case <-w.resultRequests:
 			w.results <- w.takeResult(false)
@@ -102,6 +101,24 @@ func (w *worker) run() error {
 	case <-h.ctx.Done():
 	}
 	return nil
+}
+
+// runBatch runs the due events, grouped by tab. The cost of an event is mostly cache misses,
+// so a worker that falls behind has larger batches and gets faster.
+func (w *worker) runBatch() {
+	for w.queue.hasDue(w.now) {
+		e := w.queue.pop()
+		w.order = append(w.order, uint64(e.tabIndex)<<32|uint64(len(w.batch)))
+		w.batch = append(w.batch, e)
+	}
+	slices.Sort(w.order)
+	for _, key := range w.order {
+		if w.readClock() < w.host.workload.MeasureEnd {
+			w.runEvent(&w.batch[uint32(key)])
+		}
+	}
+	clear(w.batch)
+	w.batch, w.order = w.batch[:0], w.order[:0]
 }
 
 // readClock advances w.now, up to the end of the run, and handles a pause since the previous reading.
@@ -132,7 +149,7 @@ func (w *worker) readClock() time.Duration {
 }
 
 func (w *worker) runEvent(e *event) {
-	t := e.tab
+	t := &w.tabs[e.tabIndex]
 	if e.mode == modeTimer && e.time != t.timerAt {
 		return
 	}
