@@ -96,6 +96,10 @@ func (f *swarmFlags) runSwarm(command *cobra.Command, arguments []string) (err e
 		}
 		defer pprof.StopCPUProfile()
 	}
+	// Twice this host's share of the tabs covers the real connections and the datagrams too.
+	share := *source
+	share.Tabs.Count = 2 * source.Tabs.Count / len(f.hosts)
+	configureHeap(&share)
 	report, err := swarm.Run(command.Context(), source, f.options)
 	if err != nil || report == nil {
 		return err
