@@ -3,7 +3,7 @@ import { defineConfig } from 'eslint/config';
 import typescript from 'typescript-eslint';
 
 export default defineConfig(
-  { ignores: ['**/dist/', '**/node_modules/'] },
+  { ignores: ['bin/', '**/dist/', '**/node_modules/'] },
   eslint.configs.recommended,
   typescript.configs.strict,
   { rules: { '@typescript-eslint/explicit-function-return-type': ['error', { allowExpressions: true }] } },
