@@ -1,6 +1,7 @@
 // Measures what fetchmesh costs one Chromium tab that is a router with about 45 links and 20 feeds, while
-// native peers leave and join. Linux only. Usage: npm run bench -- [--minutes 30] [--leaf] [--no-transfer] [--dist DIRECTORY]
+// native peers leave and join. Linux only. Usage: npm run bench -- [--minutes 30] [--leaf] [--idle-leaves] [--no-transfer] [--dist DIRECTORY]
 // With --leaf the tab is receive-only, so it has a few links and neither pays nor holds versions.
+// With --idle-leaves only one native leaf in seven watches feeds, so the tab forwards each update about once.
 import { readdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -27,6 +28,7 @@ const { values: flags } = parseArgs({
   options: {
     minutes: { type: 'string', default: '30' },
     leaf: { type: 'boolean', default: false },
+    'idle-leaves': { type: 'boolean', default: false },
     'no-transfer': { type: 'boolean', default: false },
     dist: { type: 'string', default: join(REPOSITORY_ROOT, 'dist') },
   },
@@ -76,7 +78,8 @@ const options = { namespace: 'browser-cost', trackers: [(await startTracker(scop
 /** A router watches every feed, and a leaf watches two. */
 function startNativePeer(index: number): ManagedProcess {
   const isLeaf = index >= ROUTER_COUNT;
-  const watched = sources.filter((_, feed) => !isLeaf || (feed + index) % (FEED_COUNT / 2) === 0);
+  const isIdle = flags['idle-leaves'] && index % 7 !== 0;
+  const watched = sources.filter((_, feed) => !isLeaf || (!isIdle && (feed + index) % (FEED_COUNT / 2) === 0));
   const configPath = join(createTemporaryDirectory(), 'peer.json');
   writeFileSync(configPath, JSON.stringify({ ...options, receiveOnly: isLeaf, sources: watched, stateDirectory: 'state' }));
   return startProcess(scope, CLI_PATH, ['peer', configPath]);

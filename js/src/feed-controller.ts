@@ -251,6 +251,7 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.meshCandidate?.isInvalid) return 'invalid_content';
     if (meshStatus === 'provider_rejected') return 'provider_failed';
     if (meshStatus !== 'live') return meshStatus;
-    return this.display.value?.origin === 'storage' && isLive(this.meshCandidate) ? 'unconfirmed' : 'expired';
+    // The core's live version is about to be shown, or is older than the stored one.
+    return isLive(this.meshCandidate) && this.state.staleReason === 'unconfirmed' ? 'unconfirmed' : 'expired';
   }
 }
