@@ -28,7 +28,8 @@ type hostRecord struct {
 	last   *checkpoint
 	pauses []interval
 	// outages maps a remote host and a start to the end of the outage.
-	outages map[outageKey]time.Duration
+	outages   map[outageKey]time.Duration
+	warmupLag *hdrhistogram.Histogram
 	// The other fields cover the measurement, without the host's pauses.
 	lag                  *hdrhistogram.Histogram
 	runningTime, cpuTime time.Duration
@@ -58,14 +59,13 @@ type collector struct {
 	peerCounts peerCountTimeline
 	// lagTimeline is indexed by timeline interval.
 	lagTimeline []*hdrhistogram.Histogram
-	warmupLag   *hdrhistogram.Histogram
 }
 
 func newCollector(h *host, publishes []check.Event) *collector {
 	c := &collector{host: h, publishes: publishes, observer: h.newHarness(publishes).Observer, hosts: make([]hostRecord, len(h.options.Hosts))}
-	c.shard, c.warmupLag = c.observer.NewShard(), newLagHistogram()
+	c.shard = c.observer.NewShard()
 	for index := range c.hosts {
-		c.hosts[index].lag, c.hosts[index].outages = newLagHistogram(), map[outageKey]time.Duration{}
+		c.hosts[index] = hostRecord{lag: newLagHistogram(), warmupLag: newLagHistogram(), outages: map[outageKey]time.Duration{}}
 	}
 	return c
 }
@@ -137,7 +137,7 @@ func (c *collector) addUsage(record *hostRecord, previous, received *checkpoint)
 		record.pauses = append(record.pauses, result.Pauses...)
 	}
 	record.maxTabCount = max(record.maxTabCount, tabCount)
-	measured := (previous.Time+received.Time)/2 - c.host.workload.MeasureStart
+	measured := min((previous.Time+received.Time)/2, c.host.workload.MeasureEnd-1) - c.host.workload.MeasureStart
 	snapshot := newLagHistogram().Export()
 	if received.Time > c.host.workload.MeasureEnd || len(received.LagCounts) != len(snapshot.Counts) {
 		return
@@ -145,7 +145,7 @@ func (c *collector) addUsage(record *hostRecord, previous, received *checkpoint)
 	snapshot.Counts = received.LagCounts
 	lag := hdrhistogram.Import(snapshot)
 	if measured < 0 {
-		c.warmupLag.Merge(lag)
+		record.warmupLag.Merge(lag)
 		return
 	}
 	runningTime := max(received.Time-previous.Time-pausedTime, 0)

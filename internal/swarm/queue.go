@@ -28,6 +28,11 @@ type event struct {
 	mode     eventMode
 }
 
+// isDroppedByPause is false for changes of a connection's state and for responses of the provider.
+func (e *event) isDroppedByPause() bool {
+	return e.mode == modeDropped || (e.mode == modeDeferred && e.run == nil && (e.kind == messagePacket || e.kind == messageHandshake))
+}
+
 type heapEntry struct {
 	time time.Duration
 	// sequence keeps events of equal time in order of insertion. It wraps.

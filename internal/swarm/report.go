@@ -10,7 +10,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/check"
 )
 
-// overloadedLagMilliseconds is the p99 lag from which a host counts as overloaded.
+// overloadedLagMilliseconds is the p99 lag, in warmup or after it, from which a host counts as overloaded.
 const overloadedLagMilliseconds = 25
 
 // State says how a host's run ended.
@@ -29,7 +29,6 @@ const (
 type Report struct {
 	WarmupSeconds float64 `json:"warmup_seconds"`
 	Usage
-	WarmupLagMilliseconds check.Percentiles `json:"warmup_lag_ms"`
 	// LagTimeline has the lag of all hosts in each interval of the report's timeline.
 	LagTimeline     []check.Percentiles `json:"lag_timeline_ms"`
 	OverloadedHosts []int               `json:"overloaded_hosts"`
@@ -38,10 +37,11 @@ type Report struct {
 	Hosts           []HostReport        `json:"hosts"`
 }
 
-// Usage is the load of one host or of all. Datagrams covers the whole run, and the other fields the measurement.
+// Usage is the load of one host or of all. Datagrams covers the whole run, and the other fields the measurement or the warmup.
 type Usage struct {
-	LagMilliseconds check.Percentiles `json:"lag_ms"`
-	EventCount      int64             `json:"events"`
+	LagMilliseconds       check.Percentiles `json:"lag_ms"`
+	WarmupLagMilliseconds check.Percentiles `json:"warmup_lag_ms"`
+	EventCount            int64             `json:"events"`
 	// CPUCores is CPU time divided by running time.
 	CPUCores float64 `json:"cpu_cores"`
 	// TabsPerCore is tab-seconds divided by CPU time.
@@ -105,7 +105,7 @@ func (r *hostRecord) summarize(index int) HostReport {
 		report.State = StateFinished
 	}
 	report.Usage = Usage{
-		LagMilliseconds: summarizeLag(r.lag), EventCount: r.lag.TotalCount(), Datagrams: r.last.Datagrams,
+		LagMilliseconds: summarizeLag(r.lag), WarmupLagMilliseconds: summarizeLag(r.warmupLag), EventCount: r.lag.TotalCount(), Datagrams: r.last.Datagrams,
 		CPUCores: computeRate(r.cpuTime.Seconds(), r.runningTime), TabsPerCore: computeRate(r.tabSeconds, r.cpuTime),
 	}
 	report.LastCheckpointSeconds, report.MaxTabs, report.Cores, report.MaxMemoryBytes = r.last.Time.Seconds(), r.maxTabCount, r.last.CoreCount, r.last.MaxMemoryBytes
@@ -118,21 +118,22 @@ func (r *hostRecord) summarize(index int) HostReport {
 
 func (c *collector) summarizeHosts() *Report {
 	report := &Report{WarmupSeconds: c.host.workload.MeasureStart.Seconds(), OverloadedHosts: []int{}, Partitions: []Period{}}
-	lag := newLagHistogram()
+	lag, warmupLag := newLagHistogram(), newLagHistogram()
 	var tabSeconds float64
 	var cpuTime time.Duration
 	for index := range c.hosts {
 		record := &c.hosts[index]
 		summary := record.summarize(index)
 		report.Hosts = append(report.Hosts, summary)
-		if summary.LagMilliseconds.P99 >= overloadedLagMilliseconds {
+		if max(summary.LagMilliseconds.P99, summary.WarmupLagMilliseconds.P99) >= overloadedLagMilliseconds {
 			report.OverloadedHosts = append(report.OverloadedHosts, index)
 		}
 		lag.Merge(record.lag)
+		warmupLag.Merge(record.warmupLag)
 		report.Datagrams.add(summary.Datagrams)
 		tabSeconds, cpuTime = tabSeconds+record.tabSeconds, cpuTime+record.cpuTime
 	}
-	report.LagMilliseconds, report.WarmupLagMilliseconds, report.EventCount = summarizeLag(lag), summarizeLag(c.warmupLag), lag.TotalCount()
+	report.LagMilliseconds, report.WarmupLagMilliseconds, report.EventCount = summarizeLag(lag), summarizeLag(warmupLag), lag.TotalCount()
 	report.CPUCores, report.TabsPerCore = computeRate(cpuTime.Seconds(), c.host.workload.Scenario.Duration), computeRate(tabSeconds, cpuTime)
 	for _, intervalLag := range c.lagTimeline {
 		report.LagTimeline = append(report.LagTimeline, summarizeLag(intervalLag))
@@ -155,7 +156,7 @@ func (r *Report) FormatSummary() string {
 	fmt.Fprintf(&text, "cpu        %.2f cores, %.0f tabs per core\n", r.CPUCores, r.TabsPerCore)
 	fmt.Fprintf(&text, "datagrams  %d sent, %d lost, %d send errors\n", r.Datagrams.Sent, r.Datagrams.Lost, r.Datagrams.SendErrors)
 	if len(r.OverloadedHosts) > 0 {
-		fmt.Fprintf(&text, "overloaded hosts %v have a p99 lag of %d ms or more, which is part of the figures below\n", r.OverloadedHosts, overloadedLagMilliseconds)
+		fmt.Fprintf(&text, "overloaded hosts %v have a p99 lag of %d ms or more, in warmup or after it, which affects the figures below\n", r.OverloadedHosts, overloadedLagMilliseconds)
 	}
 	return text.String() + "\n"
 }

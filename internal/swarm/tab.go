@@ -79,7 +79,7 @@ func (t *tab) handleEvent(e *event) {
 	case e.kind == messageCrash:
 		t.Crash()
 	case t.IsPaused():
-		if e.kind >= messageLinkOpen || (e.run != nil && e.mode == modeDeferred) {
+		if !e.isDroppedByPause() {
 			t.deferred = append(t.deferred, *e)
 		}
 	case e.run != nil:

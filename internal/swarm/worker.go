@@ -150,7 +150,8 @@ func (w *worker) readClock() time.Duration {
 
 func (w *worker) runEvent(e *event) {
 	t := &w.tabs[e.tabIndex]
-	if e.mode == modeTimer && e.time != t.timerAt {
+	// As in a scenario's pause, tabs get no messages that were due during a pause of the host.
+	if (e.mode == modeTimer && e.time != t.timerAt) || (e.time < w.resumedAt && e.isDroppedByPause()) {
 		return
 	}
 	_ = w.lag.RecordValue(min(w.now-max(e.time, w.resumedAt), maxLag).Microseconds()) // The value is in range.
