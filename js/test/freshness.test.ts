@@ -122,6 +122,17 @@ test('a sampled source stays live between samples', async () => {
   expect(server.requestTimes).toHaveLength(3);
 });
 
+test('a response whose asOf time stands still does not renew a lease, whatever the wall clock says', async () => {
+  let asOf = 1_000_000_000_000;
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf }));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } }));
+  await advance(5000);
+  expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100']);
+  asOf += 8000;
+  await advance(3000);
+  expect(states.at(-1)).toBe('live v1 100');
+});
+
 test('a lagging replica does not renew a lease', async () => {
   server.version = 5;
   const states = await watchFeed(openMesh({ mode: 'direct' }), prices);

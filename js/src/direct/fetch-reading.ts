@@ -14,6 +14,7 @@ const MAX_RETRY_AFTER_MS = 86_400_000;
 export interface DirectResult<T> {
   entry: Entry;
   data: T;
+  asOf: number | undefined;
   /** Until then no newer version can be over 5 s old. */
   lease: Deadline;
 }
@@ -34,6 +35,7 @@ export async function fetchReading<T>(client: ProviderClient, feed: FeedDefiniti
     const { version = BigInt(Date.now()), content, publishedAt } = reading;
     return {
       entry: { version, revision: 0n, content, publishedAt, record: undefined },
+      asOf: reading.asOf,
       data: await feed.decode(content),
       lease: lease.extend(computeQuietTimeMs(reading, feed.options.timing)),
     };

@@ -1,6 +1,7 @@
 import type { ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import { fetchReading, type DirectResult } from './fetch-reading.ts';
+import { LagEstimator } from './lag-estimator.ts';
 import type { ProviderError } from './provider-error.ts';
 
 const MAX_BACKOFF_MS = 60_000;
@@ -10,6 +11,7 @@ export type PollListener<T> = (outcome: DirectResult<T> | ProviderError, duratio
 /** Polls one feed at its interval, within the caps, and backs off while requests fail. */
 export class Poller<T> {
   private readonly abortController = new AbortController();
+  private readonly lagEstimator = new LagEstimator();
   private timer: ReturnType<typeof setTimeout> | undefined;
   private failure: ProviderError | undefined;
   private failureCount = 0;
@@ -53,6 +55,7 @@ export class Poller<T> {
       signal.throwIfAborted();
       startedAt = performance.now();
       outcome = await fetchReading(client, feed, signal);
+      if (outcome.asOf !== undefined) outcome.lease = outcome.lease.extend(-this.lagEstimator.measureLagMs(outcome.asOf, startedAt, performance.now()));
     } catch (error) {
       outcome = error as ProviderError;
     }
