@@ -1,0 +1,86 @@
+# The comparison with gossipsub
+
+The aim was half of gossipsub's upload and half of its largest link count, at a lower dissemination p99. **Only the link count
+is met, and not against the smallest mesh. Gossipsub is faster, and a tuned gossipsub uploads less.** All figures are simulated, with
+the protocol at c328981, on `bench/scenarios/static.yaml`; `bench/README.md` has the method. Times are from fetched to display.
+
+## Results
+
+1,000 tabs, 60 s, 2% loss. Each cell has the range over seeds 1, 3 and 4; seed 2 chose the tunings.
+
+| system | prices p50 ms | prices p99 ms | chain_state p99 ms | upload mean kbps | upload p99 kbps | links mean | links max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| fetchmesh | 297-329 | 700-766 | 1150-1747 | 76-81 | 186-214 | 31-32 | 61 |
+| baseline | 1567-1667 | 2469-3405 | 2917-4175 | 152-161 | 332-343 | 26 | 50-51 |
+| gossipsub `default` | 157-175 | 379-435 | 537-704 | 80-88 | 411-515 | 28-29 | 213-246 |
+| `d8`, best latency | 156-173 | 366-394 | 519-718 | 90-98 | 425-556 | 35-37 | 257-291 |
+| `d4-wide` | 156-174 | 440-468 | 581-744 | 48-52 | 253-317 | 20-21 | 154-184 |
+| `d2-wider`, best upload | 155-181 | 740-819 | 871-1185 | 25-27 | 144-170 | 12 | 93-115 |
+| `d4-wide`, a watcher publishes | 173-217 | 462-538 | 706-900 | 46-50 | 234-290 | 20-21 | 154-184 |
+
+5,000 tabs, 30 s, seed 1, one run each:
+
+| system | prices p50 / p99 | chain_state p99 | within 5 s | upload mean / p99 | links mean / max |
+| --- | --- | --- | --- | --- | --- |
+| fetchmesh | 414 / 859 | 2013 | 99.82% | 74 / 175 | 35 / 61 |
+| baseline | 2155 / 3077 | 5095 | 83.86% | 159 / 333 | 32 / 57 |
+| gossipsub `default` | 266 / 509 | 855 | 100% | 97 / 562 | 36 / 410 |
+| `d4-wide` | 272 / 568 | 906 | 100% | 54 / 304 | 25 / 297 |
+| `d2-wider` | 433 / 1106 | 1598 | 100% | 26 / 159 | 13 / 146 |
+| `d4-wide`, a watcher publishes | 348 / 622 | 990 | 100% | 53 / 296 | 25 / 297 |
+
+Without loss, at 1,000 tabs and seed 1, the p99 of prices falls from 700 to 617 ms for fetchmesh, from 427 to 410 for `default` and from
+815 to 758 for `d2-wider`. So the model of retransmission does not decide the ranking.
+
+- **Gossipsub wins on latency.** Every tab has its own links for each topic, so no hop goes to a root or a relay, and a lost copy is
+  covered by another. `d4-wide` beats fetchmesh on p50, p99 and mean upload at once, even when a watcher publishes.
+- **Tuned gossipsub wins on mean upload**, by a factor of 1.4 to 3. Of fetchmesh's 74 kbps at 5,000 tabs, 24 are its messages, 25 are the
+  keepalives of 35 links, and the other 25 are packet headers, transport acknowledgements, connection setup and requests.
+- **fetchmesh wins on the busiest tabs.** Gossipsub's links and upload grow with a tab's feeds. Its defaults reach 410 links, where a page
+  can open 500, and at 1,000 tabs and seed 1 they saturate an uplink: the queue's p99 is 19 s, against 0.1 s. Other copies hide that from the displays,
+  until such a tab is the publisher: `d8` with a watcher publishing has a p99 of 8 s for prices.
+- Gossipsub gets its publisher and its discovery for nothing, stores nothing and proves no freshness. Churn was not compared.
+- **Against the baseline** the aim of a third is met. From publish to display, the p99 of prices is 989-1018 ms against 5319-7479 ms.
+  The baseline also pays 2.4 to 2.5 requests per update at 1,000 tabs and 4.3 at 5,000, against 1.1.
+- **Polling** at 150,000 tabs sends 281,000 requests a second even if every tab knows every publish time: 910 per update, 98.2% of them
+  throttled. At the shortest interval it sends 804,000, 99.4% throttled. At 5,000 tabs, 45% and 81% are already throttled.
+
+## Tunings tried
+
+1,000 tabs, 30 s, seed 2, a free publisher, one run each. Latency is over all feeds.
+
+| tuning | D / Dhi | heartbeat | p99 ms | within 5 s | upload mean / p99 | links max |
+| --- | --- | --- | --- | --- | --- | --- |
+| `default` | 6 / 12 | 1 s | 411 | 100% | 80 / 372 | 265 |
+| `d10` | 10 / 20 | 1 s | 380 | 100% | 108 / 490 | 352 |
+| `d8` | 8 / 16 | 1 s | 382 | 100% | 89 / 394 | 310 |
+| `d6` | 6 / 12 | 1 s | 414 | 100% | 69 / 306 | 265 |
+| `d6-narrow` | 6 / 7 | 1 s | 438 | 100% | 64 / 279 | 265 |
+| `d4-wide` | 4 / 12 | 1 s | 453 | 100% | 48 / 218 | 199 |
+| `d4` | 4 / 6 | 1 s | 521 | 100% | 45 / 200 | 199 |
+| `d4-fast` | 4 / 6 | 250 ms | 522 | 100% | 46 / 202 | 199 |
+| `d3-wide` | 3 / 8 | 1 s | 556 | 100% | 36 / 168 | 164 |
+| `d3` | 3 / 4 | 1 s | 783 | 99.97% | 33 / 145 | 164 |
+| `d3-fast` | 3 / 4 | 250 ms | 731 | 99.99% | 34 / 160 | 164 |
+| `d2-wider` | 2 / 12 | 1 s | 765 | 100% | 25 / 123 | 120 |
+| `d2-wide` | 2 / 6 | 1 s | 887 | 99.92% | 25 / 123 | 120 |
+| `d2-wide-fast` | 2 / 6 | 250 ms | 773 | 99.90% | 26 / 127 | 120 |
+| `d2` | 2 / 3 | 1 s | 5243 | 98.94% | 23 / 110 | 120 |
+
+Compact ids and a shorter gossip history together save 11 kbps (`default` against `d6`). `d8` was kept for latency, because `d10` gains
+2 ms for 19 kbps. `d2-wider` was kept for upload, because `d2` saves 2 kbps and delivers 1% late or never. Peer scoring and other
+discovery policies were not tried.
+
+## The harness
+
+An in-memory host implements the dozen methods that gossipsub calls. go-libp2p's mocknet was not tried: it limits each link and not
+a host's uplink, and has no loss. In virtual time, 1,000 tabs take 25 to 100 s of one core per measured minute, whatever else the machine runs.
+As a check of the shared workload, both sides count the same 15,403 updates at seed 1.
+
+## Wrong guesses and failures
+
+- I expected retransmission on reliable channels to decide gossipsub's tail. It adds 17 ms to the defaults, which send redundant copies.
+- I expected a tight Dhi to be the way to save upload. It saves 2 to 3 kbps at D 2 to 4, and costs 70 ms to 4.5 s of p99. A small D with a wide Dhi is better.
+- A faster heartbeat gained nothing at D 4, and about 100 ms at D 2.
+- The first comparison ran a protocol that collapsed under congestion at 1,000 tabs: a p99 of 30 s at 520 kbps, in 8 minutes of real time.
+  e141b98 fixed that, and `compare` has had a timeout since.
