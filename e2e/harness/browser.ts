@@ -41,6 +41,8 @@ export async function launchChromium(scope: Scope, options: ChromiumOptions = {}
   const browser = await puppeteer.launch({
     executablePath: chromiumPath,
     userDataDir: options.profileDirectory ?? createTemporaryDirectory(),
+    // A killed Chromium leaves its temporary files behind.
+    env: { ...process.env, TMPDIR: createTemporaryDirectory() },
     ignoreDefaultArgs: [
       '--disable-background-timer-throttling',
       '--disable-backgrounding-occluded-windows',
