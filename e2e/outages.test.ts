@@ -1,6 +1,6 @@
 // Failures of the tracker and of the provider.
 import assert from 'node:assert/strict';
-import { test } from 'node:test';
+import { test, type TestContext } from 'node:test';
 import { ANVIL_CHAIN_ID, buildEthereumSources, startAnvil } from './harness/anvil.ts';
 import { launchChromium } from './harness/browser.ts';
 import { assertMonotonicVersions, assertSafety, waitForAgreement, waitForLinks, waitForSharedValue, waitForStatus, waitForUpdates } from './harness/checks.ts';
@@ -11,6 +11,13 @@ import { waitUntil } from './harness/wait.ts';
 
 const KEY = 'mock/0';
 
+function assertMessageRate(context: TestContext, messageCount: number, startTime: number, peerCount: number, maxPerPeerSecond: number): void {
+  const elapsedSeconds = (Date.now() - startTime) / 1000;
+  const summary = `${peerCount} peers sent the tracker ${messageCount} messages in ${elapsedSeconds} s`;
+  context.diagnostic(summary);
+  assert.ok(messageCount < maxPerPeerSecond * peerCount * elapsedSeconds, summary);
+}
+
 test('a tracker outage', async (context) => {
   const tracker = await startNpmTracker(context);
   const { deployment, gateway } = await startMockDeployment(context, { trackerUrl: tracker.url });
@@ -18,6 +25,13 @@ test('a tracker outage', async (context) => {
   const members = [...deployment.startNativePeers(4), await deployment.openTab(browser)];
   await waitForLinks(members);
   await waitForUpdates(members, KEY, 1);
+
+  await context.test('follows a time in which the settled mesh sends the tracker almost nothing', async (subtest) => {
+    const [startTime, messageCount] = [Date.now(), tracker.messages.length];
+    await waitForUpdates(members, KEY, 3);
+    assertMessageRate(subtest, tracker.messages.length - messageCount, startTime, members.length, 0.5);
+  });
+
   tracker.stop();
   const newcomer = await deployment.openTab(await launchChromium(context));
 
@@ -35,9 +49,7 @@ test('a tracker outage', async (context) => {
     const { messages } = await startNpmTracker(subtest, tracker.port);
     const startTime = Date.now();
     await waitForSharedValue(newcomer, KEY);
-    const messagesPerPeerSecond = (1000 * messages.length) / (Date.now() - startTime) / (members.length + 1);
-    subtest.diagnostic(`${messages.length} messages in ${Date.now() - startTime} ms`);
-    assert.ok(messagesPerPeerSecond < 2, `each peer sent ${messagesPerPeerSecond} messages a second`);
+    assertMessageRate(subtest, messages.length, startTime, members.length + 1, 2);
     await assertSafety(deployment.listRunningPeers());
   });
 });
