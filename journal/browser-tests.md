@@ -1,0 +1,40 @@
+# Testing in real browsers
+
+**Problem.** The simulator runs the same core, but cannot show what browsers do: throttling, the back-forward cache, the connection limit, ICE, CORS. These tests
+must be able to fail for the reason in their name, and must run on 2 cores.
+
+## Choices
+
+| question | chosen | alternatives |
+| --- | --- | --- |
+| driver | puppeteer-core | Playwright needs its own patched Firefox; Puppeteer drives the system's. Playwright was not tried. |
+| network | a namespace with one veth pair and a default route; a user namespace without root | Loopback alone needs a Chromium flag and a microphone permission, which users do not have. |
+| who paid | a reverse proxy that reads a peer's name from the URL | Peers' own `fetched` events would check the product against itself. |
+| a winner's crash | the proxy withholds a paid response, then the peer's process gets SIGKILL | Killing the last winner hits a peer that has already announced. |
+| offline, slow uplink | DevTools network emulation, which also applies to WebRTC when it is set before the connections exist | Taking the interface down would cut every peer in the namespace. |
+| traffic capture | wrappers around `RTCDataChannel` in the page and the Worker, with the public content as a positive control | A packet capture sees only DTLS, so it would always pass. |
+| STUN | host candidates removed from each remote description | A real NAT needs nested namespaces and netfilter. It remains untested. |
+| another wire protocol | a second WebAssembly build with `go build -overlay` | Two copies of one build would test nothing. |
+
+## Figures
+
+Real sockets on one shared machine, no added latency. Requests per update in the baseline test (10 peers, 2 feeds, about 16 updates):
+
+| election | mock | anvil |
+| --- | --- | --- |
+| open, 0.7 winners, 2 s step (3 runs) | 0.71 to 0.83, because versions were skipped | 0.88 to 1.29 |
+| open, 1 winner, 0.5 s step (3 runs) | 1.38 to 1.69 | 1.13 to 1.63 |
+| shortlist (1 run) | 1.00 | 1.25 |
+
+- 622 connections in 121 joins took 75 s, which the creation limit of 80 in 10 s sets. The page still joined afterwards.
+- Under a 429 without CORS headers, 4 tabs sent 4 requests in 12 s; polling alone they would send 24.
+- Four copies of 250 KB over a 1 Mbps uplink took 10 to 20 s in five runs, against a floor of 8 s.
+- All files, three at a time and pinned to 2 cores, took 215 s, of which 60 s was one timeout.
+
+## What the tests found
+
+- **Duplicate winners silenced a healthy feed.** In a cold start the open election chose 7 to 11 winners at once. Their responses counted as evidence of a feed that had
+  stopped changing, and it backed off for up to 240 s. Our first guess was anvil's timestamp of 1 in an `eth_call` on block 0, which showed in the same failure; peers
+  recovered from that timestamp when it was tried alone. The first fix left a narrower case, which only the demo's 12 feeds hit, in two of three starts.
+- **A release with another wire protocol never got a value.** Its first tabs shared a tracker swarm with the old mesh, could not link to it, counted as a small island, and
+  did not pay. The swarm's info hash now covers the protocol version.
