@@ -42,6 +42,7 @@ test-js: build-package
 test-e2e: build-demo $(E2E_PACKAGES)
 	e2e/install-chromium.sh
 	cd e2e && npm test
+	npm run test:browser
 
 # It needs the npm registry, and enters the network namespace by itself.
 test-install: build $(E2E_PACKAGES)

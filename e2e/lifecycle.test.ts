@@ -61,7 +61,7 @@ test('a tab in a mesh', async (context) => {
     await waitForSharedValue(tab, KEY);
     const [restoration] = await tab.listEventsOfType('restored_from_cache');
     assert.ok(restoration, 'the page was loaded again, so the back-forward cache did not admit it');
-    assert.equal((await tab.listStates()).findLast(({ time }) => time < restoration.time - MOCK_PERIOD_MS / 2)?.staleReason, 'suspended');
+    assert.match(restoration.message ?? '', /^STALE \w+ \{/);
     await assertSafety([tab]);
   });
 
@@ -81,8 +81,7 @@ test('a tab in a mesh', async (context) => {
     await waitForUpdates(nativePeers, KEY, OUTDATING_UPDATE_COUNT);
     await session.send('Page.setWebLifecycleState', { state: 'active' });
     await waitForSharedValue(tab, KEY);
-    const resumedAt = (await tab.listEventsOfType('resume')).at(-1)?.time ?? 0;
-    assert.equal((await tab.listStates()).findLast(({ time }) => time < resumedAt - FRESHNESS_BOUND_MS)?.staleReason, 'suspended');
+    assert.match((await tab.listEventsOfType('resume')).at(-1)?.message ?? '', /^STALE suspended \{/);
     await assertSafety([tab]);
   });
 

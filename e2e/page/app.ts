@@ -26,6 +26,11 @@ function recordEvent(event: MeshEvent): void {
   });
 }
 
+// These listeners precede those of the mesh, so they see the text that the page had while it was suspended.
+const recordPageText = (type: string): number => events.push({ time: Date.now(), type, message: document.body.textContent.trim() });
+document.addEventListener('resume', () => recordPageText('resume'));
+addEventListener('pageshow', ({ persisted }) => persisted && recordPageText('restored_from_cache'));
+
 const mesh = createMesh({ ...config.options, onEvent: recordEvent });
 for (const source of config.sources) {
   const row = document.body.appendChild(document.createElement('p'));
@@ -37,8 +42,6 @@ for (const source of config.sources) {
     row.textContent = `${status.toUpperCase()} ${staleReason ?? ''} ${content ?? ''}`;
   });
 }
-for (const type of ['freeze', 'resume']) document.addEventListener(type, () => events.push({ time: Date.now(), type }));
-addEventListener('pageshow', ({ persisted }) => persisted && events.push({ time: Date.now(), type: 'restored_from_cache' }));
 addEventListener('error', ({ message }) => events.push({ time: Date.now(), type: 'uncaught', message }));
 addEventListener('unhandledrejection', ({ reason }) => events.push({ time: Date.now(), type: 'uncaught', message: String(reason) }));
 globalThis.probe = { mesh, states, events, config, createMesh };
