@@ -18,6 +18,10 @@ const maxLag = 10 * time.Minute
 // newLagHistogram returns a histogram of microseconds.
 func newLagHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, maxLag.Microseconds(), 2) }
 
+func recordLag(histogram *hdrhistogram.Histogram, lag time.Duration) {
+	_ = histogram.RecordValue(min(max(lag, 0), maxLag).Microseconds()) // The value is in range.
+}
+
 // checkpoint is a host's heartbeat, with its results since the previous one. It travels as gob.
 type checkpoint struct {
 	RunID uint64
@@ -32,8 +36,9 @@ type checkpoint struct {
 	Updates          []check.VersionKey
 	HolderCrashCount int
 	Outages          []outage
-	// LagCounts is the hdrhistogram.Snapshot.Counts of a newLagHistogram.
+	// LagCounts is the hdrhistogram.Snapshot.Counts of lag, which stays on the host.
 	LagCounts []int64
+	lag       *hdrhistogram.Histogram
 
 	// These fields count from the start of the process.
 	Datagrams      Datagrams

@@ -52,7 +52,7 @@ type Options struct {
 func DefaultOptions() Options {
 	return Options{
 		Config: core.DefaultConfig(), Hosts: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}, WorkerCount: 1,
-		DatagramBytes: 1400, BatchInterval: 10 * time.Millisecond, MaxArrivalRate: 3000, ResultTimeout: 20 * time.Second,
+		DatagramBytes: 1400, BatchInterval: 10 * time.Millisecond, MaxArrivalRate: 1000, ResultTimeout: 20 * time.Second,
 	}
 }
 

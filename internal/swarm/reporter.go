@@ -99,6 +99,9 @@ func (h *host) fillCheckpoint(c *checkpoint, isWorkerDone []bool) bool {
 		}
 	}
 	lag := newLagHistogram()
+	for _, timerLag := range h.timerLags.drain() {
+		recordLag(lag, timerLag)
+	}
 	for index, w := range h.workers {
 		if isWorkerDone[index] {
 			continue
@@ -112,7 +115,7 @@ func (h *host) fillCheckpoint(c *checkpoint, isWorkerDone []bool) bool {
 			return false
 		}
 	}
-	c.LagCounts, c.Updates = lag.Export().Counts, h.harness.Observer.TakeUpdates()
+	c.lag, c.LagCounts, c.Updates = lag, lag.Export().Counts, h.harness.Observer.TakeUpdates()
 	if h.controller != nil {
 		c.HolderCrashCount = int(h.controller.holderCrashCount.Swap(0))
 	}
@@ -160,10 +163,10 @@ type progressLog struct {
 }
 
 func (p *progressLog) addCheckpoint(c *checkpoint) {
+	p.lag.Merge(c.lag)
 	tabCount := 0
 	for _, result := range c.Workers {
 		tabCount += result.TabCount
-		p.lag.Merge(result.lag)
 		for kind, count := range result.Partial.ViolationCounts {
 			if count > 0 {
 				sample := result.Partial.Samples[kind][0]

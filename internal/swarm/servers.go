@@ -65,9 +65,13 @@ func (h *host) newTracker() *tracker.Server {
 }
 
 // superviseTracker samples the tracker's connections, and replaces it with nil during each signaling_outage.
+// Its timer also measures the lag of dedicated servers.
 func (h *host) superviseTracker(signaling *atomic.Pointer[tracker.Server], results *collector) {
-	for h.sleep(trackerSampleInterval) {
-		now := h.clock.getTime()
+	for now := h.clock.getTime(); h.sleep(trackerSampleInterval); {
+		dueAt := now + trackerSampleInterval
+		if now = h.clock.getTime(); h.options.HasDedicatedServers {
+			h.timerLags.add(now - dueAt)
+		}
 		switch current, isInOutage := signaling.Load(), h.isActive(scenario.EventSignalingOutage, now); {
 		case current == nil && !isInOutage:
 			signaling.Store(h.newTracker())

@@ -48,6 +48,8 @@ type host struct {
 	transport  *transport
 	workers    []*worker
 	controller *controller
+	// timerLags has the lag of a periodic timer on a host with no workers.
+	timerLags inbox[time.Duration]
 
 	serverAddress string
 	httpClient    *http.Client

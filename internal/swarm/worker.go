@@ -154,7 +154,7 @@ func (w *worker) runEvent(e *event) {
 	if (e.mode == modeTimer && e.time != t.timerAt) || (e.time < w.resumedAt && e.isDroppedByPause()) {
 		return
 	}
-	_ = w.lag.RecordValue(min(w.now-max(e.time, w.resumedAt), maxLag).Microseconds()) // The value is in range.
+	recordLag(w.lag, w.now-max(e.time, w.resumedAt))
 	if e.mode == modeDetached {
 		e.run()
 		return
