@@ -74,6 +74,9 @@ func (p *Peer) pumpBulk() {
 	}
 	t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool {
 		l := b.link
+		if l.bulkInFlight == 0 && p.now-l.bulkAckedAt > tickInterval {
+			l.bulkWindow = initialLinkWindow
+		}
 		count := max(1, (b.size()+fragmentBytes-1)/fragmentBytes)
 		for b.nextIndex < count && hasRoom() && l.health == healthGood &&
 			l.bulkInFlight < max(l.bulkWindow, initialLinkWindow) && len(t.unacknowledged) < maxUnacknowledged {
@@ -103,11 +106,9 @@ func (b *bulkTransfer) buildFragment(count int) message {
 }
 
 // growBulkWindow follows the slow start of the link's own congestion window, so that fragments do not wait in it.
-func (c *channel) growBulkWindow() {
+func (c *channel) growBulkWindow(now Time) {
 	c.bulkWindow = min(max(c.bulkWindow, initialLinkWindow)+1, maxLinkWindow)
-	if c.bulkInFlight == 0 {
-		c.bulkWindow = initialLinkWindow
-	}
+	c.bulkAckedAt = now
 }
 
 func (p *Peer) handleFragment(l *link, r *reader) {

@@ -276,6 +276,9 @@ func (p *Peer) sendReport(f *feed, last *report) {
 	last.observation.encode(&w, p.now)
 	w.putDescriptor(f.descriptor)
 	p.sendToRoot(f, msgPublish, w.bytes, last.encoded)
+	if len(last.encoded) > maxBodyBytes && p.options.Config.Election != ElectionOpen {
+		p.sendClaim(f, claimUpload)
+	}
 	if own := f.membership; p.options.Config.Delivery == DeliveryStandingPull && (own.isPopular || last.isRepeated) {
 		for _, replica := range own.replicas {
 			p.sendToPeer(address{replica, replica}, msgPublish, f.id, w.bytes, last.encoded)

@@ -14,8 +14,9 @@ const (
 	initialWindow = 30_000.0
 	minWindow     = 8_000.0
 	maxWindow     = 400_000.0
-	// targetQueueDelay is the queueing under which a full window grows; over three times that, it shrinks.
-	targetQueueDelay = 50 * time.Millisecond
+	// targetQueueDelay is the queueing under which a full window grows; over four times that, it shrinks.
+	targetQueueDelay = 25 * time.Millisecond
+	windowInterval   = 160 * time.Millisecond
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 
@@ -142,14 +143,25 @@ func (t *transport) isUpdatePending(l *link, feed FeedID) bool {
 		(l.bulkInFlight > 0 && l.bulkFeed == feed)
 }
 
-// adaptWindow follows one acknowledgement's round trip, if the window is what limits the rate.
-func (t *transport) adaptWindow(l *link, packetBytes int, roundTrip time.Duration) {
+// adaptWindow takes in one acknowledgement's queueing delay. While the window
+// limits the rate, it follows the lowest delay of each interval: a queue in the
+// uplink delays every packet, and one link's congestion window only some.
+func (t *transport) adaptWindow(now Time, packetBytes int, delay time.Duration) {
 	if len(t.control)+len(t.updates) == 0 && (len(t.bulk) == 0 || float64(t.inFlightBytes+packetBytes) < bulkShare*t.window) {
 		return
 	}
-	if delay := roundTrip - l.clockRoundTrip; delay < targetQueueDelay {
-		t.window = min(maxWindow, t.window+float64(packetBytes)/2)
-	} else if delay > 3*targetQueueDelay {
-		t.window = max(minWindow, t.window-float64(packetBytes)/8)
+	switch elapsed := now - t.intervalStart; {
+	case elapsed > 2*windowInterval:
+		// The first packets of a burst found an empty queue.
+		t.intervalStart, t.lowestDelay = now, -1
+	case elapsed > windowInterval:
+		if t.lowestDelay >= 0 && t.lowestDelay < targetQueueDelay {
+			t.window = min(maxWindow, t.window*1.4)
+		} else if t.lowestDelay > 4*targetQueueDelay {
+			t.window = max(minWindow, t.window*0.85)
+		}
+		t.intervalStart, t.lowestDelay = now, max(delay, 0)
+	default:
+		t.lowestDelay = min(t.lowestDelay, max(delay, 0))
 	}
 }

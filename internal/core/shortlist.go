@@ -17,6 +17,7 @@ const (
 	fallbackStep = 500 * time.Millisecond
 	// reissueCutoff is the time before the due time after which a round's ranking stays as it is.
 	reissueCutoff  = 600 * time.Millisecond
+	uploadHold     = 2500 * time.Millisecond
 	defaultTransit = 300 * time.Millisecond
 )
 
@@ -29,6 +30,8 @@ const (
 	claimAsk
 	claimProgress
 	claimResign
+	// claimUpload says that a result of several packets is on its way.
+	claimUpload
 )
 
 // roundKind is what the root tells a member.
@@ -274,10 +277,14 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 		p.feeds.hasIdle = true
 		return
 	}
-	if kind == claimProgress {
+	if kind == claimProgress || kind == claimUpload {
+		hold := progressInterval + progressDelay + holdMargin
+		if kind == claimUpload {
+			hold = uploadHold
+		}
 		if roundID == root.roundID || !root.isCertain {
 			root.fetcher = m.origin.peer
-			root.holdUntil = max(root.holdUntil, p.now+progressInterval+progressDelay+holdMargin)
+			root.holdUntil = max(root.holdUntil, p.now+hold)
 		}
 		return
 	}

@@ -52,6 +52,7 @@ type channel struct {
 	// remoteDelay is the uplink delay in the neighbor's last acknowledgement.
 	remoteDelay time.Duration
 
+	bulkAckedAt                  Time
 	bulkFeed                     FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow     uint16
 	helloCount, remoteHelloCount uint32
@@ -85,6 +86,8 @@ type transport struct {
 	control, updates []queuedMessage
 	inFlightBytes    int
 	window           float64
+	intervalStart    Time
+	lowestDelay      time.Duration // Negative in the first interval of a burst.
 	congestedAt      Time
 	assemblyBytes    int
 }
@@ -274,10 +277,10 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 		sentAt = packet.sentAt
 	}
 	if packet.isBulk {
-		l.growBulkWindow()
+		l.growBulkWindow(p.now)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		t.adaptWindow(l, packet.getWireBytes(), p.now-sentAt)
+		t.adaptWindow(p.now, packet.getWireBytes(), p.now-sentAt-l.clockRoundTrip)
 		p.sampleRoundTrip(l, &packet, sentAt, stamp, remoteDelay)
 		p.completeLink(l)
 	}

@@ -9,9 +9,10 @@ const (
 	// handoverInterval keeps the former parent while the new one starts to deliver.
 	handoverInterval = 1500 * time.Millisecond
 	// weightReportDelay batches the changes of a subtree's size.
-	weightReportDelay  = 1000 * time.Millisecond
-	parentHoldInterval = 6 * time.Second
-	maxWeight          = 1 << 24
+	weightReportDelay    = 1000 * time.Millisecond
+	parentHoldInterval   = 6 * time.Second
+	maxLargeProgressBits = 6
+	maxWeight            = 1 << 24
 )
 
 // child is a neighbor that subscribed through this peer.
@@ -58,7 +59,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link.state == linkClosed })
 	var best *link
 	if !p.isBuyingAlone(f) {
-		best = p.selectNextHop(uint64(f.id), 0)
+		best = p.selectParent(f)
 		if best != f.parent && p.mayKeepParent(f) {
 			best = f.parent
 		}
@@ -81,6 +82,25 @@ func (p *Peer) reviewFeed(f *feed) {
 	if f.backup != nil {
 		p.scheduleReview(f, f.backupUntil)
 	}
+}
+
+// selectParent returns the neighbor closest to f. For content of several packets
+// it passes over those that are very much closer: they would otherwise serve
+// nearly all their neighbors, one copy after another.
+func (p *Peer) selectParent(f *feed) *link {
+	key := uint64(f.id)
+	closest := p.selectNextHop(key, 0)
+	if closest == nil || f.record == nil || len(f.record.Encoded) <= maxBodyBytes || p.role != roleRouter {
+		return closest
+	}
+	best, distance := closest, uint64(p.id)^key
+	floor := distance >> maxLargeProgressBits
+	for _, r := range p.table.routers {
+		if d := uint64(r.peer) ^ key; d < distance && d >= floor && !r.isAvoided && d < (uint64(p.id)^key)/2 {
+			best, distance = r.link, d
+		}
+	}
+	return best
 }
 
 // mayKeepParent reports whether f stays with a working parent for now, although a

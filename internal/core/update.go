@@ -165,7 +165,8 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	case isLater:
 		n.leaseAt = max(n.leaseAt, f.notice.leaseAt)
 		f.proof, f.notice = record, n
-	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil):
+	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil || f.notice.dueAt == 0):
+		f.notice.leaseAt = max(f.notice.leaseAt, n.leaseAt)
 		f.notice.dueAt, f.notice.failure, f.notice.callLevel = n.dueAt, n.failure, n.callLevel
 	default:
 		return
