@@ -89,9 +89,9 @@ func (o *Observer) ListHolders(feed int, number uint64) []int {
 	return nil
 }
 
-func (v *version) addHolder(tab int) {
+func (v *version) addHolder(now int64, tab int) {
 	if !slices.Contains(v.holders, tab) {
-		v.holders = append(v.holders, tab)
+		v.holders, v.heldSince = append(v.holders, tab), append(v.heldSince, now)
 	}
 }
 
@@ -117,7 +117,7 @@ func (o *Observer) observeDurability(now int64, event *Event) {
 		d.partitionTimes = append(d.partitionTimes, now)
 	case KindHeld:
 		if v := o.getFeed(event.Feed).getVersion(event.Version); v != nil {
-			v.addHolder(event.Tab)
+			v.addHolder(now, event.Tab)
 		}
 	case KindSaved:
 		o.observeSaved(now, event)
@@ -137,7 +137,7 @@ func (o *Observer) observeSaved(now int64, event *Event) {
 		return
 	}
 	for _, holder := range event.Holders {
-		v.addHolder(holder)
+		v.addHolder(now, holder)
 	}
 	event.Holders = slices.Clone(v.holders)
 	if v.savedAt != never {
@@ -192,7 +192,11 @@ func (o *Observer) findProbeConditions(now int64, proberTab int, p probe) *Probe
 		}
 	}
 	span := interval{p.startedAt, min(now, p.startedAt+conditions.TimeLimitMicroseconds)}
-	for _, tab := range o.ListHolders(p.feed, p.version) {
+	for index, tab := range o.ListHolders(p.feed, p.version) {
+		// A tab that got its copy during the probe was not a holder throughout.
+		if o.getFeed(p.feed).getVersion(p.version).heldSince[index] > span.from {
+			continue
+		}
 		if isSeparated != nil && isSeparated(proberTab, tab, time.Duration(span.from)*time.Microsecond, time.Duration(span.until)*time.Microsecond) {
 			continue
 		}

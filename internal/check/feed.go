@@ -25,8 +25,9 @@ type version struct {
 	// servedAt is the provider's first response with the content, or never.
 	servedAt int64
 	// savedAt is the first report that the version is saved, or never.
-	savedAt int64
-	holders []int
+	savedAt   int64
+	holders   []int
+	heldSince []int64 // When each of holders stored the version.
 }
 
 type request struct {

@@ -8,7 +8,7 @@ import (
 
 const (
 	clockSampleCount = 9
-	// robustSampleCount sources are enough for the median to be trusted over the highest samples.
+	// robustSampleCount sources are enough to disregard the two highest samples.
 	robustSampleCount = 7
 	// independentSourceCount neighbors must report a provider's clock before a new tab shows a value as live.
 	independentSourceCount = 3
@@ -93,7 +93,7 @@ func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime 
 	slices.Sort(offsets[:c.count])
 	switch c.median = offsets[c.count/2]; {
 	case c.sourceCount >= robustSampleCount:
-		c.safe = c.median
+		c.safe = offsets[c.count*2/3]
 	case c.count >= robustSampleCount:
 		c.safe = offsets[c.count-2]
 	case c.count > independentSourceCount:

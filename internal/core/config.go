@@ -17,11 +17,13 @@ type Election uint8
 
 // The elections; journal/election.md compares them.
 const (
-	// ElectionOpen lets every watcher whose ticket is under a threshold pay.
+	// ElectionOpen lets every watcher whose ticket is under a threshold pay. It
+	// needs no registration but costs about four times as much; use it only for comparisons.
 	ElectionOpen Election = iota
 	// ElectionShortlist ranks a few registered watchers by their tickets.
 	ElectionShortlist
-	// ElectionClaims collects new claims ahead of every due time.
+	// ElectionClaims collects new claims ahead of every due time. It spreads the
+	// requests over more tabs, but has fewer fallbacks and cold connections; use it only for comparisons.
 	ElectionClaims
 )
 
@@ -31,6 +33,7 @@ type Delivery uint8
 // The deliveries; journal/delivery.md compares them.
 const (
 	// DeliveryAnnouncePull stores on the holders, then announces, and each peer pulls by hash.
+	// No version is displayed before it is stored, but delivery takes over three times as long.
 	DeliveryAnnouncePull Delivery = iota
 	// DeliveryStandingPull sends the content with its announcement.
 	DeliveryStandingPull
@@ -53,8 +56,8 @@ type Config struct {
 // DefaultConfig returns the parameters with which the promises are tested.
 func DefaultConfig() Config {
 	return Config{
-		Election:      ElectionOpen,
-		Delivery:      DeliveryAnnouncePull,
+		Election:      ElectionShortlist,
+		Delivery:      DeliveryStandingPull,
 		MaxLinkCount:  64,
 		Retention:     10 * time.Minute,
 		RequestBudget: 1.43,

@@ -12,6 +12,7 @@ const (
 	// emptySlotInterval is the time between searches of a slot that had no router.
 	emptySlotInterval = 90 * time.Second
 	findSelfInterval  = 60 * time.Second
+	searchesPerRouter = 5
 	maxFoundPeers     = 8
 	// prefixExact in a find asks for the closest router, not the first one in a region.
 	prefixExact = 64
@@ -33,11 +34,14 @@ type search struct {
 type discovery struct {
 	searches     []search
 	hasFoundSelf bool
-	findSelfAt   Time
+	// The first answer had foundCount routers within foundDistance.
+	foundCount    int
+	foundDistance uint64
+	nearChangedAt Time
+	findSelfAt    Time
 	// askNearAt is when to ask the nearest routers for theirs, or zero.
 	askNearAt   Time
 	askedNearAt Time
-	foundSelfAt Time
 	// lostAt holds the last times at which a link became unresponsive, latest first.
 	lostAt      [3]Time
 	nearLostAt  Time
@@ -120,8 +124,12 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 	slices.Reverse(path)
 	peers = slices.DeleteFunc(append(peers, responder), func(peer PeerID) bool { return peer == p.id || peer == 0 })
 	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
-	hasMatch := false
+	hasMatch, isSettled := false, true
 	for _, peer := range peers {
+		if p.links.getUsable(peer) == nil && p.findUnreachable(peer) == nil {
+			value, _ := p.rateNeed(peer)
+			isSettled = isSettled && value != needEssential
+		}
 		hasMatch = hasMatch || bits.LeadingZeros64(uint64(peer)^key) >= prefixBits
 		if peer == responder {
 			p.considerPeer(peer, path)
@@ -132,10 +140,21 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 	switch {
 	case m.feed != 0:
 		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.id)^key })
-		p.handleRootProbe(m.feed, isClosest, r.getUvarint())
+		// An answer from anyone but a runner-up only shows that the lookup met a gap.
+		isRunnerUp := slices.ContainsFunc(p.listClosest(key, HolderCount), func(r router) bool { return r.peer == responder })
+		if isRunnerUp || !isClosest {
+			p.handleRootProbe(m.feed, isClosest, r.getUvarint())
+		}
 	case prefixBits == prefixExact && key == uint64(p.id):
-		p.table.hasFoundSelf, p.table.foundSelfAt = true, p.now
-		p.table.findSelfAt = p.now + p.addJitter(findSelfInterval)
+		if !p.table.hasFoundSelf && len(peers) > 0 {
+			// Later answers do not move the goal, or a growing mesh would outrun its newcomers.
+			p.table.hasFoundSelf, p.table.foundCount = true, min(len(peers), HolderCount)
+			p.table.foundDistance = p.distanceTo(peers[p.table.foundCount-1])
+		}
+		// Routers that join at the same time miss each other, so the lookup repeats until it finds nobody new.
+		if p.table.findSelfAt = p.now + p.addJitter(findTimeout*3/2); isSettled && p.role == roleRouter {
+			p.table.findSelfAt = p.now + p.addJitter(min(findSelfInterval, max(p.now-p.table.nearChangedAt, findTimeout)))
+		}
 	case prefixBits < prefixExact && !hasMatch:
 		s := p.getSearch(p.getSlot(PeerID(key)))
 		s.isEmpty, s.retryAt = true, p.now+min(findTimeout<<min(2*s.attemptCount, 8), p.addJitter(emptySlotInterval))
@@ -170,24 +189,45 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	}
 	t.searches = slices.DeleteFunc(t.searches, func(s search) bool { return isReady[s.slot] })
 	slices.Sort(distances)
-	isComplete = len(distances) > 0 && len(t.routers) > 0 && distances[0] == p.distanceTo(t.routers[0].peer)
+	// Some of the nearest may be unreachable or gone.
+	foundBucket := getBucket(t.foundDistance)
+	isComplete = len(t.routers) >= max(1, t.foundCount-1) &&
+		(getBucket(p.distanceTo(t.routers[0].peer)) >= foundBucket || p.now-p.join.joinedAt > connectTimeout)
 	soughtCount := leafSlotCount
 	if p.role != roleLeaf {
 		if len(distances) < nearCount || !t.hasFoundSelf {
-			return isComplete && len(distances) == len(t.routers)
+			soughtCount = 0
+			if p.role == roleJoining && t.hasFoundSelf {
+				soughtCount = foundBucket * slotsPerBucket
+			}
+		} else {
+			soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket
 		}
-		soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket
+	}
+	allowance := searchesPerRouter*(len(t.routers)+3) - p.links.setupCount
+	for _, s := range t.searches {
+		if !s.isEmpty && !isFilled[s.slot] && (p.role != roleJoining || !isFilled[s.slot^1]) && p.now < s.retryAt {
+			allowance--
+		}
 	}
 	for slot := range soughtCount {
 		isBucketReady := isReady[slot] || isReady[slot^1]
 		if isFilled[slot] {
-			isComplete = isComplete && isBucketReady
+			isComplete = isComplete && (isBucketReady || slot/slotsPerBucket >= foundBucket)
+			continue
+		}
+		isComplete = isComplete && (isBucketReady || slot/slotsPerBucket >= foundBucket || (p.getSearch(slot&^1).isEmpty && slot/slotsPerBucket+implausibleBuckets+1 >= foundBucket))
+		// A newcomer's searches and offers all pass through its first few neighbors, so it starts with one per bucket.
+		if p.role == roleJoining && (isFilled[slot^1] || slot&1 == 1) {
 			continue
 		}
 		s := p.getSearch(slot)
-		isComplete = isComplete && (isBucketReady || s.isEmpty)
-		if p.now >= s.retryAt && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) {
+		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) {
+			allowance--
 			key, prefixBits := p.drawSlotKey(slot)
+			if p.role == roleJoining {
+				prefixBits-- // Either slot of the bucket will do.
+			}
 			firstHop := p.selectNextHop(key, 0)
 			if firstHop == nil || s.attemptCount > 0 {
 				firstHop = p.selectRandomRouter()
@@ -196,9 +236,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			s.retryAt = p.now + p.addJitter(min(findTimeout<<min(s.attemptCount/2, 8), emptySlotInterval))
 			s.attemptCount = min(s.attemptCount+1, 32)
 		}
-		if s.retryAt > p.now {
-			t.maintainAt = min(t.maintainAt, s.retryAt)
-		}
+		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.now+findTimeout/2))
 	}
 	return isComplete
 }
@@ -253,6 +291,15 @@ func (p *Peer) introduceRouter(l *link) {
 	})
 	// Far buckets are never empty; a link that is first in one only replaces a lost link.
 	isFirstInBucket = isFirstInBucket && getBucket(distance)+3 >= getBucket(t.nearDistance)
+	if isNear {
+		// A slot that was empty may have gained a router too.
+		t.nearChangedAt, t.findSelfAt = p.now, min(t.findSelfAt, p.now+4*findTimeout)
+		for index := range t.searches {
+			if s := &t.searches[index]; s.isEmpty {
+				s.attemptCount, s.retryAt = min(s.attemptCount, 1), min(s.retryAt, p.now+2*findTimeout)
+			}
+		}
+	}
 	if !isNear && !isFirstInBucket {
 		return
 	}

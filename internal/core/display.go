@@ -108,7 +108,7 @@ func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
 		}
 	}
 	j := &p.join
-	isCutOff := !p.isBuyingAlone(f) && (j.joinedAt == 0 || (len(p.table.routers) == 0 && !p.mayPay()))
+	isCutOff := !p.isBuyingAlone(f) && !j.isMain
 	switch {
 	case isCutOff && j.failureCount > 0 && j.attemptCount == 0:
 		status = StatusTrackerUnreachable

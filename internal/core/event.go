@@ -38,6 +38,7 @@ type Event struct {
 
 // Stats is a snapshot of a peer's counters and gauges.
 type Stats struct {
+	// IsJoined means that the peer is connected to the mesh, and not to an island that does not pay.
 	IsJoined bool
 	IsRouter bool
 	// LinkCount counts open connections.

@@ -28,9 +28,9 @@ type request struct {
 // report is an observation with its record, as sent to the holders.
 type report struct {
 	observation
-	seed       ticketSeed
-	encoded    []byte
-	isRepeated bool
+	seed                     ticketSeed
+	encoded                  []byte
+	isRepeated, isAtReplicas bool
 }
 
 // connection is what the peer knows about its connection to one provider.
@@ -192,13 +192,13 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 		return
 	}
 	if record.AsOf != 0 {
-		p.addClockSample(f.provider, 0, record.AsOf, last.servedAt)
+		p.addClockSample(f.provider, 0, record.AsOf, last.readAt)
 	}
 	if compareRecords(record, f.record) > 0 {
 		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: record.Version})
 		n := notice{checkedAt: last.sentAt, leaseAt: last.sentAt}
 		if record.AsOf != 0 {
-			n.checkedAt = last.servedAt
+			n.checkedAt = last.readAt
 		}
 		p.acceptUpdate(f, record, n, nil, OriginProvider)
 	}
@@ -214,6 +214,13 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	o := observation{
 		id: uint32(p.random.Uint64()) | 1, outcome: result.Outcome, sentAt: q.sentAt, servedAt: p.now - oneWay,
 		retryAfter: min(max(result.RetryAfter, 0), maxRetryAfter), lead: c.roundTrip / 2,
+	}
+	o.readAt = o.servedAt
+	if q.isWarm && !q.isLongPoll {
+		// A lost packet or a long download delays the response by an unknown time.
+		o.readAt = q.sentAt + oneWay
+	} else if len(result.Content) > 8*maxBodyBytes {
+		o.readAt = max(q.sentAt, o.servedAt-retransmissionAllowance)
 	}
 	if q.isLongPoll {
 		// A held request is answered when there is news; allow for one retransmission on the way.
@@ -272,16 +279,29 @@ func (p *Peer) orderRecord(f *feed, record *Record) {
 // sendReport sends a result to the root and, on the fast path, to each replica,
 // which starts its own subtree without waiting for the root.
 func (p *Peer) sendReport(f *feed, last *report) {
-	w := writer{bytes: make([]byte, 0, 128)}
-	last.observation.encode(&w, p.now)
-	w.putDescriptor(f.descriptor)
-	p.sendToRoot(f, msgPublish, w.bytes, last.encoded)
+	p.sendToRoot(f, msgPublish, p.encodeReport(f, last), last.encoded)
 	if len(last.encoded) > maxBodyBytes && p.options.Config.Election != ElectionOpen {
 		p.sendClaim(f, claimUpload)
 	}
-	if own := f.membership; p.options.Config.Delivery == DeliveryStandingPull && (own.isPopular || last.isRepeated) {
-		for _, replica := range own.replicas {
-			p.sendToPeer(address{replica, replica}, msgPublish, f.id, w.bytes, last.encoded)
-		}
+	if p.options.Config.Delivery == DeliveryStandingPull && (f.membership.isPopular || p.now-f.starvedAt < distrustInterval) {
+		p.sendReportToReplicas(f, last)
+	}
+}
+
+func (p *Peer) encodeReport(f *feed, last *report) []byte {
+	w := writer{bytes: make([]byte, 0, 128)}
+	last.observation.encode(&w, p.now)
+	w.putDescriptor(f.descriptor)
+	return w.bytes
+}
+
+// sendReportToReplicas also gets a result past a root that withholds it.
+func (p *Peer) sendReportToReplicas(f *feed, last *report) {
+	if last == nil || last.isAtReplicas || p.now-last.servedAt > FreshnessBound {
+		return
+	}
+	last.isAtReplicas = true
+	for _, replica := range f.membership.replicas {
+		p.sendToPeer(address{replica, replica}, msgPublish, f.id, p.encodeReport(f, last), last.encoded)
 	}
 }

@@ -12,7 +12,7 @@ const (
 	urgentInventoryCount = 3
 	// steadyInventoryInterval applies while nothing suggests that the root lacks a version or has changed.
 	steadyInventoryInterval = 15 * time.Second
-	maxKnownHolders         = 12
+	maxKnownHolders         = 64
 	// maxCopyBytes bounds the copies that answer one inventory or one request.
 	maxCopyBytes = 96 << 10
 	maxWanted    = 128
@@ -23,6 +23,8 @@ const (
 type knownHolder struct {
 	address
 	seenAt Time
+	// first and last bound its versions.
+	first, last uint64
 }
 
 // putVersions writes ascending versions as runs of consecutive numbers.
@@ -94,7 +96,7 @@ func (p *Peer) handleInventory(m *routed, r *reader) {
 	root.holders = slices.DeleteFunc(root.holders, func(k knownHolder) bool {
 		return k.peer == m.origin.peer || p.now-k.seenAt > 2*steadyInventoryInterval
 	})
-	root.holders = append(root.holders[max(0, len(root.holders)-maxKnownHolders+1):], knownHolder{m.origin, p.now})
+	root.holders = append(root.holders[max(0, len(root.holders)-maxKnownHolders+1):], knownHolder{m.origin, p.now, versions[0], versions[len(versions)-1]})
 
 	var wanted []uint64
 	for _, version := range versions {

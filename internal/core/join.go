@@ -11,7 +11,7 @@ const (
 	// heldOfferTimeout is how long a tab that is not yet a router keeps another newcomer's offer.
 	heldOfferTimeout = 7 * time.Second
 	// maxNewcomers bounds the tabs that take all their feeds from one router while they join.
-	maxNewcomers  = 8
+	maxNewcomers  = 4
 	maxHeldOffers = 6
 	// lingerInterval keeps a new router on the tracker, so that the number of
 	// tabs that can answer grows with the number that arrive.
@@ -25,6 +25,14 @@ const (
 	maxJoinBackoff     = 60 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
+
+	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
+	founderCount = 0.8
+
+	minRushSize = 100
+	// rushRouterCount routers carry all feeds with capacity to spare.
+	rushRouterCount = 3000
+	maxDeferral     = 25 * time.Second
 
 	signalFromRouter = 1
 )
@@ -60,11 +68,19 @@ type joinState struct {
 	heldOffers   []heldOffer
 	greeterUntil Time
 	greeterAt    Time // The next draw.
-	isFallback   bool
+	// isMain means that the peer is connected to the mesh that pays.
+	isMain bool
+	// isDeferring holds back this newcomer's own subscriptions; see reviewRush.
+	isDeferring bool
+	isFallback  bool
 }
 
 func (p *Peer) runJoin() {
 	j := &p.join
+	p.reviewComponent()
+	if j.isDeferring {
+		p.reviewRush()
+	}
 	if j.joinedAt != 0 && len(p.table.routers) == 0 && !p.hasRouterLink() && !p.mayStayAlone() {
 		p.restartJoin()
 	}
@@ -77,8 +93,8 @@ func (p *Peer) runJoin() {
 			j.greeterUntil = j.greeterAt + 2*tickInterval
 		}
 	}
-	isLingering := p.role == roleJoining || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
-	isNeeded := j.joinedAt == 0 || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)
+	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
+	isNeeded := !j.isMain || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)
 	switch {
 	case !isNeeded:
 		p.disconnectTracker()
@@ -104,28 +120,52 @@ func (p *Peer) mayStayAlone() bool {
 	return p.role == roleRouter && (p.mayPay() || isRecounting || p.now-p.table.promotedAt < 2*connectTimeout)
 }
 
-// mayPay reports whether this peer's component may buy: an island far smaller
-// than the tracker's count would only repeat the purchases of the main mesh.
-func (p *Peer) mayPay() bool {
+// mayPay reports whether this peer's component may buy.
+func (p *Peer) mayPay() bool { return p.join.isMain }
+
+// reviewComponent decides whether this peer's component is the main mesh. An
+// island far smaller than the tracker's count would only repeat its purchases.
+func (p *Peer) reviewComponent() {
 	j := &p.join
-	routerCount := len(p.table.routers) + 1
-	if routerCount == 1 && (j.swarmSizeAt <= j.aloneAt || (j.swarmSize > 1 && p.now-j.aloneAt < 2*joinInterval)) {
-		// Only a count taken since the last link was lost shows that the peer is alone.
-		return false
+	if j.isMain || p.role != roleRouter || j.swarmSizeAt <= j.aloneAt || p.now-j.swarmSizeAt > 2*mergeOfferInterval {
+		return
 	}
-	return j.joinedAt != 0 && (routerCount > nearCount || 3*routerCount >= j.swarmSize ||
-		(routerCount > 1 && 3*(p.links.directCount-p.links.setupCount+1) >= j.swarmSize))
+	size := max(p.estimatePeerCount(), float64(p.links.directCount-p.links.setupCount+1))
+	if len(p.table.routers) == 0 {
+		// A tab that others share the tracker with first tries to reach them.
+		if size = float64(p.links.directCount - p.links.setupCount + 1); j.swarmSize > 1 && p.now-max(j.aloneAt, p.startedAt) < 2*joinInterval {
+			return
+		}
+	}
+	if 3*size >= float64(j.swarmSize) {
+		p.markMain()
+	}
+}
+
+// markMain notes that this peer belongs to the main mesh, and tells its neighbors.
+func (p *Peer) markMain() {
+	if p.join.isMain {
+		return
+	}
+	p.join.isMain = true
+	for _, l := range p.links.all {
+		if l.state >= linkOpen && !l.isMain {
+			p.sendHello(l)
+		}
+	}
+	p.updateAllStatuses()
 }
 
 // noteAlone asks the tracker for a new count.
 func (p *Peer) noteAlone() {
-	p.join.aloneAt, p.join.announceAt = p.now, p.now
+	p.join.aloneAt, p.join.announceAt, p.join.isMain = p.now, p.now, false
 }
 
 // restartJoin makes the peer a newcomer again.
 func (p *Peer) restartJoin() {
 	j := &p.join
 	wasJoined := j.joinedAt != 0
+	j.isMain = false
 	j.joinedAt, j.isolatedAt, j.attemptCount, j.answerCount, j.announceAt, j.greeterUntil = 0, p.now, 0, 0, 0, 0
 	p.closeAllLinks()
 	p.table.discovery = discovery{}
@@ -143,6 +183,8 @@ func (p *Peer) markJoined() {
 	}
 	j.joinedAt, j.announceAt = p.now, p.now+mergeOfferInterval
 	p.table.findSelfAt = p.now + findTimeout
+	j.isDeferring = true
+	p.reviewRush()
 	if len(p.table.routers) > 0 {
 		j.failureCount = 0
 	}
@@ -181,18 +223,18 @@ func (p *Peer) announce() {
 	offerCount := joinOfferCount
 	j.announceAt = p.now + joinInterval
 	switch {
-	case j.joinedAt != 0 && p.now >= j.greeterUntil:
+	case j.isMain && p.now >= j.greeterUntil:
 		return
 	case j.joinedAt != 0:
 		offerCount = 1
-		if len(p.table.routers) > 0 || j.swarmSize <= 1 {
+		if j.isMain && (len(p.table.routers) > 0 || j.swarmSize <= 1) {
 			j.announceAt = p.now + p.addJitter(mergeOfferInterval)
 		}
 		if j.swarmSize == 1 && j.swarmSizeAt > j.aloneAt {
 			offerCount = 0
 		}
 	case j.attemptCount > 0 && !p.options.IsReceiveOnly && (j.answerCount == 0 || j.attemptCount > 2) &&
-		j.swarmSize > 0 && p.drawFraction()*float64(j.swarmSize) < min(float64(j.attemptCount), 2):
+		j.swarmSize > 0 && (j.attemptCount > 2 || j.swarmSize <= HolderCount) && p.drawFraction()*float64(j.swarmSize) < founderCount:
 		p.foundMesh()
 		return
 	case j.attemptCount >= 10 || (j.attemptCount >= 3 && j.answerCount >= 4):
@@ -280,6 +322,7 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 	if peerCount <= 1 && p.join.joinedAt == 0 && !p.options.IsReceiveOnly {
 		p.foundMesh()
 	}
+	p.reviewComponent()
 	p.finishCall()
 }
 
@@ -317,6 +360,22 @@ func (p *Peer) answerTrackerOffer(offer Signal) {
 	l := p.addLink(offer.Peer, nil)
 	l.isFromTracker, l.setup.offerID = true, offer.OfferID
 	p.host.AcceptOffer(l.id, offer.Payload[1:])
+}
+
+// reviewRush defers a newcomer's subscriptions while the tabs at the tracker
+// outnumber the mesh. A few routers cannot both carry all feeds and let everyone
+// in, and each new router relieves them.
+func (p *Peer) reviewRush() {
+	j := &p.join
+	routerCount := p.estimatePeerCount()
+	if len(p.table.routers) >= nearCount {
+		routerCount = max(routerCount, p.distortEstimate(nearCount/2*float64(maxDistance)/float64(p.table.nearDistance)))
+	}
+	isRush := j.swarmSize > minRushSize && float64(j.swarmSize) > routerCount/2 && p.role != roleLeaf && p.now-j.joinedAt < maxDeferral &&
+		(p.role == roleJoining || (routerCount < rushRouterCount && j.tracker == trackerConnected))
+	if j.isDeferring && !isRush {
+		j.isDeferring, p.table.hasChanged = false, true
+	}
 }
 
 // countNewcomers counts the neighbors from the tracker that are still building their tables.

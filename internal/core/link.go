@@ -53,6 +53,7 @@ type link struct {
 
 	device        uint32
 	isEstablished bool
+	isMain        bool
 	isOfferer     bool
 	isFromTracker bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
@@ -182,7 +183,7 @@ func (p *Peer) sendHello(l *link) {
 	w.putUint32(p.options.Device)
 	l.helloCount++
 	w.putUvarint(uint64(l.helloCount))
-	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge)
+	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain)
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
@@ -192,8 +193,8 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *reader) {
 	version, peer, remoteRole, device := r.getByte(), PeerID(r.getUint64()), role(r.getByte()), r.getUint32()
 	count := uint32(r.getUvarint())
-	var isSpare, isEstablished bool
-	r.getFlags(&isSpare, &isEstablished)
+	var isSpare, isEstablished, isMain bool
+	r.getFlags(&isSpare, &isEstablished, &isMain)
 	if r.hasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
@@ -207,8 +208,13 @@ func (p *Peer) handleHello(l *link, r *reader) {
 		wasRouter := l.hasHello && l.role == roleRouter
 		l.remoteHelloCount, l.hasHello = count, true
 		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
+		l.isMain = isMain
 		if l.state == linkReady {
-			p.rebuildRouters()
+			p.invalidateTable()
+			if wasRouter != (l.role == roleRouter) {
+				p.rebuildRouters()
+			}
+			p.inheritMain(l)
 			if !wasRouter && l.role == roleRouter {
 				p.introduceRouter(l)
 			}
@@ -232,10 +238,17 @@ func (p *Peer) completeLink(l *link) {
 	p.rebuildRouters()
 	if l.role == roleRouter {
 		p.markJoined()
+		p.inheritMain(l)
 		p.introduceRouter(l)
 		if l.isFromTracker {
 			p.findSelf(l)
 		}
+	}
+}
+
+func (p *Peer) inheritMain(l *link) {
+	if l.isMain && l.role == roleRouter {
+		p.markMain()
 	}
 }
 
@@ -303,6 +316,8 @@ func (p *Peer) setHealth(l *link, value health) {
 	p.rebuildRouters()
 	if isWorse {
 		p.rerouteUnacknowledged(l)
+	} else {
+		p.inheritMain(l)
 	}
 }
 

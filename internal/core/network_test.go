@@ -80,7 +80,6 @@ type testTab struct {
 
 func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
 	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(1, 2)), config: DefaultConfig(), loss: 0.02, contentBytes: 300}
-	n.config.Election, n.config.Delivery = ElectionShortlist, DeliveryStandingPull
 	n.respond = n.buildResponse
 	n.grow(tabCount)
 	return n

@@ -157,7 +157,7 @@ func (p *Peer) Close(now Time) {
 // GetStats returns a snapshot of the counters.
 func (p *Peer) GetStats() Stats {
 	stats := p.stats
-	stats.IsJoined = p.join.joinedAt != 0
+	stats.IsJoined = p.join.isMain
 	stats.IsRouter = p.role == roleRouter
 	stats.PeerCountEstimate = p.estimatePeerCount()
 	for _, l := range p.links.all {
@@ -187,17 +187,23 @@ func (p *Peer) beginCall(now Time) bool {
 	gap := now + clockBase - p.now
 	p.now += max(gap, 0)
 	if gap > pauseThreshold {
-		p.recoverFromPause()
+		p.recoverFromPause(gap)
 	}
 	return true
 }
 
 // recoverFromPause discards what other peers have had time to invalidate.
-func (p *Peer) recoverFromPause() {
+func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
 	p.transport.discardQueued(p.links.all)
+	wasMain := p.join.isMain && len(p.table.routers) > 0
 	p.noteAlone()
+	p.join.isMain = wasMain
+	if gap > 3*linkTimeout {
+		// The neighbors have closed their links.
+		p.restartJoin()
+	}
 	p.table.hasChanged, p.table.nearLostAt = true, p.now
 	for _, entry := range p.feeds.entries {
 		f := entry.feed

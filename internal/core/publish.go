@@ -9,7 +9,7 @@ func (o *observation) encode(w *writer, stamp Time) {
 	w.putUint32(o.id)
 	w.putByte(byte(o.outcome))
 	w.putFlags(o.isHeartbeat)
-	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, o.retryAfter, o.lead} {
+	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, stamp - o.readAt, o.retryAfter, o.lead} {
 		w.putDuration(duration)
 	}
 }
@@ -18,6 +18,7 @@ func decodeObservation(r *reader, stamp Time) observation {
 	o := observation{id: r.getUint32(), outcome: Outcome(r.getByte())}
 	r.getFlags(&o.isHeartbeat)
 	o.sentAt, o.servedAt = stamp-max(r.getDuration(), 0), stamp-max(r.getDuration(), 0)
+	o.readAt = stamp - max(r.getDuration(), 0)
 	o.retryAfter, o.lead = max(r.getDuration(), 0), min(max(r.getDuration(), 0), time.Second)
 	if o.outcome > OutcomeRejected {
 		r.fail()
@@ -84,6 +85,7 @@ func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher
 		return false
 	}
 	s.serial++
+	lastCheckedAt := s.checkedAt
 	if o.lead > 0 && (s.lead == 0 || o.lead < s.lead) {
 		s.lead = o.lead
 	} else if o.lead > 0 {
@@ -106,12 +108,12 @@ func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher
 		var clock *providerClock
 		if record.AsOf != 0 {
 			if fetcher != p.id {
-				p.addClockSample(f.provider, fetcher, record.AsOf, o.servedAt)
+				p.addClockSample(f.provider, fetcher, record.AsOf, o.readAt)
 			}
 			if clock = p.getClock(f.provider); clock != nil {
 				checkedAt = min(clock.toLocal(record.AsOf), p.now)
 			}
-			h.sampledAt = o.servedAt
+			h.sampledAt = o.readAt
 		}
 		if isNew || s.checkedAt == 0 {
 			s.observeVersion(contract, previous, record, o, clock)
@@ -123,6 +125,10 @@ func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher
 	}
 	if order < 0 {
 		s.observeLag(o)
+		return false
+	}
+	if !isNew && !o.isHeartbeat && !s.isPolling && s.requestCount > 0 && o.servedAt < s.dueAt-periodTolerance && o.sentAt < lastCheckedAt+FreshnessBound {
+		// A simultaneous fetcher must not back off a feed that is only slightly late.
 		return false
 	}
 	if !o.isHeartbeat {

@@ -60,6 +60,9 @@ func (p *Peer) repairFeed(f *feed) {
 	default:
 		p.repairDebtUntil = max(p.repairDebtUntil, p.now) + repairCost
 		p.sendSubscribe(f, l)
+		if f.starvedAt = p.now; f.membership != nil && p.options.Config.Delivery == DeliveryStandingPull {
+			p.sendReportToReplicas(f, f.membership.lastReport)
+		}
 		if f.sumWeights() > 0 {
 			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
 		}
@@ -86,6 +89,9 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 		p.setBackup(f, nil, 0)
 	case isFirst && f.sumWeights() > 0:
 		f.backupUntil = p.now + backupInterval
+		if f.starvedAt != 0 {
+			f.starvedAt = p.now
+		}
 	}
 }
 

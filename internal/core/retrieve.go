@@ -12,6 +12,7 @@ const GetTimeout = 30 * time.Second
 
 const (
 	getRetryInterval = 1500 * time.Millisecond
+	maxAskedHolders  = 6
 	maxPendingGets   = 256
 )
 
@@ -105,26 +106,29 @@ func (p *Peer) answerGet(m *routed) bool {
 // answerFirstGet lets a peer on the route answer. A retry travels on, in case that answer was withheld.
 func (p *Peer) answerFirstGet(m *routed) bool { return !m.isScattered && p.answerGet(m) }
 
-func (p *Peer) handleGet(m *routed, _ *reader) {
+func (p *Peer) handleGet(m *routed, r *reader) {
 	isAnswered := p.answerGet(m)
 	f := p.feeds.getPublic(m.feed)
 	if m.mode != routeToKey || (isAnswered && !m.isScattered) {
 		return
 	}
-	var holders []address
-	if f != nil && f.root != nil {
-		for _, k := range f.root.holders {
-			holders = append(holders, k.address)
-		}
-	}
 	// A new root has not heard from the holders yet; they are most likely its neighbors.
+	var holders []address
 	for _, r := range p.listClosest(uint64(m.feed), replicaCount) {
-		if neighbor := (address{r.peer, r.peer}); !slices.Contains(holders, neighbor) {
-			holders = append(holders, neighbor)
+		holders = append(holders, address{r.peer, r.peer})
+	}
+	if f != nil && f.root != nil && len(f.root.holders) > 0 {
+		known, version := f.root.holders, r.getUvarint()
+		start := p.drawIndex(len(known))
+		for index := range known {
+			k := known[(start+index)%len(known)]
+			if k.first <= version && version <= k.last && len(holders) < maxAskedHolders && !slices.Contains(holders, k.address) {
+				holders = append(holders, k.address)
+			}
 		}
 	}
-	if isAnswered && len(holders) > 0 {
-		holders = holders[p.drawIndex(len(holders)):][:1]
+	if isAnswered && len(holders) > 2 {
+		holders = []address{holders[p.drawIndex(2)], holders[2]}
 	}
 	for _, holder := range holders {
 		forwarded := *m

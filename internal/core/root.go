@@ -113,15 +113,6 @@ func (p *Peer) runRootTimer(f *feed) {
 	if f.sumWeights() == 0 && len(root.members) == 0 {
 		return
 	}
-	if t := &p.table; root.probeAt == 0 && getBucket(uint64(p.id)^uint64(f.id)) > getBucket(t.nearDistance) &&
-		t.foundSelfAt > t.nearLostAt && p.now-t.nearLostAt > findTimeout {
-		// The lookup of this peer's own id has just covered the feed's. The former root hands over meanwhile.
-		if settledAt := t.promotedAt + rootProbeRetry; p.now < settledAt {
-			root.actAt = settledAt
-			return
-		}
-		root.confirmationCount, root.probeAt = rootProbeCount, p.now+p.addJitter(rootProbeInterval/2)
-	}
 	if p.now >= root.probeAt && !p.isBuyingAlone(f) {
 		root.probeAt = p.now + p.addJitter(rootProbeInterval)
 		for range max(1, rootProbeCount-root.confirmationCount) {

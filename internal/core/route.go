@@ -190,6 +190,13 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 	} else {
 		next = p.selectNextHop(m.key, excluded)
 	}
+	if next == nil && m.mode == routeToKey && m.hopCount < maxHops*2/3 && p.lacksRouteTo(m.key) {
+		// Another router probably has the link that this one lacks.
+		if next = p.selectRandomRouter(); next != nil && next.peer != excluded {
+			return next, false
+		}
+		return nil, false
+	}
 	return next, next == nil && m.mode == routeToKey && p.role == roleRouter
 }
 

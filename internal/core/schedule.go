@@ -14,16 +14,16 @@ const (
 	periodTolerance = 120 * time.Millisecond
 	// heartbeatInterval is the expected time between a long poll's heartbeats.
 	heartbeatInterval = 2 * time.Second
-	maxFailureBackoff = 10 * time.Second
+	maxFailureBackoff = 6 * time.Second
 	maxRetryAfter     = 10 * time.Minute
 	defaultLead       = 100 * time.Millisecond
 )
 
 // getOverdueDelay returns the wait after the given number of requests has
-// returned one version that should have been replaced. The delays keep any 10
-// minutes within 7 such requests, one under the promise.
+// returned one version that should have been replaced. The delays keep the first
+// 8 minutes within 7 such requests, and any 10 minutes within 8.
 func getOverdueDelay(requestCount uint8) time.Duration {
-	delays := [...]time.Duration{200, 200, 350, 1500, 8000, 30000, 90000, 240000, 240000, 100000}
+	delays := [...]time.Duration{200, 200, 350, 2000, 12000, 50000, 120000, 300000, 130000}
 	return delays[min(int(requestCount), len(delays)-1)] * time.Millisecond
 }
 
@@ -34,7 +34,9 @@ type observation struct {
 	isHeartbeat bool
 	// The provider answered between sentAt and servedAt, most likely at servedAt.
 	sentAt, servedAt Time
-	retryAfter       time.Duration
+	// readAt estimates when the provider read its clock, erring early.
+	readAt     Time
+	retryAfter time.Duration
 	// lead is the fetcher's one-way delay to the provider, or zero if unknown.
 	lead time.Duration
 }
@@ -56,9 +58,10 @@ type schedule struct {
 	lead                time.Duration
 	// guard delays timed requests further while they keep arriving too early.
 	guard        time.Duration
-	requestCount uint8 // Responses with the current version.
-	overdueCount uint8 // Those of them that came after the latest time of the next version.
+	requestCount uint8 // Scheduled requests that returned the current version.
 	lagCount     uint8 // Responses with an older version.
+	// steadyCount is the number of consecutive intervals that equalled the one before.
+	steadyCount  uint8
 	failureCount uint8
 	failure      Status
 	isPolling    bool // A long poll is open.
@@ -80,7 +83,7 @@ func (s *schedule) encode(w *writer, stamp Time) {
 	for _, duration := range s.listDurations() {
 		w.putDuration(*duration)
 	}
-	w.putRaw([]byte{s.requestCount, s.lagCount, s.overdueCount, s.failureCount, byte(s.failure)})
+	w.putRaw([]byte{s.requestCount, s.lagCount, s.steadyCount, s.failureCount, byte(s.failure)})
 	w.putFlags(s.isPolling, s.checkedAt != 0)
 	w.putUint32(s.serial)
 }
@@ -92,7 +95,7 @@ func (s *schedule) decode(r *reader, stamp Time) {
 	for _, duration := range s.listDurations() {
 		*duration = max(r.getDuration(), 0)
 	}
-	s.requestCount, s.lagCount, s.overdueCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getByte(), r.getByte(), r.getFailure()
+	s.requestCount, s.lagCount, s.steadyCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getByte(), r.getByte(), r.getFailure()
 	var isChecked bool
 	if r.getFlags(&s.isPolling, &isChecked); !isChecked {
 		s.checkedAt = 0
@@ -108,7 +111,7 @@ func (s *schedule) observeFailure(o *observation, jitter float64) {
 		delay = 400 * time.Millisecond
 	}
 	if o.outcome == OutcomeRejected {
-		delay = min(time.Second<<min(s.failureCount, 8), 6*maxFailureBackoff)
+		delay = min(time.Second<<min(s.failureCount, 8), 10*maxFailureBackoff)
 	}
 	delay = time.Duration(float64(delay) * (0.6 + 0.8*jitter))
 	s.failureCount = min(s.failureCount+1, 100)
@@ -155,7 +158,7 @@ func (s *schedule) observeVersion(contract *Contract, previous, record *Record, 
 	} else if s.requestCount == 2 && s.chargedGap == 0 && s.publishedBefore-s.publishedAfter < periodTolerance && o.servedAt-s.checkedAt < time.Second {
 		s.guard = min(s.guard+guardStep, maxGuard)
 	}
-	s.publishedAfter, s.publishedBefore, s.requestCount, s.overdueCount, s.lagCount = after, before, 0, 0, 0
+	s.publishedAfter, s.publishedBefore, s.requestCount, s.lagCount = after, before, 0, 0
 	s.observeInterval(contract, interval)
 }
 
@@ -177,9 +180,12 @@ func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
 			s.learnedPeriod += (interval - s.learnedPeriod) / 4
 		}
 	case (interval-s.lastInterval).Abs() <= periodTolerance && interval > 2*periodTolerance:
-		s.learnedPeriod = (interval + s.lastInterval) / 2
+		// One irregular feed in 40 repeats an interval by chance.
+		if s.steadyCount++; s.steadyCount >= 2 {
+			s.learnedPeriod, s.steadyCount = (interval+s.lastInterval)/2, 0
+		}
 	default:
-		s.learnedPeriod = 0
+		s.learnedPeriod, s.steadyCount = 0, 0
 	}
 	s.lastInterval = interval
 }
@@ -255,17 +261,12 @@ func (s *schedule) planPoll(latest Time) {
 
 // planOverdue backs off from a version that should have been replaced.
 func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) {
-	if o.servedAt < latest {
-		// The version is not late, so a request at the latest publish time finds a new one.
-		s.dueAt = min(o.servedAt+getOverdueDelay(s.requestCount), latest+dueMargin)
+	delay := getOverdueDelay(s.requestCount)
+	if s.checkedAt < latest && s.requestCount <= 5 {
+		// Nothing shows that the version is late: the response is early, or from a lagging replica.
+		s.dueAt = min(o.servedAt+delay, max(latest+dueMargin, o.servedAt+getOverdueDelay(2)))
 		return
 	}
-	// Simultaneous fetchers must not silence a feed that is only slightly late.
-	if s.overdueCount > 0 && o.servedAt < s.dueAt-150*time.Millisecond {
-		return
-	}
-	delay := getOverdueDelay(min(s.requestCount, s.overdueCount+4))
-	s.overdueCount = min(s.overdueCount+1, 100)
 	if contract.Timing == TimingNone && s.requestCount < 4 && o.servedAt > latest+time.Second {
 		delay = max(delay, defaultPollGap)
 	}

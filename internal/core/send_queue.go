@@ -58,7 +58,9 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 		return p.sendReliable(l, m)
 	}
 	queue := &t.control
-	if feed != 0 {
+	if m.kind >= msgFind && m.kind <= msgAnswer {
+		queue = &t.overlay
+	} else if feed != 0 {
 		queue = &t.updates
 		// A confirmation is smaller than the content that it confirms, and must not replace it.
 		if index := slices.IndexFunc(t.updates, func(q queuedMessage) bool {
@@ -74,10 +76,14 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 	return 0
 }
 
-// pumpQueues sends what waits, while the window allows. Control messages and
+// pumpQueues sends what waits, while the window allows. The overlay goes first,
+// because new links relieve an overload. Other control messages and
 // updates take turns, so that neither starves; fragments get what is left.
 func (p *Peer) pumpQueues() {
 	t := &p.transport
+	for t.hasRoom() && len(t.overlay) > 0 {
+		p.sendBundle(&t.overlay)
+	}
 	for t.hasRoom() && len(t.control)+len(t.updates) > 0 {
 		p.sendBundle(&t.control)
 		p.sendBundle(&t.updates)
@@ -147,7 +153,7 @@ func (t *transport) isUpdatePending(l *link, feed FeedID) bool {
 // limits the rate, it follows the lowest delay of each interval: a queue in the
 // uplink delays every packet, and one link's congestion window only some.
 func (t *transport) adaptWindow(now Time, packetBytes int, delay time.Duration) {
-	if len(t.control)+len(t.updates) == 0 && (len(t.bulk) == 0 || float64(t.inFlightBytes+packetBytes) < bulkShare*t.window) {
+	if len(t.overlay)+len(t.control)+len(t.updates) == 0 && (len(t.bulk) == 0 || float64(t.inFlightBytes+packetBytes) < bulkShare*t.window) {
 		return
 	}
 	switch elapsed := now - t.intervalStart; {

@@ -17,10 +17,12 @@ const (
 	slotCount      = 64 * slotsPerBucket
 	leafSlotCount  = 4
 	nearCount      = 5
-	maxDistance    = math.MaxUint64
+	// A bucket more than implausibleBuckets above that of the last near router holds 20 or more on average.
+	implausibleBuckets = 2
+	maxDistance        = math.MaxUint64
 
 	// maintenanceDelay batches the link changes that arrive together.
-	maintenanceDelay = 100 * time.Millisecond
+	maintenanceDelay = 60 * time.Millisecond
 )
 
 // router is an entry of the routing table: a ready, responsive link to a router.
@@ -114,6 +116,16 @@ func (p *Peer) selectNextHop(key uint64, excluded PeerID) *link {
 		}
 	}
 	return cmp.Or(best, bestAvoided)
+}
+
+// lacksRouteTo reports whether key, for which this router has no next hop, lies in
+// a bucket so much larger than its neighborhood that it is unlikely to be empty.
+func (p *Peer) lacksRouteTo(key uint64) bool {
+	t := &p.table
+	if p.role != roleRouter || len(t.routers) < nearCount {
+		return false
+	}
+	return getBucket(uint64(p.id)^key)+implausibleBuckets < getBucket(t.nearDistance)
 }
 
 // listClosest returns up to count routers, closest to key first, whether or not they make progress.
@@ -258,7 +270,7 @@ func (p *Peer) releaseSpareLinks() {
 func (p *Peer) updateRole(isTableComplete bool) {
 	age := p.now - p.join.joinedAt
 	switch {
-	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 8*time.Second):
+	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 20*time.Second):
 		p.setRole(roleRouter)
 	case p.role == roleJoining:
 		p.table.maintainAt = min(p.table.maintainAt, p.now+time.Second)
@@ -281,6 +293,7 @@ func (p *Peer) setRole(value role) {
 		}
 	}
 	if value == roleRouter {
+		p.table.findSelfAt, p.table.nearChangedAt, p.table.searches = p.now+initialRoundTrip, p.now, nil
 		p.answerHeldOffers()
 	}
 }

@@ -78,18 +78,18 @@ type unacknowledged struct {
 
 // transport is the reliability state shared by all links.
 type transport struct {
-	deadline         Time
-	unacknowledged   []unacknowledged
-	uplinkFreeAt     Time
-	buffer           []byte
-	bulk             []*bulkTransfer
-	control, updates []queuedMessage
-	inFlightBytes    int
-	window           float64
-	intervalStart    Time
-	lowestDelay      time.Duration // Negative in the first interval of a burst.
-	congestedAt      Time
-	assemblyBytes    int
+	deadline                  Time
+	unacknowledged            []unacknowledged
+	uplinkFreeAt              Time
+	buffer                    []byte
+	bulk                      []*bulkTransfer
+	overlay, control, updates []queuedMessage
+	inFlightBytes             int
+	window                    float64
+	intervalStart             Time
+	lowestDelay               time.Duration // Negative in the first interval of a burst.
+	congestedAt               Time
+	assemblyBytes             int
 }
 
 func toStamp(t Time) uint32 { return uint32(t / time.Millisecond) }
@@ -399,6 +399,6 @@ func (t *transport) discardQueued(links []*link) {
 	for _, l := range links {
 		t.discardLink(l)
 	}
-	t.control, t.updates = nil, nil
+	t.overlay, t.control, t.updates = nil, nil, nil
 	t.updateDeadline()
 }

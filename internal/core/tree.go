@@ -34,6 +34,7 @@ type subscription struct {
 	reportedWeight uint32
 	repairCount    uint8
 	repairAt       Time
+	starvedAt      Time // When the parent last failed to deliver.
 	reviewAt       Time
 	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
 	deliveryDelay time.Duration
@@ -64,9 +65,10 @@ func (p *Peer) reviewFeed(f *feed) {
 			best = f.parent
 		}
 	}
+	isCarried := len(f.children) > 0 || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
 	isRoot := p.isBuyingAlone(f) && f.isWatched || (!f.isPrivate && best == nil && p.role == roleRouter)
-	p.updateRootRole(f, isRoot && (f.isCarried() || f.holding != nil || f.root != nil))
-	if !f.isCarried() {
+	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil))
+	if !isCarried {
 		best, f.repairAt, p.feeds.hasIdle = nil, 0, true
 		p.setBackup(f, nil, 0)
 	}

@@ -77,7 +77,8 @@ func (s *Slot) swapFeed() {
 
 // Probe makes a counted tab ask for one saved version.
 func (s *Slot) Probe(feed int, version uint64) {
-	if !s.IsCounted() {
+	// Retrieval is promised to connected peers; a tab that the tracker has not let in cannot reach any holder.
+	if !s.IsCounted() || !s.Peer.GetStats().IsJoined {
 		return
 	}
 	s.observe(check.Event{Kind: check.KindProbe, Feed: feed, Version: version})

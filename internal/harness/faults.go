@@ -47,6 +47,8 @@ func (s *Slot) applyPause(isEnd bool) {
 	switch {
 	case !isEnd:
 		if s.pauseCount++; s.pauseCount == 1 {
+			// The observer ends the tab's probes at a pause.
+			s.probes = nil
 			s.observe(check.Event{Kind: check.KindPause})
 		}
 	case s.pauseCount > 1:
