@@ -58,7 +58,7 @@ func (t *tab) post(at time.Duration, id int, mode eventMode, action func()) {
 func (t *tab) scheduleTimer() {
 	if wakeTime := t.GetWakeTime(); wakeTime < t.timerAt {
 		t.timerAt = wakeTime
-		t.schedule(wakeTime, modeTimer, nil)
+		t.worker.timers.push(event{message: message{time: wakeTime}, tabIndex: t.tabIndex, mode: modeTimer})
 	}
 }
 

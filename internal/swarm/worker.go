@@ -33,8 +33,9 @@ type worker struct {
 	host     *host
 	recorder *harness.Recorder
 	tabs     []tab
-	queue    eventQueue
-	inbox    inbox[event]
+	// timers has the events with modeTimer, and queue all others.
+	queue, timers eventQueue
+	inbox         inbox[event]
 	// batch and order are the scratch space of runBatch.
 	batch []event
 	order []uint64
@@ -112,13 +113,24 @@ func (w *worker) runBatch() {
 		w.batch = append(w.batch, e)
 	}
 	slices.Sort(w.order)
+	w.runTimers()
 	for _, key := range w.order {
 		if w.readClock() < w.host.workload.MeasureEnd {
 			w.runEvent(&w.batch[uint32(key)])
+			w.runTimers()
 		}
 	}
 	clear(w.batch)
 	w.batch, w.order = w.batch[:0], w.order[:0]
+}
+
+// runTimers runs between any two events, because a real tab's timer does not wait for other
+// tabs' messages. A backlog then acts as network delay, and does not delay stale marks.
+func (w *worker) runTimers() {
+	for dueAt := w.now; w.timers.hasDue(dueAt) && w.readClock() < w.host.workload.MeasureEnd; {
+		e := w.timers.pop()
+		w.runEvent(&e)
+	}
 }
 
 // readClock advances w.now, up to the end of the run, and handles a pause since the previous reading.

@@ -1,0 +1,53 @@
+# Swarm: real time, many hosts, one report
+
+The simulator has one clock, no CPU limit and a model of the tracker. The swarm removes those three and keeps the link model.
+All figures are single runs on loopback sockets of one 32-core virtual machine that other jobs shared (load 8 to 57), with
+`--election shortlist --delivery push`. None is from several machines.
+
+## Merging results
+
+150,000 tabs display about 250,000 values a second. Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| a trace per host, merged afterwards | 40 MB/s in all, and a destroyed host takes its trace with it |
+| observer state sent once at the end | the same loss |
+| every 2 s, the observer's sums since the last checkpoint | chosen |
+
+Sums alone are wrong for a lost host: the observer adds live time, undisplayed pairs and an open `unmarked_stale` violation only
+when a watch changes or closes. So each checkpoint also has a preview of closing every tab, which counts only if no later one arrives.
+Saves, holders and probes need a global order, so host 0 sorts them at the end. A two-process test checks that the merged cost,
+pairs, latency and stale time equal those computed from the full trace.
+
+Host 0 does not schedule probes, so that its connection carries results only. Probing the versions that a host's own tabs saved
+would never probe a version whose holders were on a destroyed host, so saves go to a host chosen by feed.
+
+## Against the simulator
+
+`peak.yaml`, seed 1, two processes.
+
+| | 1,000 tabs, simulated | swarm | 10,000 tabs, simulated | swarm |
+| --- | --- | --- | --- | --- |
+| fetches per update | 1.125 | 1.127 | 1.124 | 1.125 |
+| latency p50 / p99, ms | 507 / 3,571 | 528 / 3,589 | 638 / 3,767 | 655 / 3,805 |
+| stale time | 0.021% | 0.023% | 0.126% | 0.213% |
+| upload mean / p99, kbps | 85 / 212 | 87 / 230 | 79 / 184 | 80 / 188 |
+| violations | 0 | 0 | 0 | 0 |
+| lag p99, ms; in warmup | | 4.1; 6.1 | | 4.3; 114 |
+| tabs per core | | 671 | | 3,706 |
+
+The runs measured 40 s and 30 s. At 10,000 tabs the swarm had `--max-arrival-rate 200`, which gave 122 s of warmup, and the simulator the
+same warmup with its own arrivals. With 90 s it gives a p99 of 7,215 ms and 5.1% stale time, mostly on blind feeds, so a longer warmup
+flatters: compare at equal warmup. The extra 20 ms of median latency is consistent with 1.5 ms of lag per step.
+
+Tabs per core rises with the population, because the work of 2,000 feeds and about 0.2 cores of idle cost per process are shared.
+
+## What failed
+
+- **Events in time order.** An event cost 11 µs against the simulator's 3, mostly in cache misses. 3,000 tabs on 6 cores fell 0.7 s behind and
+  stayed there, as retransmissions added load. Grouping each batch by tab, a flat link table, huge pages and a newer core together gave
+  a p99 lag of 8 ms and 1,477 tabs per core after warmup. Their separate gains were not measured.
+- **The simulator's arrivals.** They end at 33,000 tabs a second for 150,000 tabs. A join costs about 20 ms on the tabs' hosts and 2 ms on the
+  tracker. At 75 joins per second and core, lag reached 0.9 s and caused 83 `unmarked_stale` violations. Hence `--max-arrival-rate`.
+- **Delivering the backlog after SIGSTOP.** A worker was 0.7 s behind after a 10 s stop, with 31 violations. Dropping those packets, as a
+  scenario's pause does, left 0.35 s and 5 in a similar run. Running timers ahead of queued messages left the 0.35 s and none.
