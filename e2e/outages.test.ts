@@ -49,6 +49,7 @@ test('a tracker outage', async (context) => {
     const { messages } = await startNpmTracker(subtest, tracker.port);
     const startTime = Date.now();
     await waitForSharedValue(newcomer, KEY);
+    await waitForUpdates(deployment.listRunningPeers(), KEY, 2);
     assertMessageRate(subtest, messages.length, startTime, members.length + 1, 2);
     await assertSafety(deployment.listRunningPeers());
   });
