@@ -82,20 +82,30 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 	prefixBits, originRole := int(m.payload[0]), role(m.payload[1])
 	isLastHop = isLastHop || prefixBits == prefixNeighbor
 	var peers []PeerID
+	isOffered := true
 	if isLastHop {
-		for _, r := range p.listClosest(m.key, maxFoundPeers+2) {
-			if r.peer != m.origin.peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers {
+		// A search of a large region is answered with routers that have room, if there are any.
+		isInRegion := func(peer PeerID) bool { return bits.LeadingZeros64(uint64(peer)^m.key) >= prefixBits }
+		closest := p.listClosest(m.key, maxFoundPeers+2)
+		hasChoice := slices.ContainsFunc(closest, func(r router) bool { return isInRegion(r.peer) && !r.link.isFull && r.peer != m.origin.peer })
+		for _, r := range closest {
+			if r.peer != m.origin.peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
 				peers = append(peers, r.peer)
 			}
 		}
+		isOffered = !hasChoice || !p.table.isFull
 	} else {
 		if p.role != roleRouter || bits.LeadingZeros64(uint64(p.id)^m.key) < prefixBits || p.links.getByPeer(m.origin.peer) != nil {
 			return false
 		}
+		// Newcomers of one neighbor all reach the same first router. In a rush it takes only what fills its own slots.
 		_, slotLinkCount := p.rateNeed(m.origin.peer)
-		if !p.hasLinkCapacity(reserveFind) || (originRole != roleLeaf && slotLinkCount >= 2) {
+		if p.table.isFull || !p.hasLinkCapacity(reserveFind) || (originRole != roleLeaf && (slotLinkCount >= 2 || (slotLinkCount == 1 && p.isFrugal()))) {
 			return false
 		}
+	}
+	if isOffered {
+		peers = append(peers, p.id)
 	}
 	w := writer{bytes: encodeFound(m.key, prefixBits, peers)}
 	if m.feed != 0 {
@@ -113,16 +123,16 @@ func encodeFound(key uint64, prefixBits int, peers []PeerID) []byte {
 	return w.bytes
 }
 
-// handleFound dials the responder and those of its neighbors that the table needs.
+// handleFound dials those of the responder and its neighbors that the table needs.
 func (p *Peer) handleFound(m *routed, r *reader) {
-	key, prefixBits, peers := r.getUint64(), int(r.getByte()), r.getPeers(maxFoundPeers)
+	key, prefixBits, peers := r.getUint64(), int(r.getByte()), r.getPeers(maxFoundPeers+1)
 	if r.hasFailed || m.mode != routeAlongPath || p.join.joinedAt == 0 {
 		return
 	}
 	responder := m.origin.peer
 	path := slices.Clone(m.path)
 	slices.Reverse(path)
-	peers = slices.DeleteFunc(append(peers, responder), func(peer PeerID) bool { return peer == p.id || peer == 0 })
+	peers = slices.DeleteFunc(peers, func(peer PeerID) bool { return peer == p.id || peer == 0 })
 	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
 	hasMatch, isSettled := false, true
 	for _, peer := range peers {
@@ -146,7 +156,13 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 			p.handleRootProbe(m.feed, isClosest, r.getUvarint())
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
-		if !p.table.hasFoundSelf && len(peers) > 0 {
+		// An answer far from where the peer count puts the nearest routers comes from a gap.
+		isPlausible := len(peers) > 0 && (float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 16 || p.now-p.join.joinedAt > findTimeout)
+		if !isPlausible {
+			p.table.findSelfAt = p.now + initialRoundTrip
+			break
+		}
+		if !p.table.hasFoundSelf {
 			// Later answers do not move the goal, or a growing mesh would outrun its newcomers.
 			p.table.hasFoundSelf, p.table.foundCount = true, min(len(peers), HolderCount)
 			p.table.foundDistance = p.distanceTo(peers[p.table.foundCount-1])
@@ -180,7 +196,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	var isFilled, isReady [slotCount]bool
 	var distances []uint64
 	for _, l := range p.links.all {
-		if l.fillsSlot() && (l.state < linkReady || l.role == roleRouter) {
+		if l.fillsSlot() && !p.isUnwanted(l) && (l.state < linkReady || l.role == roleRouter) {
 			slot := p.getSlot(l.peer)
 			isFilled[slot] = true
 			isReady[slot] = isReady[slot] || l.state == linkReady
@@ -197,35 +213,48 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	if p.role != roleLeaf {
 		if len(distances) < nearCount || !t.hasFoundSelf {
 			soughtCount = 0
-			if p.role == roleJoining && t.hasFoundSelf {
+			if t.hasFoundSelf && t.foundCount == HolderCount {
 				soughtCount = foundBucket * slotsPerBucket
 			}
 		} else {
 			soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket
+			if p.role == roleJoining {
+				soughtCount = max(soughtCount, foundBucket*slotsPerBucket)
+			} else if p.isFrugal() {
+				soughtCount = max(soughtCount, getBucket(distances[HolderCount-1])*slotsPerBucket)
+			}
 		}
 	}
-	allowance := searchesPerRouter*(len(t.routers)+3) - p.links.setupCount
+	missingCount := 0
+	allowance := searchesPerRouter * (len(t.routers) + 3)
+	for _, l := range p.links.all {
+		if l.setup != nil && l.isOfferer {
+			allowance--
+		}
+	}
 	for _, s := range t.searches {
-		if !s.isEmpty && !isFilled[s.slot] && (p.role != roleJoining || !isFilled[s.slot^1]) && p.now < s.retryAt {
+		if !s.isEmpty && !isFilled[s.slot] && (!p.isFrugal() || !isFilled[s.slot^1]) && p.now < s.retryAt {
 			allowance--
 		}
 	}
 	for slot := range soughtCount {
 		isBucketReady := isReady[slot] || isReady[slot^1]
+		if bucket := slot / slotsPerBucket; slot&1 == 0 && !isBucketReady && bucket < foundBucket &&
+			(bucket+implausibleBuckets+1 < foundBucket || !p.getSearch(slot).isEmpty) {
+			missingCount++
+		}
 		if isFilled[slot] {
-			isComplete = isComplete && (isBucketReady || slot/slotsPerBucket >= foundBucket)
 			continue
 		}
-		isComplete = isComplete && (isBucketReady || slot/slotsPerBucket >= foundBucket || (p.getSearch(slot&^1).isEmpty && slot/slotsPerBucket+implausibleBuckets+1 >= foundBucket))
 		// A newcomer's searches and offers all pass through its first few neighbors, so it starts with one per bucket.
-		if p.role == roleJoining && (isFilled[slot^1] || slot&1 == 1) {
+		if p.isFrugal() && (isFilled[slot^1] || slot&1 == 1) {
 			continue
 		}
 		s := p.getSearch(slot)
 		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) {
 			allowance--
 			key, prefixBits := p.drawSlotKey(slot)
-			if p.role == roleJoining {
+			if p.isFrugal() {
 				prefixBits-- // Either slot of the bucket will do.
 			}
 			firstHop := p.selectNextHop(key, 0)
@@ -238,7 +267,8 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		}
 		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.now+findTimeout/2))
 	}
-	return isComplete
+	// Routes go around a router that still lacks a bucket or two, so a slow link does not hold it up.
+	return isComplete && missingCount <= min(int((p.now-p.join.joinedAt)/findTimeout), 2)
 }
 
 func (p *Peer) seekNearRouters() {

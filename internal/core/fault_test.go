@@ -259,6 +259,11 @@ func TestTrustPeersReplacesAForgeryAndDropsItsSigner(t *testing.T) {
 	n.requireLive(n.tabs, descriptor)
 }
 
+// countLinks counts from's links to one tab, in any state.
+func countLinks(from, to *testTab) int {
+	return len(slices.DeleteFunc(slices.Clone(from.peer.links.all), func(l *link) bool { return l.peer != to.peer.id }))
+}
+
 func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 	for offset := range 20 {
 		n := newTestNetwork(t, 3)
@@ -275,7 +280,7 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 		}
 		n.run(2 * time.Second)
 		ab, ba := a.peer.links.getUsable(b.peer.id), b.peer.links.getUsable(a.peer.id)
-		if ab == nil || ba == nil || a.remotes[ab.id] != (testEnd{b, ba.id}) || len(a.peer.links.all) != 2 {
+		if ab == nil || ba == nil || a.remotes[ab.id] != (testEnd{b, ba.id}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
 			t.Fatalf("offset %d: the peers do not share exactly one link", offset)
 		}
 	}

@@ -11,7 +11,7 @@ const (
 	// heldOfferTimeout is how long a tab that is not yet a router keeps another newcomer's offer.
 	heldOfferTimeout = 7 * time.Second
 	// maxNewcomers bounds the tabs that take all their feeds from one router while they join.
-	maxNewcomers  = 4
+	maxNewcomers  = 6
 	maxHeldOffers = 6
 	// lingerInterval keeps a new router on the tracker, so that the number of
 	// tabs that can answer grows with the number that arrive.
@@ -20,16 +20,19 @@ const (
 	greeterCount = 24
 	greeterTerm  = 60 * time.Second
 	// mergeOfferInterval is the time between a greeter's offers, which join split meshes.
-	mergeOfferInterval = 10 * time.Second
-	trackerTimeout     = 10 * time.Second
-	maxJoinBackoff     = 60 * time.Second
+	mergeOfferInterval  = 10 * time.Second
+	trackerTimeout      = 10 * time.Second
+	trackerRecoveryTime = 15 * time.Second
+	maxJoinBackoff      = 60 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 
 	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
 	founderCount = 0.8
 
-	minRushSize = 100
+	maxRushNewcomers = 4
+	reserveRush      = 10
+	minRushSize      = 100
 	// rushRouterCount routers carry all feeds with capacity to spare.
 	rushRouterCount = 3000
 	maxDeferral     = 25 * time.Second
@@ -56,11 +59,14 @@ type joinState struct {
 	isolatedAt Time
 	tracker    trackerState
 	// trackerAt is the connection timeout, or the earliest time of the next connection.
-	trackerAt    Time
-	failureCount int // Consecutive failures to reach the tracker or to join through it.
-	swarmSize    int // The tracker's last count; zero if unknown.
-	swarmSizeAt  Time
-	aloneAt      Time // When the peer lost its last router, or was paused.
+	trackerAt      Time
+	failureCount   int // Consecutive failures to reach the tracker or to join through it.
+	swarmSize      int // The tracker's last count; zero if unknown.
+	swarmSizeAt    Time
+	aloneAt        Time // When the peer lost its last router, or was paused.
+	newcomerSeenAt Time // The last offer of a tab that was not a router.
+	// recoveryEnd is when the mesh's own routers should be back on a tracker that was down.
+	recoveryEnd  Time
 	announceAt   Time
 	attemptCount int
 	answerCount  int
@@ -127,7 +133,7 @@ func (p *Peer) mayPay() bool { return p.join.isMain }
 // island far smaller than the tracker's count would only repeat its purchases.
 func (p *Peer) reviewComponent() {
 	j := &p.join
-	if j.isMain || p.role != roleRouter || j.swarmSizeAt <= j.aloneAt || p.now-j.swarmSizeAt > 2*mergeOfferInterval {
+	if j.isMain || p.now < j.recoveryEnd || p.role != roleRouter || j.swarmSizeAt <= j.aloneAt || p.now-j.swarmSizeAt > 2*mergeOfferInterval {
 		return
 	}
 	size := max(p.estimatePeerCount(), float64(p.links.directCount-p.links.setupCount+1))
@@ -234,7 +240,7 @@ func (p *Peer) announce() {
 			offerCount = 0
 		}
 	case j.attemptCount > 0 && !p.options.IsReceiveOnly && (j.answerCount == 0 || j.attemptCount > 2) &&
-		j.swarmSize > 0 && (j.attemptCount > 2 || j.swarmSize <= HolderCount) && p.drawFraction()*float64(j.swarmSize) < founderCount:
+		j.swarmSize > 0 && p.now >= j.recoveryEnd && (j.attemptCount > 2 || j.swarmSize <= HolderCount) && p.drawFraction()*float64(j.swarmSize) < founderCount:
 		p.foundMesh()
 		return
 	case j.attemptCount >= 10 || (j.attemptCount >= 3 && j.answerCount >= 4):
@@ -290,6 +296,9 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 		return
 	}
 	if j := &p.join; j.tracker == trackerConnecting {
+		if j.failureCount > 0 && j.attemptCount == 0 {
+			j.recoveryEnd = p.now + trackerRecoveryTime
+		}
 		j.tracker, j.attemptCount, j.answerCount = trackerConnected, 0, 0
 		if len(p.table.routers) > 0 {
 			j.failureCount = 0
@@ -319,7 +328,7 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 		return
 	}
 	p.join.swarmSize, p.join.swarmSizeAt = max(peerCount, 1), p.now
-	if peerCount <= 1 && p.join.joinedAt == 0 && !p.options.IsReceiveOnly {
+	if peerCount <= 1 && p.join.joinedAt == 0 && p.now >= p.join.recoveryEnd && !p.options.IsReceiveOnly {
 		p.foundMesh()
 	}
 	p.reviewComponent()
@@ -332,6 +341,9 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 		return
 	}
 	j := &p.join
+	if p.isValidSignal(offer) && offer.Payload[0]&signalFromRouter == 0 {
+		j.newcomerSeenAt = p.now
+	}
 	switch {
 	case !p.isValidSignal(offer):
 	case p.role == roleRouter || (offer.Payload[0]&signalFromRouter != 0 && j.joinedAt == 0):
@@ -354,7 +366,7 @@ func (p *Peer) isValidSignal(signal Signal) bool {
 func (p *Peer) answerTrackerOffer(offer Signal) {
 	existing := p.links.getByPeer(offer.Peer)
 	isLinked := existing != nil && (existing.state < linkReady || offer.Payload[0]&signalFromRouter != 0)
-	if isLinked || !p.hasLinkCapacity(reserveTracker) || p.isCongested() || p.countNewcomers() >= maxNewcomers || !p.resolveGlare(offer.Peer) {
+	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.mayAdmitNewcomer() || !p.resolveGlare(offer.Peer) {
 		return
 	}
 	l := p.addLink(offer.Peer, nil)
@@ -372,10 +384,25 @@ func (p *Peer) reviewRush() {
 		routerCount = max(routerCount, p.distortEstimate(nearCount/2*float64(maxDistance)/float64(p.table.nearDistance)))
 	}
 	isRush := j.swarmSize > minRushSize && float64(j.swarmSize) > routerCount/2 && p.role != roleLeaf && p.now-j.joinedAt < maxDeferral &&
-		(p.role == roleJoining || (routerCount < rushRouterCount && j.tracker == trackerConnected))
+		(p.role == roleJoining || (routerCount < rushRouterCount && p.now-j.newcomerSeenAt < joinInterval+tickInterval))
 	if j.isDeferring && !isRush {
 		j.isDeferring, p.table.hasChanged = false, true
 	}
+}
+
+// mayAdmitNewcomer limits the tabs that build their tables at one time. Each takes
+// links on a dozen routers, and the mesh grows fastest while those have room.
+func (p *Peer) mayAdmitNewcomer() bool {
+	if p.isFrugal() || p.isInRush() {
+		return !p.isCongested() && p.countNewcomers() < maxRushNewcomers && p.hasLinkCapacity(reserveRush)
+	}
+	return !p.isCongested() && p.countNewcomers() < maxNewcomers
+}
+
+// isInRush reports whether the tabs at the tracker are many compared with the mesh.
+func (p *Peer) isInRush() bool {
+	j := &p.join
+	return j.tracker == trackerConnected && j.swarmSize > minRushSize && float64(j.swarmSize) > p.estimatePeerCount()/2 && p.now-j.newcomerSeenAt < 2*joinInterval
 }
 
 // countNewcomers counts the neighbors from the tracker that are still building their tables.

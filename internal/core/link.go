@@ -54,6 +54,7 @@ type link struct {
 	device        uint32
 	isEstablished bool
 	isMain        bool
+	isFull        bool
 	isOfferer     bool
 	isFromTracker bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
@@ -183,7 +184,7 @@ func (p *Peer) sendHello(l *link) {
 	w.putUint32(p.options.Device)
 	l.helloCount++
 	w.putUvarint(uint64(l.helloCount))
-	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain)
+	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull)
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
@@ -193,8 +194,8 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *reader) {
 	version, peer, remoteRole, device := r.getByte(), PeerID(r.getUint64()), role(r.getByte()), r.getUint32()
 	count := uint32(r.getUvarint())
-	var isSpare, isEstablished, isMain bool
-	r.getFlags(&isSpare, &isEstablished, &isMain)
+	var isSpare, isEstablished, isMain, isFull bool
+	r.getFlags(&isSpare, &isEstablished, &isMain, &isFull)
 	if r.hasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
@@ -208,7 +209,7 @@ func (p *Peer) handleHello(l *link, r *reader) {
 		wasRouter := l.hasHello && l.role == roleRouter
 		l.remoteHelloCount, l.hasHello = count, true
 		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
-		l.isMain = isMain
+		l.isMain, l.isFull = isMain, isFull
 		if l.state == linkReady {
 			p.invalidateTable()
 			if wasRouter != (l.role == roleRouter) {
@@ -235,8 +236,9 @@ func (p *Peer) completeLink(l *link) {
 	p.links.setupCount--
 	p.mergeEstimates(l, &reader{bytes: l.greeting}, false)
 	l.greeting = nil
-	p.rebuildRouters()
+	p.invalidateTable()
 	if l.role == roleRouter {
+		p.rebuildRouters()
 		p.markJoined()
 		p.inheritMain(l)
 		p.introduceRouter(l)
@@ -293,6 +295,7 @@ func (p *Peer) removeLink(l *link) {
 		}
 	}
 	if wasReady {
+		p.removeChild(l)
 		p.noteLostRouter(l)
 		p.rebuildRouters()
 		p.rerouteUnacknowledged(l)
@@ -313,7 +316,10 @@ func (p *Peer) setHealth(l *link, value health) {
 	if value == healthUnresponsive {
 		p.noteLostRouter(l)
 	}
-	p.rebuildRouters()
+	if l.role == roleRouter {
+		p.rebuildRouters()
+	}
+	p.table.hasChanged = true
 	if isWorse {
 		p.rerouteUnacknowledged(l)
 	} else {

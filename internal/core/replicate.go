@@ -2,6 +2,8 @@ package core
 
 import "slices"
 
+const maxReplicaCandidates = 16
+
 // replica is a neighbor that the root chose as a holder.
 type replica struct {
 	link *link
@@ -26,7 +28,7 @@ func (p *Peer) selectReplicas(f *feed) bool {
 		return false
 	}
 	devices := []uint32{p.options.Device}
-	for _, r := range p.listClosest(uint64(f.id), len(p.table.routers)) {
+	for _, r := range p.listClosest(uint64(f.id), maxReplicaCandidates) {
 		if len(devices) == HolderCount {
 			break
 		}

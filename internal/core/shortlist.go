@@ -228,13 +228,13 @@ func (p *Peer) runShortlist(f *feed) {
 		return
 	}
 	if p.now >= root.holdUntil {
+		if len(root.members) > 1 {
+			root.removeMember(root.fetcher)
+		}
 		index := slices.IndexFunc(root.members, func(m member) bool { return m.isAsking })
 		if index >= 0 {
 			next := root.members[index]
 			root.members[index].isAsking = false
-			if root.fetcher != next.peer {
-				root.removeMember(root.fetcher)
-			}
 			root.fetcher, root.holdUntil = next.peer, p.now+2*next.transit+progressDelay+holdMargin
 			p.sendToPeer(next.address, msgRound, f.id, p.encodeRound(f, roundUnanswered), nil)
 		} else if p.now >= root.holdUntil+2*fallbackStep {
@@ -282,7 +282,7 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 		if kind == claimUpload {
 			hold = uploadHold
 		}
-		if roundID == root.roundID || !root.isCertain {
+		if (roundID == root.roundID && (root.fetcher == m.origin.peer || kind == claimProgress)) || !root.isCertain {
 			root.fetcher = m.origin.peer
 			root.holdUntil = max(root.holdUntil, p.now+hold)
 		}

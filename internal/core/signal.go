@@ -7,11 +7,14 @@ import (
 
 // Each purpose leaves this many links free, so that the essential ones always fit.
 const (
-	reserveEssential = 0
-	reservePinned    = 3
-	reserveSlot      = 6
-	reserveTracker   = 6
-	reserveFind      = 12
+	reserveEssential  = 0
+	reservePinned     = 3
+	reserveSlot       = 6
+	reserveTracker    = 6
+	reserveFull       = 8
+	reserveFullInRush = 20
+	reserveHysteresis = 5
+	reserveFind       = 12
 
 	answerTimeout       = 4 * time.Second
 	unreachableInterval = 60 * time.Second
@@ -45,10 +48,10 @@ func (p *Peer) addUnreachable(entry unreachablePeer) {
 
 // makeRoom reports whether a link fits. For an essential one it closes a link that only the other side needs.
 func (p *Peer) makeRoom(reserve int) bool {
-	if reserve == reserveEssential && !p.hasLinkCapacity(reserve) {
+	if reserve == reserveEssential && !p.hasLinkCapacity(reserve) && !p.isFrugal() {
 		if index := slices.IndexFunc(p.links.all, func(l *link) bool {
 			return l.state == linkReady && l.via == nil && p.distanceTo(l.peer) > p.table.nearDistance &&
-				(l.isSpare || l.role != roleRouter) && (l.role == roleLeaf || getBucket(p.distanceTo(l.peer))+3 < getBucket(p.table.nearDistance))
+				(l.isSpare || l.role != roleRouter) && (l.role == roleLeaf || p.isInLargeBucket(l.peer))
 		}); index >= 0 {
 			p.closeLink(p.links.all[index])
 		}
@@ -80,13 +83,18 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
 	if value == needEssential {
 		reserve = reserveEssential
 	}
+	// In a large bucket any other router would do, so this one need not make room.
+	remoteReserve := reserve
+	if p.isInLargeBucket(peer) {
+		remoteReserve = reserveSlot
+	}
 	switch unreachable := p.findUnreachable(peer); {
 	case value == needNone || (unreachable != nil && unreachable.hasRefused):
 	case unreachable == nil && p.makeRoom(reserve):
 		m := p.newRouted(msgOffer, 0, nil)
 		m.mode, m.path = routeAlongPath, path
-		p.dial(peer, m, reserve)
-	case value == needEssential && len(path) > 2 && getBucket(p.distanceTo(peer))+3 >= getBucket(p.table.nearDistance):
+		p.dial(peer, m, remoteReserve)
+	case value == needEssential && len(path) > 2 && !p.isInLargeBucket(peer):
 		if via := p.links.getUsable(path[len(path)-2]); via != nil {
 			if l := p.openRelayedLink(peer, via); l != nil {
 				l.isOfferer = true
@@ -164,6 +172,8 @@ func (p *Peer) handleOffer(m *routed, r *reader) {
 	answer := p.newReply(m, msgAnswer, w.bytes)
 	if value, _ := p.rateNeed(peer); value == needEssential {
 		reserve = reserveEssential
+	} else if reserve == reserveSlot && p.isFrugal() {
+		reserve = reserveFind
 	}
 	if p.role == roleLeaf || !p.makeRoom(reserve) {
 		p.forwardRouted(answer)
@@ -187,6 +197,8 @@ func (p *Peer) handleAnswer(m *routed, r *reader) {
 func (p *Peer) acceptAnswer(l *link, description []byte) {
 	if len(description) == 0 {
 		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + refusalInterval, hasRefused: true})
+		s := p.getSearch(p.getSlot(l.peer) &^ compareBools(p.isFrugal(), false))
+		s.retryAt = min(s.retryAt, p.now+initialRoundTrip*time.Duration(s.attemptCount/2))
 		p.closeLink(l)
 		return
 	}

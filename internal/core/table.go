@@ -21,6 +21,9 @@ const (
 	implausibleBuckets = 2
 	maxDistance        = math.MaxUint64
 
+	// crowdedJoiningCount joining neighbors at once show a rush.
+	crowdedJoiningCount = 5
+
 	// maintenanceDelay batches the link changes that arrive together.
 	maintenanceDelay = 60 * time.Millisecond
 )
@@ -40,7 +43,10 @@ type table struct {
 	maintainAt Time
 	// nearDistance is the distance of the last of the nearCount nearest routers.
 	nearDistance uint64
-	promotedAt   Time
+	frugalUntil  Time
+	// isFull asks the neighbors whose links this peer does not need to replace them.
+	isFull     bool
+	promotedAt Time
 	discovery
 }
 
@@ -118,6 +124,15 @@ func (p *Peer) selectNextHop(key uint64, excluded PeerID) *link {
 	return cmp.Or(best, bestAvoided)
 }
 
+// isInLargeBucket reports whether peer's bucket has many routers to choose from.
+func (p *Peer) isInLargeBucket(peer PeerID) bool {
+	nearBucket := getBucket(p.table.nearDistance)
+	if p.role == roleJoining && p.table.hasFoundSelf {
+		nearBucket = max(nearBucket, getBucket(p.table.foundDistance))
+	}
+	return getBucket(p.distanceTo(peer))+implausibleBuckets < nearBucket
+}
+
 // lacksRouteTo reports whether key, for which this router has no next hop, lies in
 // a bucket so much larger than its neighborhood that it is unlikely to be empty.
 func (p *Peer) lacksRouteTo(key uint64) bool {
@@ -130,9 +145,17 @@ func (p *Peer) lacksRouteTo(key uint64) bool {
 
 // listClosest returns up to count routers, closest to key first, whether or not they make progress.
 func (p *Peer) listClosest(key uint64, count int) []router {
-	routers := slices.Clone(p.table.routers)
-	slices.SortFunc(routers, func(a, b router) int { return cmp.Compare(uint64(a.peer)^key, uint64(b.peer)^key) })
-	return routers[:min(count, len(routers))]
+	closest := make([]router, 0, min(count, len(p.table.routers))+1)
+	for _, r := range p.table.routers {
+		index := len(closest)
+		for index > 0 && uint64(r.peer)^key < uint64(closest[index-1].peer)^key {
+			index--
+		}
+		if index < count {
+			closest = slices.Insert(closest, index, r)[:min(count, len(closest)+1)]
+		}
+	}
+	return closest
 }
 
 // selectRandomCloser returns one of the three best next hops, or nil.
@@ -173,6 +196,12 @@ const (
 	needEssential
 )
 
+// isFrugal reports whether the peer keeps to one link per bucket for now. In a
+// rush the routers' free links limit how fast the mesh can grow.
+func (p *Peer) isFrugal() bool {
+	return p.role == roleJoining || (p.role == roleRouter && p.now < p.table.frugalUntil)
+}
+
 // rateNeed returns the need for a link to peer, and the number of other links in its slot.
 func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 	slot, distance := p.getSlot(peer), p.distanceTo(peer)
@@ -183,11 +212,14 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		if other == peer || (otherSlot/slotsPerBucket != slot/slotsPerBucket && (!isNearer || nearerCount >= nearCount)) {
 			continue
 		}
-		if !p.links.all[index].fillsSlot() {
+		if l := p.links.all[index]; !l.fillsSlot() || p.isUnwanted(l) {
 			continue
 		}
 		if otherSlot == slot {
 			slotLinkCount++
+		}
+		if l := p.links.all[index]; l.state == linkReady && l.role != roleRouter {
+			continue // A joining neighbor will fill the slot, but cannot route yet.
 		}
 		if otherSlot/slotsPerBucket == slot/slotsPerBucket {
 			bucketLinkCount++
@@ -197,9 +229,9 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		}
 	}
 	switch {
-	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < nearCount):
+	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < nearCount && !p.isFrugal())):
 		return needEssential, slotLinkCount
-	case slotLinkCount == 0:
+	case slotLinkCount == 0 && !p.isFrugal():
 		return needSlot, 0
 	}
 	return needNone, slotLinkCount
@@ -217,9 +249,47 @@ func (p *Peer) maintainTable() {
 			break
 		}
 	}
+	joiningCount := 0
+	for _, l := range p.links.all {
+		if l.state == linkReady && l.role == roleJoining {
+			joiningCount++
+		}
+	}
+	if joiningCount >= crowdedJoiningCount || p.isInRush() {
+		p.table.frugalUntil = p.now + joinInterval
+	}
+	if p.now < p.table.frugalUntil {
+		p.table.maintainAt = p.table.frugalUntil
+	}
 	p.releaseSpareLinks()
+	p.advertiseCapacity()
 	isComplete := p.seekLinks()
 	p.updateRole(isComplete)
+}
+
+// advertiseCapacity tells the neighbors when this router becomes full or has room
+// again. Old routers fill up, because every newcomer links to routers before it.
+func (p *Peer) advertiseCapacity() {
+	reserve := reserveFull
+	if p.isFrugal() {
+		reserve = reserveFullInRush
+	}
+	if p.table.isFull {
+		reserve += reserveHysteresis
+	}
+	if isFull := !p.hasLinkCapacity(reserve); isFull != p.table.isFull {
+		p.table.isFull = isFull
+		for _, l := range p.links.all {
+			if l.state == linkReady && l.role == roleRouter {
+				p.sendHello(l)
+			}
+		}
+	}
+}
+
+// isUnwanted reports whether l leads to a full router that another could replace.
+func (p *Peer) isUnwanted(l *link) bool {
+	return l.isFull && l.isRemoteSpare && p.role == roleRouter && p.isInLargeBucket(l.peer)
 }
 
 // releaseSpareLinks tells each router whether this peer needs the link to it,
@@ -232,7 +302,7 @@ func (p *Peer) releaseSpareLinks() {
 	var keepers [slotCount]*link
 	getRank := func(l *link) int {
 		rank := 0
-		if l.via == nil {
+		if l.via == nil && !p.isUnwanted(l) {
 			rank += 2
 		}
 		if !l.isRemoteSpare {
@@ -273,7 +343,7 @@ func (p *Peer) updateRole(isTableComplete bool) {
 	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 20*time.Second):
 		p.setRole(roleRouter)
 	case p.role == roleJoining:
-		p.table.maintainAt = min(p.table.maintainAt, p.now+time.Second)
+		p.table.maintainAt = min(p.table.maintainAt, p.now+findTimeout/4)
 	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
 		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
 		p.setRole(roleJoining)

@@ -57,7 +57,6 @@ func (f *feed) sumWeights() uint32 {
 // reviewFeed brings f's parent, root role and reported weight in line with the table.
 func (p *Peer) reviewFeed(f *feed) {
 	defer p.scheduleFeed(f)
-	f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link.state == linkClosed })
 	var best *link
 	if !p.isBuyingAlone(f) {
 		best = p.selectParent(f)
@@ -219,6 +218,15 @@ func (p *Peer) handleSubscribe(l *link, r *reader) {
 		}
 	}
 	p.noteChildChange(f)
+}
+
+// removeChild ends all subscriptions of a closed link.
+func (p *Peer) removeChild(l *link) {
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
+	}
+	p.table.hasChanged = true
 }
 
 func (p *Peer) noteChildChange(f *feed) {
