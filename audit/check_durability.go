@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// eventDelayMs bounds the time between an event and its line in a running process, which prints it from another goroutine.
+const eventDelayMs = 250
+
+func checkSaved(h *history, r *result) {
+	undecidedCount := 0
+	for _, saved := range h.byEvent["saved"] {
+		holderCount, interruptedCount := 0, 0
+		for _, held := range h.holders[versionKey{saved.Feed, saved.Version}] {
+			if held.Time <= saved.Time+eventDelayMs {
+				holderCount++
+			}
+		}
+		// A process that was killed or paused at that moment may have acknowledged without printing.
+		for _, e := range slices.Concat(h.byEvent["kill"], h.byEvent["pause"]) {
+			if saved.Time-eventDelayMs <= e.Time && e.Time <= saved.Time+eventDelayMs {
+				interruptedCount++
+			}
+		}
+		if holderCount < savedHolderCount && holderCount+interruptedCount >= savedHolderCount {
+			undecidedCount++
+			continue
+		}
+		r.checkCondition(holderCount >= savedHolderCount, "%d holders for %v", holderCount, saved)
+	}
+	r.note = fmt.Sprintf("%d undecided because a process stopped at that moment", undecidedCount)
+}
+
+// checkRetrieval requires that Get returns the version within retrievalMs if the caller and one holder ran for that long.
+// A caller that had not joined is not connected, so its failures are counted but are not violations.
+func checkRetrieval(h *history, r *result) {
+	results := map[int]entry{}
+	for _, e := range h.byEvent["get_result"] {
+		results[e.GetID] = e
+	}
+	var stoppedCount, holderlessCount, unjoinedCount int
+	var durations []float64
+	for _, get := range h.byEvent["get"] {
+		answer, isAnswered := results[get.GetID]
+		deadline := get.Time + retrievalMs
+		if answer.Status == "ok" && (answer.Time <= deadline || answer.Version != get.Version) {
+			r.checkCondition(answer.Version == get.Version, "%v answers %v", answer, get)
+			durations = append(durations, answer.Time-get.Time)
+			continue
+		}
+		if isAnswered {
+			deadline = min(deadline, answer.Time)
+		}
+		holders := slices.DeleteFunc(slices.Clone(h.holders[versionKey{get.Feed, get.Version}]), func(held entry) bool {
+			return held.Time > get.Time || !h.clients[held.Client].isRunning(get.Time, deadline)
+		})
+		switch {
+		case !h.clients[get.Client].isRunning(get.Time, deadline):
+			stoppedCount++
+		case len(holders) == 0:
+			holderlessCount++
+		case isAnswered && !answer.IsJoined:
+			unjoinedCount++
+		default:
+			r.checkCondition(false, "%v: result %v, running holders %v", get, answer, holders)
+		}
+	}
+	r.note = fmt.Sprintf("%s; failures not counted: caller stopped %d, no running holder %d, caller not joined %d",
+		formatPercentiles(durations), stoppedCount, holderlessCount, unjoinedCount)
+}
+
+func formatPercentiles(durations []float64) string {
+	if len(durations) == 0 {
+		return "no durations"
+	}
+	slices.Sort(durations)
+	count := len(durations)
+	return fmt.Sprintf("p50 %.0f, p99 %.0f, max %.0f ms", durations[count/2], durations[count*99/100], durations[count-1])
+}

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+)
+
+const (
+	publicFeed  = "production/signed-2s/0"
+	privateFeed = "production/private/0"
+	// lastPublishTime is that of version 20 in buildValidRecord.
+	lastPublishTime = 40000
+)
+
+// buildValidRecord has version v at 2v seconds. Client 1 buys each one, 2 is receive-only, and 3 restarts as 4 after version 10.
+func buildValidRecord() []entry {
+	entries := []entry{
+		{Time: 1, Event: "start", Client: 1, Directory: "a", Feeds: []string{publicFeed, privateFeed}},
+		{Time: 1, Event: "start", Client: 2, Directory: "b", Feeds: []string{publicFeed}, IsReceiveOnly: true},
+		{Time: 1, Event: "start", Client: 3, Directory: "c", Feeds: []string{publicFeed}},
+		{Time: 21000, Event: "kill", Client: 3},
+		{Time: 21100, Event: "start", Client: 4, Directory: "c", Feeds: []string{publicFeed}},
+		{Time: 21200, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "stale", Reason: "unconfirmed"},
+		{Time: 25000, Event: "get", Client: 2, Feed: publicFeed, Version: 3, GetID: 1},
+		{Time: 25100, Event: "get_result", Client: 2, Feed: publicFeed, Version: 3, Hash: "3", GetID: 1, Status: "ok", IsJoined: true},
+		{Time: 26000, Event: "get", Client: 4, Feed: publicFeed, Version: 4, GetID: 2},
+		{Time: 26100, Event: "get_result", Client: 4, Feed: publicFeed, Version: 4, Hash: "4", GetID: 2, Status: "ok", IsJoined: true},
+		{Time: 39000, Event: "publish", Feed: privateFeed, Version: 1, Hash: "p"},
+		{Time: 39100, Event: "state", Client: 1, Feed: privateFeed, Version: 1, Hash: "p", Status: "live", Origin: "provider"},
+		{Time: 50000, Event: "end"},
+	}
+	for version := uint64(1); version <= 20; version++ {
+		time, hash := float64(2000*version), strconv.FormatUint(version, 10)
+		entries = append(entries,
+			entry{Time: time, Event: "publish", Feed: publicFeed, Version: version, Hash: hash},
+			entry{Time: time + 10, Event: "request", Client: 1, Feed: publicFeed, Version: version},
+			entry{Time: time + 30, Event: "saved", Client: 1, Feed: publicFeed, FeedID: "f", Version: version})
+		for _, client := range []int{1, 2, 3 + int(version-1)/10} {
+			entries = append(entries,
+				entry{Time: time + 20, Event: "held", Client: client, FeedID: "f", Version: version},
+				entry{Time: time + 40, Event: "state", Client: client, Feed: publicFeed, Version: version, Hash: hash, Status: "live", CalledAt: time, LiveUntil: time + 7000})
+		}
+	}
+	return entries
+}
+
+type edit func([]entry) []entry
+
+func addEntries(added ...entry) edit {
+	return func(entries []entry) []entry { return append(entries, added...) }
+}
+
+// changeEntries applies change to the entries of event and client whose version is at least minVersion.
+func changeEntries(event string, client int, minVersion uint64, change func(*entry)) edit {
+	return func(entries []entry) []entry {
+		for index := range entries {
+			if e := &entries[index]; e.Event == event && e.Client == client && e.Version >= minVersion {
+				change(e)
+			}
+		}
+		return entries
+	}
+}
+
+func removeEntry(e *entry) { e.Event = "removed" }
+
+func listFailedChecks(entries []entry) []string {
+	var names []string
+	for _, r := range checkRecord(entries) {
+		if len(r.violations) > 0 {
+			names = append(names, r.name)
+		}
+	}
+	return names
+}
+
+func TestEachEditFailsOnlyItsCheck(t *testing.T) {
+	failGet := changeEntries("get_result", 2, 0, func(e *entry) { e.Status, e.Version, e.Hash = "failed", 0, "" })
+	repeatRequest := func(version uint64, count int) edit {
+		return addEntries(slices.Repeat([]entry{{Time: lastPublishTime, Event: "request", Client: 1, Feed: publicFeed, Version: version}}, count)...)
+	}
+	cases := []struct {
+		name, expectedCheck string
+		edits               []edit
+	}{
+		{"no edit", "", nil},
+		{"other content displayed", "content", []edit{changeEntries("state", 2, 20, func(e *entry) { e.Hash = "x" })}},
+		{"other content retrieved", "content", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Hash = "x" })}},
+		{"older version", "version_order", []edit{addEntries(entry{Time: 41000, Event: "state", Client: 2, Feed: publicFeed, Version: 19, Hash: "19"})}},
+		{"older version after a restart", "version_order", []edit{addEntries(entry{Time: 21150, Event: "state", Client: 4, Feed: publicFeed, Version: 9, Hash: "9"})}},
+		{"older version with an empty directory", "", []edit{addEntries(
+			entry{Time: 41000, Event: "start", Client: 5, Directory: "d", Feeds: []string{publicFeed}},
+			entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: 9, Hash: "9"})}},
+		{"late restore", "restore", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Time += 2000 })}},
+		{"two holders", "saved", []edit{changeEntries("held", 2, 20, removeEntry)}},
+		{"one holder twice", "saved", []edit{changeEntries("held", 2, 20, func(e *entry) { e.Client = 1 })}},
+		{"failed Get", "retrieval", []edit{failGet}},
+		{"slow Get", "retrieval", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Time = 35001 })}},
+		{"unanswered Get", "retrieval", []edit{changeEntries("get_result", 2, 0, removeEntry)}},
+		{"Get of another version", "retrieval", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Version, e.Hash = 4, "4" })}},
+		{"failed Get before joining", "", []edit{failGet, changeEntries("get_result", 2, 0, func(e *entry) { e.IsJoined = false })}},
+		{"failed Get without a holder", "", []edit{failGet, changeEntries("get", 2, 0, func(e *entry) { e.Version = 15 })}},
+		{"live after 5 s", "stale_mark", []edit{changeEntries("state", 2, 19, func(e *entry) { e.CalledAt = lastPublishTime + 5001 })}},
+		{"lease over 5 s", "lease", []edit{changeEntries("state", 2, 19, func(e *entry) { e.LiveUntil++ })}},
+		{"no stale reason", "stale_reason", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Reason = "" })}},
+		{"always stale", "recovery", []edit{changeEntries("state", 2, 0, func(e *entry) { e.Status, e.Reason = "stale", "expired" })}},
+		// Version 1 has no counted watcher, so there are 19 updates and 20 requests.
+		{"28 requests", "", []edit{repeatRequest(0, 8)}},
+		{"29 requests", "cost_per_update", []edit{repeatRequest(0, 9)}},
+		{"8 requests for a version", "", []edit{repeatRequest(20, 7)}},
+		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8)}},
+		{"request for an unwatched feed", "request_owner", []edit{addEntries(entry{Time: 30000, Event: "request", Client: 4, Feed: "production/signed-2s/1"})}},
+		{"request by a receive-only client", "request_owner", []edit{changeEntries("request", 1, 20, func(e *entry) { e.Client = 2 })}},
+		{"private feed from a peer", "scope", []edit{changeEntries("state", 1, 0, func(e *entry) { e.Origin = "peer" })}},
+		{"private feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: privateFeed, Version: 1})}},
+		{"staging feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: "staging/signed-2s/0", Version: 1})}},
+		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
+	}
+	failedChecks := map[string]bool{}
+	for _, c := range cases {
+		entries := buildValidRecord()
+		for _, applyEdit := range c.edits {
+			entries = applyEdit(entries)
+		}
+		expected := slices.DeleteFunc([]string{c.expectedCheck}, func(name string) bool { return name == "" })
+		if actual := listFailedChecks(entries); !slices.Equal(actual, expected) {
+			t.Errorf("%s: failed checks = %v, expected %v", c.name, actual, expected)
+		}
+		failedChecks[c.expectedCheck] = true
+	}
+	for _, check := range checks {
+		if !failedChecks[check.name] {
+			t.Errorf("no case fails check %s", check.name)
+		}
+	}
+}
+
+func TestEmptyRecordFailsEveryCheck(t *testing.T) {
+	if actual := listFailedChecks(nil); len(actual) != len(checks) {
+		t.Errorf("failed checks = %v, expected all %d", actual, len(checks))
+	}
+}
+
+func TestViolationSurvivesTheRecordFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record.jsonl")
+	record := &recorder{entries: changeEntries("state", 2, 20, func(e *entry) { e.Hash = "x" })(buildValidRecord())}
+	if err := record.writeRecord(path); err != nil {
+		t.Fatal(err)
+	}
+	if violationCount, err := runAudit(0, path); violationCount != 1 || err != nil {
+		t.Errorf("runAudit = %d, %v, expected 1 violation", violationCount, err)
+	}
+}

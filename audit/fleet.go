@@ -1,0 +1,205 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// profile is what a client keeps across restarts.
+type profile struct {
+	namespace            string
+	feeds                []*feed
+	isCLI, isReceiveOnly bool
+	// directory is the name of the state directory, or empty for a new one.
+	directory string
+}
+
+type process struct {
+	profile
+	number             int
+	command            *exec.Cmd
+	input              io.Writer
+	isKilled, isPaused bool
+}
+
+type versionKey struct {
+	feed    string
+	version uint64
+}
+
+// fleet runs the client processes. Callers of its methods hold mutex, except those of readOutput.
+type fleet struct {
+	recorder                           *recorder
+	random                             *rand.Rand
+	publicKey                          ed25519.PublicKey
+	outputDirectory, selfPath, cliPath string
+	providerURL, trackerURL            string
+	fail                               context.CancelCauseFunc
+	readers                            sync.WaitGroup
+
+	mutex     sync.Mutex
+	processes []*process
+	feedPaths map[string]string
+	// holders and saved name feeds by id.
+	holders  map[versionKey][]*process
+	saved    []versionKey
+	getCount int
+}
+
+func (f *fleet) startClient(p profile) {
+	if err := f.startProcess(&process{profile: p, number: len(f.processes) + 1}); err != nil {
+		f.fail(fmt.Errorf("start client %d: %w", len(f.processes)+1, err))
+	}
+}
+
+func (f *fleet) startProcess(p *process) error {
+	name := fmt.Sprintf("client-%d", p.number)
+	p.directory = cmp.Or(p.directory, name)
+	config := clientConfig{
+		Namespace: p.namespace, Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
+		BindAddress: netip.MustParseAddr("127.0.0.1"), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly,
+	}
+	for _, s := range append([]source{privateSource}, publicSources...) {
+		config.Sources = append(config.Sources, s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey))
+	}
+	start := entry{Event: "start", Client: p.number, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly}
+	for _, watched := range p.feeds {
+		config.Feeds = append(config.Feeds, feedConfig{watched.key, map[string]string{"name": watched.name}})
+		start.Feeds = append(start.Feeds, watched.getPath())
+	}
+	text, _ := json.Marshal(config) // The configuration has only encodable fields.
+	configPath := filepath.Join(f.outputDirectory, name+".json")
+	if err := os.WriteFile(configPath, text, 0o600); err != nil {
+		return err
+	}
+	logFile, err := os.Create(filepath.Join(f.outputDirectory, name+".log"))
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	p.command = exec.Command(f.selfPath, "--client", configPath)
+	if p.isCLI {
+		p.command, start.Reason = exec.Command(f.cliPath, "peer", configPath, "--stats-interval", "1s"), "cli"
+	}
+	p.command.Env, p.command.Stderr = append(os.Environ(), "GOMAXPROCS=2"), logFile
+	if p.input, err = p.command.StdinPipe(); err != nil {
+		return err
+	}
+	output, err := p.command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	f.recorder.addEntry(start)
+	if err := p.command.Start(); err != nil {
+		return err
+	}
+	f.processes = append(f.processes, p)
+	f.readers.Go(func() { f.readOutput(p, output) })
+	return nil
+}
+
+// readOutput records every complete line of p, and an exit that the audit did not cause.
+func (f *fleet) readOutput(p *process, output io.Reader) {
+	for reader := bufio.NewReader(output); ; {
+		text, err := reader.ReadBytes('\n')
+		if err != nil {
+			break
+		}
+		var line clientLine
+		if err := json.Unmarshal(text, &line); err != nil {
+			f.fail(fmt.Errorf("client %d printed %q: %w", p.number, text, err))
+			continue
+		}
+		f.recordLine(p, line)
+	}
+	err := p.command.Wait()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !p.isKilled {
+		p.isKilled = true
+		f.recorder.addEntry(entry{Event: "exit", Client: p.number, Reason: fmt.Sprint(err)})
+	}
+}
+
+func (f *fleet) recordLine(p *process, line clientLine) {
+	convertTime := f.recorder.convertTime
+	e := entry{
+		Time: convertTime(line.Time), Event: line.Event, Client: p.number, FeedID: line.FeedID, Version: line.Version, Hash: line.Hash,
+		Status: line.Status, Origin: line.Origin, Reason: cmp.Or(line.StaleReason, line.Error), LiveUntil: convertTime(line.LiveUntil),
+		CalledAt: convertTime(line.CalledAt), GetID: line.GetID, IsJoined: line.IsJoined,
+	}
+	if line.Source != "" {
+		e.Feed = formatFeedPath(p.namespace, line.Source, line.Feed)
+	}
+	f.recorder.addEntry(e)
+	if e.FeedID == "" {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if e.Feed != "" {
+		f.feedPaths[e.FeedID] = e.Feed
+	}
+	key := versionKey{e.FeedID, e.Version}
+	if e.Event == "held" && !slices.Contains(f.holders[key], p) {
+		f.holders[key] = append(f.holders[key], p)
+	} else if e.Event == "saved" && p.namespace == productionNamespace {
+		f.saved = append(f.saved, key)
+	}
+}
+
+// sendSignal records event just before SIGKILL or SIGSTOP, and just after SIGCONT, so a process runs whenever the record says so.
+func (f *fleet) sendSignal(p *process, event, reason string) {
+	if p.isKilled {
+		return
+	}
+	e := entry{Event: event, Client: p.number, Reason: reason}
+	// A signal fails only if the process has exited, which readOutput records.
+	switch event {
+	case "kill":
+		f.recorder.addEntry(e)
+		p.isKilled = p.command.Process.Kill() == nil
+	case "pause":
+		f.recorder.addEntry(e)
+		p.isPaused = p.command.Process.Signal(syscall.SIGSTOP) == nil
+	case "resume":
+		_ = p.command.Process.Signal(syscall.SIGCONT)
+		p.isPaused = false
+		f.recorder.addEntry(e)
+	}
+}
+
+// listRunning returns the production processes that are neither killed nor paused, in random order.
+func (f *fleet) listRunning() []*process {
+	running := slices.DeleteFunc(slices.Clone(f.processes), func(p *process) bool {
+		return p.isKilled || p.isPaused || p.namespace != productionNamespace
+	})
+	f.random.Shuffle(len(running), func(a, b int) { running[a], running[b] = running[b], running[a] })
+	return running
+}
+
+// requestVersion makes a random running client call Get, whether or not it has joined.
+func (f *fleet) requestVersion(requested *feed, version uint64) {
+	for _, p := range f.listRunning() {
+		if !p.isCLI {
+			f.getCount++
+			f.recorder.addEntry(entry{Event: "get", Client: p.number, Feed: requested.getPath(), Version: version, GetID: f.getCount})
+			// A write fails only if the process has exited, which readOutput records.
+			_ = json.NewEncoder(p.input).Encode(clientLine{Event: "get", Source: requested.key, Feed: requested.name, Version: version, GetID: f.getCount})
+			return
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"math"
+	"slices"
+)
+
+// history indexes a record for the checks.
+type history struct {
+	endTime float64
+	// byEvent holds the entries of each event in time order.
+	byEvent      map[string][]entry
+	publications map[versionKey]entry
+	clients      map[int]*clientHistory
+	// holders has the first held entry of each client for a version.
+	holders map[versionKey][]entry
+}
+
+type clientHistory struct {
+	start    entry
+	stopTime float64
+	pauses   [][2]float64
+	// states holds the state entries of each feed in time order.
+	states map[string][]entry
+}
+
+func buildHistory(entries []entry) *history {
+	sortEntries(entries)
+	h := &history{byEvent: map[string][]entry{}, publications: map[versionKey]entry{}, clients: map[int]*clientHistory{}, holders: map[versionKey][]entry{}}
+	// A peer names a feed in an event only if it watches it.
+	feedPaths := map[string]string{}
+	for _, e := range entries {
+		if e.FeedID != "" && e.Feed != "" {
+			feedPaths[e.FeedID] = e.Feed
+		}
+	}
+	for _, e := range entries {
+		if e.Feed == "" {
+			e.Feed = feedPaths[e.FeedID]
+		}
+		h.byEvent[e.Event] = append(h.byEvent[e.Event], e)
+		c, key := h.clients[e.Client], versionKey{e.Feed, e.Version}
+		switch e.Event {
+		case "end":
+			h.endTime = e.Time
+		case "publish":
+			h.publications[key] = e
+		case "start":
+			h.clients[e.Client] = &clientHistory{start: e, stopTime: math.Inf(1), states: map[string][]entry{}}
+		case "kill", "exit":
+			c.stopTime = e.Time
+		case "pause":
+			c.pauses = append(c.pauses, [2]float64{e.Time, math.Inf(1)})
+		case "resume":
+			c.pauses[len(c.pauses)-1][1] = e.Time
+		case "state":
+			c.states[e.Feed] = append(c.states[e.Feed], e)
+		case "held":
+			if !slices.ContainsFunc(h.holders[key], func(held entry) bool { return held.Client == e.Client }) {
+				h.holders[key] = append(h.holders[key], e)
+			}
+		}
+	}
+	return h
+}
+
+// isRunning reports whether the client ran without a pause throughout [from, to].
+func (c *clientHistory) isRunning(from, to float64) bool {
+	return c.start.Time <= from && to <= c.stopTime &&
+		!slices.ContainsFunc(c.pauses, func(pause [2]float64) bool { return pause[0] < to && from < pause[1] })
+}
+
+// findState returns the client's first state of feed that has at least minVersion.
+func (c *clientHistory) findState(feed string, minVersion uint64) (entry, bool) {
+	index := slices.IndexFunc(c.states[feed], func(e entry) bool { return e.Version >= minVersion })
+	if index < 0 {
+		return entry{}, false
+	}
+	return c.states[feed][index], true
+}
+
+// isCountedWatcher reports whether the client was running at time, and had displayed feed or subscribed to it 5 s before.
+func (c *clientHistory) isCountedWatcher(feed string, time float64) bool {
+	if !slices.Contains(c.start.Feeds, feed) || !c.isRunning(time, time) {
+		return false
+	}
+	first, hasValue := c.findState(feed, 1)
+	return c.start.Time+freshnessMs <= time || hasValue && first.Time <= time
+}

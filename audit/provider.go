@@ -1,0 +1,117 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// provider serves the catalog as docs/sources.md specifies, on a clock that differs from the host's, and records each request.
+type provider struct {
+	catalog    *catalog
+	recorder   *recorder
+	signingKey ed25519.PrivateKey
+	// epochMs is the provider's clock at record time 0.
+	epochMs   int64
+	limiter   *rate.Limiter
+	isFailing atomic.Bool
+	// onResponse runs when a successful response has been sent.
+	onResponse func(client int)
+	mutex      sync.Mutex
+	random     *rand.Rand
+}
+
+// envelope is the documented layout "envelope".
+type envelope struct {
+	Version     uint64 `json:"version"`
+	PublishedAt int64  `json:"published_at"`
+	AsOf        int64  `json:"as_of,omitempty"`
+	NextAt      int64  `json:"next_at,omitempty"`
+	Content     []byte `json:"content"`
+	Signature   []byte `json:"signature,omitempty"`
+}
+
+func (p *provider) recordPublications() {
+	for path, f := range p.catalog.byPath {
+		for index, publishTime := range f.publishTimes {
+			version := uint64(index + 1)
+			// The fraction keeps a time of 0 from being read as absent.
+			p.recorder.addEntry(entry{Time: float64(publishTime) + 0.001, Event: "publish", Feed: path, Version: version, Hash: hashContent(f.buildContent(version))})
+		}
+	}
+}
+
+// buildEnvelope returns the response at record time now. A lagging replica is one version behind, and says so in as_of.
+func (p *provider) buildEnvelope(f *feed, now int64, isLagging bool) envelope {
+	count, _ := slices.BinarySearch(f.publishTimes, now+1)
+	if isLagging && count > 1 {
+		count--
+		now = f.publishTimes[count] - 1
+	}
+	response := envelope{Version: uint64(count), PublishedAt: p.epochMs + f.publishTimes[count-1], Content: f.buildContent(uint64(count))}
+	if f.mode == "hint" {
+		response.NextAt = p.epochMs + f.publishTimes[count]
+	}
+	if f.isSigned {
+		response.AsOf = p.epochMs + now
+		statement := []byte("fetchmesh statement 1\x00")
+		for _, field := range []int64{int64(count), response.PublishedAt, response.AsOf, response.NextAt} {
+			statement = binary.BigEndian.AppendUint64(statement, uint64(field))
+		}
+		hash := sha256.Sum256(response.Content)
+		response.Signature = ed25519.Sign(p.signingKey, append(append(statement, hash[:]...), f.name...))
+	}
+	return response
+}
+
+// ServeHTTP answers /{client}/{feed...}. Of the responses of signed sources, 2% lag and 1% have content that does not match the signature.
+func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	p.mutex.Lock()
+	draw, delay := p.random.Float64(), time.Duration(5+p.random.IntN(35))*time.Millisecond
+	p.mutex.Unlock()
+	client, _ := strconv.Atoi(request.PathValue("client")) // The checker reports a request by client 0.
+	e := entry{Time: p.recorder.getTime(), Event: "request", Client: client, Feed: request.PathValue("feed")}
+	f, status := p.catalog.byPath[e.Feed], http.StatusOK
+	var body []byte
+	switch {
+	case f == nil:
+		status = http.StatusNotFound
+	case p.isFailing.Load():
+		status = http.StatusServiceUnavailable
+	case !p.limiter.Allow():
+		status = http.StatusTooManyRequests
+		writer.Header().Set("Retry-After", "2")
+	default:
+		isLagging := f.isSigned && draw < 0.02
+		response := p.buildEnvelope(f, int64(e.Time), isLagging)
+		if isLagging {
+			e.Reason = "lagging"
+		} else if f.isSigned && draw > 0.99 {
+			response.Content[0]++
+			e.Reason = "corrupt"
+		}
+		e.Version = response.Version
+		body, _ = json.Marshal(response) // An envelope has only encodable fields.
+	}
+	e.Status = strconv.Itoa(status)
+	p.recorder.addEntry(e)
+	time.Sleep(delay)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	writer.WriteHeader(status)
+	// The client may have been killed, so write errors are expected.
+	_, _ = writer.Write(body)
+	_ = http.NewResponseController(writer).Flush()
+	if status == http.StatusOK && !isPrivate(e.Feed) {
+		p.onResponse(client)
+	}
+}

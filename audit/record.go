@@ -1,0 +1,105 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// entry is one line of the record. Times are milliseconds since the start of the run, on the host's clock.
+type entry struct {
+	Time float64 `json:"t"`
+	// Event is publish, request, start, kill, exit, pause, resume, get, fault, end, or an event that a client printed.
+	Event string `json:"event"`
+	// Client numbers the processes from 1. A restarted client has a new number.
+	Client  int    `json:"client,omitempty"`
+	Feed    string `json:"feed,omitempty"`
+	FeedID  string `json:"feed_id,omitempty"`
+	Version uint64 `json:"version,omitempty"`
+	Hash    string `json:"hash,omitempty"`
+	// Status is a feed's status, an HTTP status, or ok or failed for get_result.
+	Status string `json:"status,omitempty"`
+	Origin string `json:"origin,omitempty"`
+	// Reason is a stale reason, an error, or the name of a fault.
+	Reason    string  `json:"reason,omitempty"`
+	LiveUntil float64 `json:"live_until,omitempty"`
+	// CalledAt is when the call that returned this state began, so the state is not older than that.
+	CalledAt float64 `json:"called_at,omitempty"`
+	GetID    int     `json:"get_id,omitempty"`
+	IsJoined bool    `json:"joined,omitempty"`
+	// The remaining fields belong to start.
+	Directory     string   `json:"directory,omitempty"`
+	Feeds         []string `json:"feeds,omitempty"`
+	IsReceiveOnly bool     `json:"receive_only,omitempty"`
+}
+
+func (e entry) String() string {
+	line, _ := json.Marshal(e) // An entry has only encodable fields.
+	return string(line)
+}
+
+// recorder collects the entries of one run. It is safe for concurrent use.
+type recorder struct {
+	start   time.Time
+	mutex   sync.Mutex
+	entries []entry
+}
+
+func (r *recorder) getTime() float64 { return r.convertTime(float64(time.Now().UnixMicro()) / 1000) }
+
+// convertTime converts Unix milliseconds to record time, and keeps 0 for an absent value.
+func (r *recorder) convertTime(unixMilliseconds float64) float64 {
+	if unixMilliseconds == 0 {
+		return 0
+	}
+	return float64(int64(unixMilliseconds*1000)-r.start.UnixMicro()) / 1000
+}
+
+// addEntry appends e, with the current time if e.Time is 0.
+func (r *recorder) addEntry(e entry) {
+	if e.Time == 0 {
+		e.Time = r.getTime()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.entries = append(r.entries, e)
+}
+
+func (r *recorder) writeRecord(path string) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	sortEntries(r.entries)
+	var text []byte
+	for _, e := range r.entries {
+		text = fmt.Appendln(text, e)
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
+func sortEntries(entries []entry) {
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(a.Time, b.Time) })
+}
+
+func readRecord(path string) ([]entry, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var entries []entry
+	for decoder := json.NewDecoder(file); ; {
+		var e entry
+		if err := decoder.Decode(&e); errors.Is(err, io.EOF) {
+			return entries, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: entry %d: %w", path, len(entries)+1, err)
+		}
+		entries = append(entries, e)
+	}
+}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// run is one execution of the fault schedule. The fleet's mutex also guards the fields of run.
+type run struct {
+	*fleet
+	ctx      context.Context
+	catalog  *catalog
+	provider *provider
+	tracker  *exec.Cmd
+	// fetcherKillCount is the number of fetchers that are still to be killed at their next response.
+	fetcherKillCount int
+}
+
+// recordRun runs the schedule and writes the record to recordPath.
+func recordRun(ctx context.Context, seed uint64, outputDirectory, recordPath string) error {
+	cliPath := filepath.Join(outputDirectory, "fetchmesh")
+	if output, err := exec.CommandContext(ctx, "go", "build", "-o", cliPath, "github.com/fetchmesh/fetchmesh/cmd/fetchmesh").CombinedOutput(); err != nil {
+		return fmt.Errorf("build %s: %w\n%s", cliPath, err, output)
+	}
+	selfPath, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	random := rand.New(rand.NewPCG(seed, 0))
+	keySeed := sha256.Sum256(fmt.Append(nil, seed))
+	signingKey := ed25519.NewKeyFromSeed(keySeed[:])
+	record := &recorder{start: time.Now().Truncate(time.Millisecond)}
+	r := &run{ctx: ctx, catalog: drawCatalog(random), fleet: &fleet{
+		recorder: record, random: random, publicKey: signingKey.Public().(ed25519.PublicKey), fail: fail,
+		outputDirectory: outputDirectory, selfPath: selfPath, cliPath: cliPath, trackerURL: "ws://127.0.0.1:0",
+		feedPaths: map[string]string{}, holders: map[versionKey][]*process{},
+	}}
+	r.provider = &provider{
+		catalog: r.catalog, recorder: record, signingKey: signingKey, epochMs: record.start.UnixMilli() + random.Int64N(60000) - 30000,
+		limiter: rate.NewLimiter(rate.Inf, throttledRequestRate), random: rand.New(rand.NewPCG(seed, 1)), onResponse: r.killFetcher,
+	}
+	r.provider.recordPublications()
+	routes := http.NewServeMux()
+	routes.Handle("GET /{client}/{feed...}", r.provider)
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	r.providerURL = server.URL
+
+	r.mutex.Lock()
+	r.startTracker()
+	r.scheduleClients()
+	r.scheduleGets()
+	r.scheduleFaults()
+	r.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(record.start.Add(runDuration))):
+	}
+	r.mutex.Lock()
+	err = context.Cause(ctx)
+	fail(nil)
+	record.addEntry(entry{Event: "end"})
+	for _, p := range r.processes {
+		r.sendSignal(p, "kill", "end")
+	}
+	r.stopTracker()
+	r.mutex.Unlock()
+	r.readers.Wait()
+	if err != nil {
+		return err
+	}
+	return record.writeRecord(recordPath)
+}
+
+// scheduleAction runs action under the mutex at the given second of the run, unless the run has ended.
+func (r *run) scheduleAction(second float64, action func()) {
+	time.AfterFunc(time.Until(r.recorder.start.Add(time.Duration(second*float64(time.Second)))), func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.ctx.Err() == nil {
+			action()
+		}
+	})
+}
+
+// startTracker starts `fetchmesh tracker`, on the port of the previous one if there was one.
+func (r *run) startTracker() {
+	command := exec.Command(r.cliPath, "tracker", "--listen", strings.TrimPrefix(r.trackerURL, "ws://"))
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err == nil {
+		r.tracker = command
+		r.trackerURL, err = bufio.NewReader(output).ReadString('\n')
+		r.trackerURL = strings.TrimRight(r.trackerURL, "/\n")
+	}
+	if err != nil {
+		r.fail(fmt.Errorf("start the tracker: %w", err))
+	}
+}
+
+func (r *run) stopTracker() {
+	if r.tracker != nil {
+		_ = r.tracker.Process.Kill() // It fails only if the process has exited.
+		_ = r.tracker.Wait()         // It reports the signal.
+		r.tracker = nil
+	}
+}
