@@ -73,6 +73,10 @@ func (f *fleet) startProcess(p *process) error {
 		BindAddress: netip.MustParseAddr("127.0.0.1"), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly,
 	}
 	for _, s := range append([]source{privateSource}, publicSources...) {
+		// `fetchmesh peer` refuses a source that has placeholders and no feed.
+		if p.isCLI && !slices.ContainsFunc(p.feeds, func(watched *feed) bool { return watched.key == s.key }) {
+			continue
+		}
 		config.Sources = append(config.Sources, s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey))
 	}
 	start := entry{Event: "start", Client: p.number, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly}
