@@ -63,6 +63,9 @@ func TestViolations(t *testing.T) {
 	publish := newEvent(2, KindPublish, 0, 2)
 	saved := []Event{newEvent(1, KindHeld, 7, 1), newEvent(1, KindHeld, 8, 1), newEvent(1, KindHeld, 9, 1), newEvent(2, KindSaved, 7, 1), newEvent(3, KindProbe, 1, 1)}
 	afterSave := func(events ...Event) []Event { return append(slices.Clone(saved), events...) }
+	afterLosingHolders := func(events ...Event) []Event {
+		return afterSave(append(events, newEvent(5, KindClose, 7, 0), newEvent(5, KindClose, 8, 0), newEvent(5, KindClose, 9, 0))...)
+	}
 	retrieveOK := func(seconds float64) Event {
 		return editEvent(newEvent(seconds, KindRetrieve, 1, 1), func(e *Event) { e.IsOK = true })
 	}
@@ -98,6 +101,18 @@ func TestViolations(t *testing.T) {
 		"slow probe":                  {afterSave(retrieveOK(13.001)), Violations{SavedUnretrievable: 1}},
 		"slow probe near a partition": {afterSave(newEvent(2, KindPartition, 0, 0), retrieveOK(30)), Violations{}},
 		"failed probe":                {afterSave(newEvent(4, KindRetrieve, 1, 1)), Violations{SavedUnretrievable: 1}},
+		"failed probe, the only running holder stored at its start": {
+			append([]Event{newEvent(3, KindHeld, 10, 1)}, afterLosingHolders(newEvent(9, KindRetrieve, 1, 1))...), Violations{SavedUnretrievable: 1},
+		},
+		"failed probe, the only running holder stored after its start": {
+			afterLosingHolders(newEvent(3.001, KindHeld, 10, 1), newEvent(9, KindRetrieve, 1, 1)), Violations{},
+		},
+		"failed probe, a running holder stored before and after its start": {
+			afterLosingHolders(newEvent(2.5, KindHeld, 10, 1), newEvent(4, KindHeld, 10, 1), newEvent(9, KindRetrieve, 1, 1)), Violations{SavedUnretrievable: 1},
+		},
+		"failed probe, one old holder and one new": {
+			afterSave(newEvent(4, KindClose, 7, 0), newEvent(4, KindClose, 8, 0), newEvent(5, KindHeld, 10, 1), newEvent(9, KindRetrieve, 1, 1)), Violations{SavedUnretrievable: 1},
+		},
 		"failed probe, no running holder on its side": {
 			afterSave(editEvent(newEvent(2, KindSide, 7, 0), func(e *Event) { e.Side = 1 }), newEvent(4, KindClose, 8, 0), newEvent(4, KindPause, 9, 0), newEvent(5, KindRetrieve, 1, 1)),
 			Violations{},
@@ -122,6 +137,25 @@ func TestUnfinishedProbeIsAViolation(t *testing.T) {
 	report, _ := runEvents(60, editEvent(newEvent(2, KindSaved, 7, 1), func(e *Event) { e.Holders = []int{7, 8, 9} }), newEvent(3, KindProbe, 1, 1))
 	if report.Violations.SavedUnretrievable != 1 || report.RetrievalProbes != 1 {
 		t.Errorf("got %+v and %d probes, expected 1 saved_unretrievable of 1", report.Violations, report.RetrievalProbes)
+	}
+}
+
+func TestProbeOfAStoppedTabFailsOnlyAfterItsTimeLimit(t *testing.T) {
+	saved := editEvent(newEvent(2, KindSaved, 7, 1), func(e *Event) { e.Holders = []int{7, 8, 9} })
+	for _, kind := range []Kind{KindClose, KindPause} {
+		for stopSeconds, expected := range map[float64]int64{13: 0, 13.001: 1} {
+			report, _ := runEvents(60, saved, newEvent(3, KindProbe, 1, 1), newEvent(stopSeconds, kind, 1, 0))
+			if report.Violations.SavedUnretrievable != expected || report.RetrievalProbes != expected {
+				t.Errorf("%s at %v s: got %+v and %d probes, expected %d of each", traceEventNames[kind], stopSeconds, report.Violations, report.RetrievalProbes, expected)
+			}
+		}
+	}
+}
+
+func TestSkippedProbesCountOnlyAfterWarmup(t *testing.T) {
+	report, _ := runEvents(60, newEvent(2, KindSkippedProbe, 1, 1), newEvent(3, KindMeasureStart, 0, 0), newEvent(4, KindSkippedProbe, 1, 1))
+	if report.SkippedProbes != 1 || report.RetrievalProbes != 0 || !report.PromisesHeld {
+		t.Errorf("got %d skipped of %d probes and %+v, expected 1, 0 and no violation", report.SkippedProbes, report.RetrievalProbes, report.Violations)
 	}
 }
 

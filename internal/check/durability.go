@@ -53,11 +53,12 @@ func (l *life) getSide(now int64) (side int) {
 }
 
 type durability struct {
-	lives            map[int]*life
-	partitionTimes   []int64
-	probeCount       int64
-	failedProbeCount int64
-	probeTime        histogram
+	lives             map[int]*life
+	partitionTimes    []int64
+	probeCount        int64
+	failedProbeCount  int64
+	skippedProbeCount int64
+	probeTime         histogram
 	// isSeparated may be nil.
 	isSeparated func(a, b int, from, until time.Duration) bool
 }
@@ -124,6 +125,8 @@ func (o *Observer) observeDurability(now int64, event *Event) {
 	case KindProbe:
 		l := d.getLife(event.Tab)
 		l.probes = append(l.probes, probe{now, event.Feed, event.Version})
+	case KindSkippedProbe:
+		d.skippedProbeCount++
 	case KindRetrieve:
 		o.observeRetrieve(now, event)
 	}

@@ -57,6 +57,8 @@ const (
 	KindPartition
 	// KindSide moves Tab to Side. A tab opens on side 0.
 	KindSide
+	// KindSkippedProbe is a probe that did not start because its tab had not joined: Tab, Feed, Version.
+	KindSkippedProbe
 )
 
 var traceEventNames = [...]string{

@@ -49,6 +49,7 @@ func (o *Observer) Finish() *Report {
 		ViolationSamples:      map[string][]Sample{},
 		RetrievalProbes:       o.durability.probeCount,
 		FailedProbes:          o.durability.failedProbeCount,
+		SkippedProbes:         o.durability.skippedProbeCount,
 		RetrievalMilliseconds: o.durability.probeTime.summarize(),
 		EventCounts:           o.eventCounts,
 		Load:                  o.summarizeLoad(&all),

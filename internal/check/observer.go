@@ -124,7 +124,8 @@ func (o *Observer) ObserveGlobal(event *Event) {
 		for _, shard := range o.shards {
 			shard.totals = totals{}
 		}
-		o.durability.probeCount, o.durability.failedProbeCount, o.durability.probeTime = 0, 0, histogram{}
+		d := &o.durability
+		d.probeCount, d.failedProbeCount, d.skippedProbeCount, d.probeTime = 0, 0, 0, histogram{}
 	case KindMeasureEnd:
 		o.endRun(now)
 	default:

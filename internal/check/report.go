@@ -22,6 +22,7 @@ type Report struct {
 	SaveMilliseconds      Percentiles      `json:"save_ms"`
 	RetrievalProbes       int64            `json:"retrieval_probes"`
 	FailedProbes          int64            `json:"failed_probes"`
+	SkippedProbes         int64            `json:"skipped_probes"`
 	RetrievalMilliseconds Percentiles      `json:"retrieval_ms"`
 	EventCounts           map[string]int64 `json:"event_counts"`
 	Load

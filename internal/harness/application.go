@@ -77,8 +77,12 @@ func (s *Slot) swapFeed() {
 
 // Probe makes a counted tab ask for one saved version.
 func (s *Slot) Probe(feed int, version uint64) {
-	// Retrieval is promised to connected peers; a tab that the tracker has not let in cannot reach any holder.
-	if !s.IsCounted() || !s.Peer.GetStats().IsJoined {
+	if !s.IsCounted() {
+		return
+	}
+	// Retrieval is promised to connected peers. IsJoined is the peer's own claim, so the report counts each probe that it excuses.
+	if !s.Peer.GetStats().IsJoined {
+		s.observe(check.Event{Kind: check.KindSkippedProbe, Feed: feed, Version: version})
 		return
 	}
 	s.observe(check.Event{Kind: check.KindProbe, Feed: feed, Version: version})
