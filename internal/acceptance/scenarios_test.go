@@ -1,0 +1,77 @@
+package acceptance
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/scenario"
+)
+
+const scenarioDirectory = "../../scenarios"
+
+// tabCountsByScenario lists the scenarios that do not run at 30 tabs only.
+var tabCountsByScenario = map[string][]int{
+	"cold-start":     {3}, // Its join event multiplies the count by 100.
+	"field":          {30, 300},
+	"mass-departure": {30, 300},
+	"misbehave":      {30, 300},
+	"outage":         {30, 300},
+	"peak":           {30, 300},
+	"winner-crash":   {30, 300},
+}
+
+func runScenarioFile(t *testing.T, name string, tabCount int) *check.Report {
+	t.Helper()
+	source, err := scenario.Load(filepath.Join(scenarioDirectory, name+".yaml"), scenario.Overrides{TabCount: &tabCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return runScenario(t, source, fmt.Sprintf("go run ./cmd/fetchmesh sim scenarios/%s.yaml --tabs %d", name, tabCount), nil)
+}
+
+func TestScenariosHoldThePromises(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.yaml"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s has no scenario (error: %v)", scenarioDirectory, err)
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+		tabCounts, isListed := tabCountsByScenario[name]
+		if !isListed {
+			tabCounts = []int{30}
+		}
+		for _, tabCount := range tabCounts {
+			t.Run(fmt.Sprintf("%s/tabs=%d", name, tabCount), func(t *testing.T) {
+				t.Parallel()
+				report := runScenarioFile(t, name, tabCount)
+				checkPromises(t, report)
+				checkAtLeast(t, "retrieval_probes", float64(report.RetrievalProbes), 1)
+				if name == "peak" {
+					checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)
+				}
+			})
+		}
+	}
+}
+
+func TestMeshesOfOneToThreeTabsDeliver(t *testing.T) {
+	t.Parallel()
+	for tabCount := 1; tabCount <= 3; tabCount++ {
+		t.Run(fmt.Sprintf("tabs=%d", tabCount), func(t *testing.T) {
+			t.Parallel()
+			report := runScenarioFile(t, "peak", tabCount)
+			checkPromises(t, report)
+			checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)
+			// A version is saved once three tabs hold it.
+			if tabCount < 3 {
+				checkAtMost(t, "saved_fraction", report.SavedFraction, 0)
+			} else {
+				checkAtLeast(t, "saved_fraction", report.SavedFraction, 0.9)
+			}
+		})
+	}
+}
