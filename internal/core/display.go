@@ -110,7 +110,7 @@ func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
 	j := &p.join
 	isCutOff := !p.isBuyingAlone(f) && !j.isMain
 	switch {
-	case isCutOff && j.failureCount > 0 && j.attemptCount == 0:
+	case isCutOff && j.failureCount > 0 && j.attemptCount == 0 && (j.failureCount > 1 || j.swarmSize == 0):
 		status = StatusTrackerUnreachable
 	case isCutOff && (j.failureCount > 0 || j.isolatedAt != 0 || j.aloneAt != 0):
 		status = StatusIsolated

@@ -283,14 +283,14 @@ func (p *Peer) sendReport(f *feed, last *report) {
 	if len(last.encoded) > maxBodyBytes && p.options.Config.Election != ElectionOpen {
 		p.sendClaim(f, claimUpload)
 	}
-	if p.options.Config.Delivery == DeliveryStandingPull && (f.membership.isPopular || p.now-f.starvedAt < distrustInterval) {
+	if p.options.Config.Delivery == DeliveryStandingPull && (f.membership.isPopular || f.isStarved(p.now)) {
 		p.sendReportToReplicas(f, last)
 	}
 }
 
 func (p *Peer) encodeReport(f *feed, last *report) []byte {
 	w := writer{bytes: make([]byte, 0, 128)}
-	last.observation.encode(&w, p.now)
+	last.encode(&w, p.now)
 	w.putDescriptor(f.descriptor)
 	return w.bytes
 }
@@ -302,6 +302,8 @@ func (p *Peer) sendReportToReplicas(f *feed, last *report) {
 	}
 	last.isAtReplicas = true
 	for _, replica := range f.membership.replicas {
-		p.sendToPeer(address{replica, replica}, msgPublish, f.id, p.encodeReport(f, last), last.encoded)
+		m := p.newRouted(msgPublish, f.id, p.encodeReport(f, last)).addressTo(address{replica, replica})
+		m.record, m.excluded = last.encoded, f.membership.root
+		p.forwardRouted(m)
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	gossipInterval = 2 * time.Second
+	gossipInterval = 3 * time.Second
 	// idleLinkInterval bounds how long a silent neighbor goes untested.
 	idleLinkInterval = 40 * time.Second
 	// localEstimateWeight is the share of the estimate that each round takes from

@@ -9,14 +9,14 @@ import (
 const (
 	replicaCount = HolderCount - 1
 	// retentionSlack is added to Config.Retention, because holders learn of a version at different times.
-	retentionSlack = 40 * time.Second
+	retentionSlack = 75 * time.Second
 	// maxHeldBytes and maxHeldVersions bound the store; the oldest versions go first.
 	maxHeldBytes    = 96 << 20
 	maxHeldVersions = 8192
 	// holderWatchInterval is the longest silence between the holders of an active feed before a ping.
 	holderWatchInterval = 1500 * time.Millisecond
 	// savedReportWindow keeps a new root from reporting old versions again.
-	savedReportWindow = 60 * time.Second
+	savedReportWindow = 25 * time.Second
 )
 
 type heldVersion struct {

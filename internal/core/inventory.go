@@ -17,7 +17,7 @@ const (
 	maxCopyBytes = 96 << 10
 	maxWanted    = 128
 	// inventoryCutoff leaves out versions that are about to expire.
-	inventoryCutoff = retentionSlack / 2
+	inventoryCutoff = 15 * time.Second
 )
 
 type knownHolder struct {
@@ -176,9 +176,16 @@ func (p *Peer) handleCopy(m *routed, r *reader) {
 	if record := p.verifyRecord(f, m.record, m.origin.peer); record != nil && record.HasContent {
 		f.holding.urgentCount = max(f.holding.urgentCount, 1)
 		isLatest := compareRecords(record, f.holding.proof) > 0
+		_, isKnown := f.holding.search(record.Version)
 		p.storeRecord(f, record, m.stamp-min(max(age, 0), maxContractDuration))
 		if isLatest && f.root != nil {
 			p.replicate(f)
+		} else if !isKnown && f.root != nil {
+			for _, replica := range f.root.replicas {
+				if replica.link != nil && replica.link.peer != m.origin.peer {
+					p.sendCopies(f, address{replica.link.peer, replica.link.peer}, []uint64{record.Version})
+				}
+			}
 		}
 	}
 }

@@ -296,7 +296,7 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 		return
 	}
 	if j := &p.join; j.tracker == trackerConnecting {
-		if j.failureCount > 0 && j.attemptCount == 0 {
+		if j.failureCount > 1 && j.attemptCount == 0 {
 			j.recoveryEnd = p.now + trackerRecoveryTime
 		}
 		j.tracker, j.attemptCount, j.answerCount = trackerConnected, 0, 0

@@ -206,7 +206,7 @@ func (p *Peer) handleHello(l *link, r *reader) {
 		p.sendHello(l)
 	}
 	if count > l.remoteHelloCount {
-		wasRouter := l.hasHello && l.role == roleRouter
+		wasRouter, wasMain := l.hasHello && l.role == roleRouter, l.isMain
 		l.remoteHelloCount, l.hasHello = count, true
 		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
 		l.isMain, l.isFull = isMain, isFull
@@ -216,6 +216,9 @@ func (p *Peer) handleHello(l *link, r *reader) {
 				p.rebuildRouters()
 			}
 			p.inheritMain(l)
+			if wasMain && !isMain && p.join.isMain {
+				p.sendHello(l)
+			}
 			if !wasRouter && l.role == roleRouter {
 				p.introduceRouter(l)
 			}

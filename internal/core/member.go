@@ -172,7 +172,7 @@ func (p *Peer) prepareToFetch(f *feed) {
 	own := f.membership
 	p.preconnect(f)
 	holders := []PeerID{own.root}
-	if own.isPopular {
+	if own.isPopular || f.isStarved(p.now) {
 		holders = append(holders, own.replicas...)
 	}
 	for _, holder := range holders {

@@ -197,7 +197,8 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
 	p.transport.discardQueued(p.links.all)
-	wasMain := p.join.isMain && len(p.table.routers) > 0
+	// After a longer pause the only links left may lead to peers that were paused too.
+	wasMain := p.join.isMain && len(p.table.routers) > 0 && gap < linkTimeout
 	p.noteAlone()
 	p.join.isMain = wasMain
 	if gap > 3*linkTimeout {
@@ -212,7 +213,8 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	}
 	for _, l := range p.links.all {
 		if l.state == linkReady {
-			p.sendReliable(l, message{kind: msgPing})
+			l.isMain = l.isMain && wasMain
+			p.sendHello(l)
 		}
 	}
 	p.invalidateTable()

@@ -71,15 +71,17 @@ func (p *Peer) repairFeed(f *feed) {
 	f.repairCount = min(f.repairCount+1, 100)
 }
 
-// selectBackup takes turns among the neighbors closest to the feed. One that is
+// selectBackup starts with the next closest neighbor, and later tries others. One that is
 // not closer than this peer helps too: it may be a holder, which the fetcher sends to directly.
 func (p *Peer) selectBackup(f *feed) *link {
 	candidates := slices.DeleteFunc(p.listClosest(uint64(f.id), 4), func(r router) bool { return r.link == f.parent || r.isAvoided })
 	if len(candidates) == 0 {
 		return nil
 	}
-	return candidates[(int(max(f.repairCount, 1))-1)%len(candidates)].link
+	return candidates[int(f.repairCount)/4%len(candidates)].link
 }
+
+func (f *feed) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }
 
 // noteDelivery keeps a backup for as long as it delivers and the parent does not.
 func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
@@ -87,18 +89,16 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 	case f.backup == nil:
 	case l == f.parent:
 		p.setBackup(f, nil, 0)
-	case isFirst && f.sumWeights() > 0:
+	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.id) < p.getProgressLimit(uint64(f.id))):
 		f.backupUntil = p.now + backupInterval
-		if f.starvedAt != 0 {
-			f.starvedAt = p.now
-		}
+		f.starvedAt = p.now
 	}
 }
 
 // distrustLink routes around a neighbor that sent an invalid record.
 func (p *Peer) distrustLink(f *feed, l *link) {
 	wasTrusted := p.now >= l.distrustedUntil
-	l.distrustedUntil = p.now + distrustInterval
+	l.distrustedUntil, f.starvedAt = p.now+distrustInterval, p.now
 	if wasTrusted {
 		p.rebuildRouters()
 	}

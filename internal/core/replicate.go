@@ -167,7 +167,7 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 	}
 	h.members = members
 	if isFirst {
-		h.source, h.inventoryAt, h.maintainAt = source, 0, p.now
+		h.source, h.inventoryAt, h.maintainAt, h.urgentCount = source, 0, p.now, urgentInventoryCount
 	}
 	if source == nil {
 		p.reviewFeed(f)

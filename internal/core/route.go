@@ -30,6 +30,7 @@ type routed struct {
 	key      uint64
 	target   PeerID
 	origin   address
+	excluded PeerID // A router that the route must not pass, or zero.
 	feed     FeedID
 	// stamp is when the origin sent the message, converted to each peer's clock.
 	// Times in the payload are relative to it.
@@ -44,14 +45,14 @@ func (m *routed) encode() message {
 	w := writer{bytes: make([]byte, 0, 56+8*len(m.path)+len(m.payload))}
 	hasGateway, hasKey := m.origin.gateway != m.origin.peer, m.key != uint64(m.feed)
 	w.putByte(byte(m.mode))
-	w.putFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0)
+	w.putFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0, m.excluded != 0)
 	w.putByte(m.hopCount)
 	w.putUint32(toStamp(m.stamp))
 	w.putUint64(uint64(m.origin.peer))
 	for _, field := range [...]struct {
 		isPresent bool
 		value     uint64
-	}{{hasGateway, uint64(m.origin.gateway)}, {m.feed != 0, uint64(m.feed)}, {hasKey, m.key}, {m.target != 0, uint64(m.target)}} {
+	}{{hasGateway, uint64(m.origin.gateway)}, {m.feed != 0, uint64(m.feed)}, {hasKey, m.key}, {m.target != 0, uint64(m.target)}, {m.excluded != 0, uint64(m.excluded)}} {
 		if field.isPresent {
 			w.putUint64(field.value)
 		}
@@ -65,8 +66,8 @@ func (m *routed) encode() message {
 func (p *Peer) decodeRouted(kind messageType, r *reader, clockOffset uint32) *routed {
 	r.bytes = slices.Clone(r.bytes)
 	m := &routed{kind: kind, mode: routeMode(r.getByte())}
-	var hasGateway, hasKey, hasTarget, hasFeed bool
-	r.getFlags(&m.isScattered, &hasGateway, &hasKey, &hasTarget, &hasFeed)
+	var hasGateway, hasKey, hasTarget, hasFeed, hasExcluded bool
+	r.getFlags(&m.isScattered, &hasGateway, &hasKey, &hasTarget, &hasFeed, &hasExcluded)
 	m.hopCount = r.getByte()
 	m.stamp = min(p.fromStamp(r.getUint32(), clockOffset), p.now)
 	m.origin.peer = PeerID(r.getUint64())
@@ -80,6 +81,7 @@ func (p *Peer) decodeRouted(kind messageType, r *reader, clockOffset uint32) *ro
 	m.feed = FeedID(getOptional(hasFeed, 0))
 	m.key = getOptional(hasKey, uint64(m.feed))
 	m.target = PeerID(getOptional(hasTarget, 0))
+	m.excluded = PeerID(getOptional(hasExcluded, 0))
 	m.path = r.getPeers(maxHops + 4)
 	m.payload = r.getBytes()
 	m.record = r.bytes
@@ -181,7 +183,7 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 			return l, false
 		}
 	}
-	var excluded PeerID
+	excluded := m.excluded
 	if m.kind == msgFind {
 		excluded = m.origin.peer
 	}
@@ -214,10 +216,14 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 			return
 		}
 	}
-	if m.kind == msgCopy {
-		p.queueBulk(l, hop.encode(), 0)
-	} else {
-		p.send(l, hop.encode())
+	switch encoded := hop.encode(); {
+	case m.kind == msgCopy:
+		p.queueBulk(l, encoded, 0)
+	case m.kind == msgPublish && m.mode == routeToKey && encoded.size() <= maxBodyBytes && p.transport.hasRoom():
+		// Every watcher waits for this packet, so it is sent twice.
+		p.sendUnreliable(l, encoded, p.sendReliable(l, encoded))
+	default:
+		p.send(l, encoded)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 const (
 	// dueMargin delays a timed request past the latest publish time, to cover clock error.
-	dueMargin = 30 * time.Millisecond
+	dueMargin = 25 * time.Millisecond
 	guardStep = 30 * time.Millisecond
 	maxGuard  = 300 * time.Millisecond
 	// periodTolerance is how much two intervals may differ and still show a period.

@@ -35,6 +35,7 @@ type subscription struct {
 	repairCount    uint8
 	repairAt       Time
 	starvedAt      Time // When the parent last failed to deliver.
+	acceptedAt     Time // When the last update was new.
 	reviewAt       Time
 	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
 	deliveryDelay time.Duration
@@ -175,7 +176,12 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	w := writer{bytes: make([]byte, 0, 128)}
 	w.putUint64(uint64(f.id))
 	w.putUvarint(uint64(weight))
-	w.putFlags(f.record != nil, f.proof != nil)
+	// A backup is told which parent failed, in case it has the same one.
+	isBypass := l != f.parent && f.parent != nil
+	w.putFlags(f.record != nil, f.proof != nil, isBypass)
+	if isBypass {
+		w.putUint64(uint64(f.parent.peer))
+	}
 	if f.record != nil {
 		w.putUvarint(f.record.Version)
 		w.putUvarint(f.record.Revision)
@@ -187,10 +193,14 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 
 func (p *Peer) handleSubscribe(l *link, r *reader) {
 	id, weight := FeedID(r.getUint64()), uint32(r.getCount(maxWeight))
-	var hasRecord, hasProof bool
+	var hasRecord, hasProof, isBypass bool
 	var known Record
 	var checkedAt Time
-	if r.getFlags(&hasRecord, &hasProof); hasRecord {
+	var bypassed PeerID
+	if r.getFlags(&hasRecord, &hasProof, &isBypass); isBypass {
+		bypassed = PeerID(r.getUint64())
+	}
+	if hasRecord {
 		known.Version, known.Revision = r.getUvarint(), r.getUvarint()
 		checkedAt = p.fromStamp(r.getUint32(), l.clockOffset)
 	}
@@ -218,6 +228,12 @@ func (p *Peer) handleSubscribe(l *link, r *reader) {
 		}
 	}
 	p.noteChildChange(f)
+	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {
+		if next := p.selectNextHop(uint64(id), bypassed); next != nil {
+			p.setBackup(f, next, p.now+backupInterval)
+			p.scheduleFeed(f)
+		}
+	}
 }
 
 // removeChild ends all subscriptions of a closed link.

@@ -125,8 +125,8 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 		return
 	}
 	order := compareRecords(record, f.record)
-	if order >= 0 {
-		p.noteDelivery(f, l, order > 0)
+	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); isFirst || (order == 0 && p.now-f.acceptedAt < backupDelay) {
+		p.noteDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
 		w := writer{}
@@ -165,12 +165,15 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	case isLater:
 		n.leaseAt = max(n.leaseAt, f.notice.leaseAt)
 		f.proof, f.notice = record, n
-	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil || f.notice.dueAt == 0):
+	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil || f.notice.dueAt == 0) &&
+		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
+		(source == nil || f.notice.dueAt == 0 || record.AsOf == 0 || n.failure != StatusLive || p.now < f.notice.dueAt):
 		f.notice.leaseAt = max(f.notice.leaseAt, n.leaseAt)
 		f.notice.dueAt, f.notice.failure, f.notice.callLevel = n.dueAt, n.failure, n.callLevel
 	default:
 		return
 	}
+	f.acceptedAt = p.now
 	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
 		p.forwardUpdate(f, source, order > 0)
 	}
