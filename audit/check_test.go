@@ -78,6 +78,8 @@ func listFailedChecks(entries []entry) []string {
 
 func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	failGet := changeEntries("get_result", 2, 0, func(e *entry) { e.Status, e.Version, e.Hash = "failed", 0, "" })
+	clearJoined := changeEntries("get_result", 2, 0, func(e *entry) { e.IsJoined = false })
+	stopTracker := addEntries(entry{Time: 24000, Event: "fault", Reason: faultTrackerStop})
 	repeatRequest := func(version uint64, count int) edit {
 		return addEntries(slices.Repeat([]entry{{Time: lastPublishTime, Event: "request", Client: 1, Feed: publicFeed, Version: version}}, count)...)
 	}
@@ -100,7 +102,9 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"slow Get", "retrieval", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Time = 35001 })}},
 		{"unanswered Get", "retrieval", []edit{changeEntries("get_result", 2, 0, removeEntry)}},
 		{"Get of another version", "retrieval", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Version, e.Hash = 4, "4" })}},
-		{"failed Get before joining", "", []edit{failGet, changeEntries("get_result", 2, 0, func(e *entry) { e.IsJoined = false })}},
+		{"failed Get before joining", "retrieval", []edit{failGet, clearJoined}},
+		{"failed Get while the tracker is down", "retrieval", []edit{failGet, stopTracker}},
+		{"failed Get before joining while the tracker is down", "", []edit{failGet, clearJoined, stopTracker}},
 		{"failed Get without a holder", "", []edit{failGet, changeEntries("get", 2, 0, func(e *entry) { e.Version = 15 })}},
 		{"live after 5 s", "stale_mark", []edit{changeEntries("state", 2, 19, func(e *entry) { e.CalledAt = lastPublishTime + 5001 })}},
 		{"lease over 5 s", "lease", []edit{changeEntries("state", 2, 19, func(e *entry) { e.LiveUntil++ })}},
@@ -133,6 +137,16 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	for _, check := range checks {
 		if !failedChecks[check.name] {
 			t.Errorf("no case fails check %s", check.name)
+		}
+	}
+}
+
+func TestRepairTimeEndsWithTheThirdHolder(t *testing.T) {
+	h := buildHistory(append(buildValidRecord(), entry{Time: 24000, Event: "held", Client: 4, FeedID: "f", Version: 1}))
+	// Client 3 is killed at 21 s, and the run ends at 50 s.
+	for index, expected := range []float64{3000, 29000} {
+		if actual, isLost := measureRepair(h, h.byEvent["saved"][index]); actual != expected || isLost {
+			t.Errorf("version %d: measureRepair = %v, %t, expected %v and false", index+1, actual, isLost, expected)
 		}
 	}
 }

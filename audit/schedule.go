@@ -13,6 +13,8 @@ const (
 	productionClientCount = 44
 	stagingClientCount    = 4
 	throttledRequestRate  = 3
+	faultTrackerStop      = "tracker stops"
+	faultTrackerRestart   = "tracker restarts"
 	getsPerSecond         = 20
 )
 
@@ -87,9 +89,9 @@ func (r *run) scheduleFaults() {
 	}
 	r.scheduleFault(90, "provider fails", func() { r.provider.isFailing.Store(true) })
 	r.scheduleFault(105, "provider recovers", func() { r.provider.isFailing.Store(false) })
-	r.scheduleFault(135, "tracker stops", r.stopTracker)
+	r.scheduleFault(135, faultTrackerStop, r.stopTracker)
 	r.scheduleFault(145, "provider throttles", func() { r.provider.limiter.SetLimit(throttledRequestRate) })
-	r.scheduleFault(158, "tracker restarts", r.startTracker)
+	r.scheduleFault(158, faultTrackerRestart, r.startTracker)
 	r.scheduleFault(160, "provider ends throttling", func() { r.provider.limiter.SetLimit(rate.Inf) })
 }
 
