@@ -24,12 +24,12 @@ Real sockets on one shared machine, no added latency. Requests per update in the
 | --- | --- | --- |
 | open, 0.7 winners, 2 s step (3 runs) | 0.71 to 0.83, because versions were skipped | 0.88 to 1.29 |
 | open, 1 winner, 0.5 s step (3 runs) | 1.38 to 1.69 | 1.13 to 1.63 |
-| shortlist (1 run) | 1.00 | 1.25 |
+| shortlist (3 runs) | 1.00 to 1.19 | 1.00 to 1.25 |
 
 - 622 connections in 121 joins took 75 s, which the creation limit of 80 in 10 s sets. The page still joined afterwards.
 - Under a 429 without CORS headers, 4 tabs sent 4 requests in 12 s; polling alone they would send 24.
-- Four copies of 250 KB over a 1 Mbps uplink took 10 to 20 s in five runs, against a floor of 8 s.
-- All files, three at a time and pinned to 2 cores, took 215 s, of which 60 s was one timeout.
+- Four copies of 250 KB over a 1 Mbps uplink took 10 to 20 s in four runs, against a floor of 8 s.
+- All files, three at a time and pinned to 2 cores, took 168 s.
 
 ## What the tests found
 
