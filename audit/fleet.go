@@ -195,10 +195,10 @@ func (f *fleet) listRunning() []*process {
 	return running
 }
 
-// requestVersion makes a random running client call Get, whether or not it has joined.
-func (f *fleet) requestVersion(requested *feed, version uint64) {
-	for _, p := range f.listRunning() {
-		if !p.isCLI {
+// requestVersion makes the first of callers that can do so call Get, whether or not it has joined.
+func (f *fleet) requestVersion(callers []*process, requested *feed, version uint64) {
+	for _, p := range callers {
+		if !p.isCLI && !p.isKilled {
 			f.getCount++
 			f.recorder.addEntry(entry{Event: "get", Client: p.number, Feed: requested.getPath(), Version: version, GetID: f.getCount})
 			// A write fails only if the process has exited, which readOutput records.

@@ -46,15 +46,15 @@ func (r *run) scheduleGets() {
 				candidates = candidates[max(0, len(candidates)-10):]
 			}
 			if len(candidates) > 0 {
-				r.requestSaved(candidates[r.random.IntN(len(candidates))])
+				r.requestSaved(r.listRunning(), candidates[r.random.IntN(len(candidates))])
 			}
 		})
 	}
 }
 
-func (r *run) requestSaved(key versionKey) {
+func (r *run) requestSaved(callers []*process, key versionKey) {
 	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil {
-		r.requestVersion(requested, key.version)
+		r.requestVersion(callers, requested, key.version)
 	}
 }
 
@@ -84,6 +84,12 @@ func (r *run) scheduleFaults() {
 			for _, p := range r.selectShare(pause.share) {
 				r.sendSignal(p, "pause", "")
 				r.scheduleAction(pause.start+pause.length, func() { r.sendSignal(p, "resume", "") })
+				// Random callers too often miss the few seconds after a resume.
+				r.scheduleAction(pause.start+pause.length+0.5, func() {
+					for range min(3, len(r.saved)) {
+						r.requestSaved([]*process{p}, r.saved[r.random.IntN(len(r.saved))])
+					}
+				})
 			}
 		})
 	}
@@ -137,7 +143,7 @@ func (r *run) killHolders() {
 			r.killAndRestart(p, "holder", r.recorder.getTime()/1000+2)
 		}
 		for range 5 {
-			r.requestSaved(key)
+			r.requestSaved(r.listRunning(), key)
 		}
 		return
 	}
