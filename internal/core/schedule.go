@@ -21,9 +21,9 @@ const (
 
 // getOverdueDelay returns the wait after the given number of requests has
 // returned one version that should have been replaced. The delays keep the first
-// 8 minutes within 7 such requests, and any 10 minutes within 8.
+// 6 minutes within 7 such requests, and any 10 minutes within 8.
 func getOverdueDelay(requestCount uint8) time.Duration {
-	delays := [...]time.Duration{200, 200, 350, 2000, 12000, 50000, 120000, 300000, 130000}
+	delays := [...]time.Duration{200, 200, 350, 4000, 25000, 75000, 100000, 200000, 200000, 100000}
 	return delays[min(int(requestCount), len(delays)-1)] * time.Millisecond
 }
 
@@ -271,9 +271,11 @@ func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) 
 		delay = max(delay, defaultPollGap)
 	}
 	s.dueAt = o.servedAt + delay
-	if contract.Timing == TimingDeclared && delay > contract.Period/2 {
+	if contract.Timing == TimingDeclared && s.requestCount > 2 {
 		// A skipped slot is followed by a version at the usual phase.
 		s.dueAt = latest + dueMargin + max(contract.Period, (s.dueAt-latest).Round(contract.Period))
-		s.dueAt = max(s.dueAt, o.servedAt+delay/2)
+		if s.dueAt < o.servedAt+delay*9/10 {
+			s.dueAt += contract.Period
+		}
 	}
 }

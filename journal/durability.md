@@ -1,0 +1,28 @@
+# Retrieval from any surviving holder
+
+## Problem
+
+A saved version must be retrievable while any one of its holders lives. After churn, growth or a partition, that holder may be far from the feed's id, and the peers now closest have never heard of it.
+
+## Options
+
+- **Search outward from the key.** It finds recent holders, but the mesh grows a thousandfold in a cold start.
+- **Hand over and forget.** One lost handover loses data.
+- **Holders report to the root** (chosen). Each routes the list of its versions toward the key. The root copies what it lacks, fills its two replicas, and forwards a `Get` to
+  the holders whose range covers it. It needs no state that could be lost, and one mechanism handles handover, repair and merging. Consecutive versions are sent as runs, so a list is a few bytes.
+
+## What went wrong (simulated, unless noted)
+
+| finding | fix |
+| --- | --- |
+| reports every 3 s from 38 former holders per feed cost 18 kbps per tab and saturated roots | 15 s, and 3 s only after a change or after several links fail |
+| with a misbehaving root, a `Get` went to one random former holder, which rarely had the version | remember each holder's range |
+| a version reported saved 55 s after it was stored expired before its 10 minutes | report within 25 s, and keep 75 s longer |
+| on real sockets, the audit found a new replica whose gap waited for the 15 s report; both other holders were killed 7 s later | the root passes copies on as it gets them, and a new replica reports three times at 3 s |
+
+## Corrections to the checker
+
+Three of the first "violations" were errors of the checker: it counted a tab that received its copy during the probe as a holder throughout, a probe that its own tab abandoned as failed, and
+probes from tabs that the tracker had not let in. The last is a reading of "any connected peer", so reports count those probes as skipped. [audit.md](audit.md) reviews the changes.
+
+Holders keep versions in memory only. The promise is about living holders, and writing every relayed version to a browser's storage would cost more than it protects.

@@ -1,0 +1,35 @@
+# Joining, and growing from one tab to 150,000
+
+## Problem
+
+The tracker may only make first contact, and at most 3,000 tabs should be on it. A scenario grows the mesh from one tab to 150,000 in 90 s. We expected the
+steady state to be the hard part. It worked nearly at once; growth took more changes than everything else together. All figures are simulated.
+
+## Design
+
+- **Who answers.** The tracker hands an offer to a random member of the swarm, so routers must outnumber waiting tabs. Every new router stays for 6 s,
+  which scales with the arrival rate and needs no estimate. A newcomer keeps other newcomers' offers and answers them once it is a router.
+- **Who pays.** Our first rule was local: pay with six neighbors, or with a third of the tracker's count. Twenty thousand tabs in a cold start then bought one version 259 times,
+  because any cluster of six paid. Now the founder that the tracker reports to be alone sets a flag that spreads over links, and an island gets it only by reaching a third of the count.
+  A tab that has seen the tracker fail waits 15 s before it believes a low count: after an outage the first tab back was otherwise "alone".
+- **The direct fallback** is off. 1% of 150,000 tabs buying 11.6 feeds every 5.5 s is 3,200 requests a second, against 350 for the whole mesh.
+
+## What failed, in order
+
+| symptom | cause | change | result |
+| --- | --- | --- | --- |
+| 3,000 tabs never recovered from warmup: 87% stale, 742 kbps | congestion collapse | see [congestion.md](congestion.md) | recovery within 30 s |
+| 795 of 2,000 feeds had several confirmed roots | we skipped the root's lookups when the feed was within its near radius, which is everything for a peer with few links | always look up, and count only an answer from a runner-up | 0 to 3 in steady state |
+| 90% of routers lacked a bucket | a newcomer whose dials had failed looked like a member of a tiny mesh, and became a router with one link | promotion needs the routers that the first lookup named | false roots fell 3 to 10 times, but growth slowed |
+| routers saturated by feed traffic at 200 to 500 routers | 2,000 feeds on so few peers | in a rush, newcomers subscribe only once the mesh has 3,000 routers or the rush ends | promises held; 1.7 times per 4 s |
+| a quarter of routers lacked a bucket of 32 or more | full routers evicted links that only the other side needed; a joining neighbor counted as a route | no eviction in a rush, one link per bucket, full routers advertised and avoided, promotion with up to two slow buckets | 2.5 times per 6 s at 30,000 tabs |
+
+Routers at 60 s of a 30,000-tab warmup, by the number of newcomers that one router admits at a time, before the last change: 7,348 with four, 6,186 with six, 5,621 with nine.
+We had assumed that admission was the limit. It is free links: each generation adds about 13 links to every router before it, so routers four generations old are full.
+Admitting one or two at a time (2,530 and 3,578) was slower too. We guessed three times at the cause of the missing buckets and tuned admission twice, with no gain,
+before printing the state of the affected routers, which showed both causes in one line each.
+
+## What is left
+
+Growth is exponential with a doubling time of about 4.5 s, so 150,000 tabs need about 80 s from one founder and 500,000 need more than the 90 s of warmup.
+A cold start therefore keeps its promises but leaves tabs loading for tens of seconds. Doing better needs the waiting tabs to build the overlay among themselves, in parallel.

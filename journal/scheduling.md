@@ -1,0 +1,34 @@
+# When to fetch
+
+## Problem
+
+Every request is paid, and a feed with random gaps of 2 to 12 s needs 1.8 requests per update to stay fresh. The budget of 1.5 holds only as an average over feeds. All figures are simulated.
+
+## Who computes the schedule
+
+Members could pass the schedule from round to round, but each pass converts times between clocks, and the bounds that find a block's phase without a provider clock would drift.
+So the fetcher reports a raw observation, and every holder applies the same function to it.
+
+## Sharing the budget
+
+A feedback controller on requests per update would need minutes to settle. Instead peers gossip three sums: updates U, timed requests R, and the sum B of the gaps of polled requests.
+Polled requests are about B / gap, so the gap that meets the budget is B / (1.43 U - R), in one step.
+
+Averaging over all peers has a flaw at scale: a root's own last request weighs 1, and its share of the mesh's total weighs 0.2 at 150,000 tabs. A root therefore gives what it
+counted to its next gossip partner. The memory was cut from 180 to 90 s in the same change.
+
+We blamed that noise when `blind.yaml` at 10,000 tabs spent only 1.34 and was 14% stale. Printing the sums showed that the mesh-wide gap was itself 5.2 s, with a spread of only 6%: duplicate roots during warmup had
+spent the budget. With those fixed it spends 1.42 and is 8.3% stale.
+
+BUDGET_TABLE
+
+## Learned periods
+
+Two equal intervals in a row were first taken as a period. One irregular feed in 40 shows that by chance, and the mistimed request and its retry, on both sides of a partition, bought
+one version 10 times. It now takes three.
+
+## Feeds that stop
+
+Eight requests must cover 10 minutes, so the delays grow: 0.35, 4, 25, 75, 100, 200 and 200 s. Three things that looked like a stopped feed each silenced a healthy one for up to 240 s: seven
+simultaneous winners of an open election, delayed reports of an older version, and a replaying fetcher. The first two are now recognized. Five replays in a row still back a feed off. The opposite error: a
+provider whose hint kept moving while the version did not was asked 25 times, so hints are ignored after five responses.
