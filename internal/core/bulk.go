@@ -14,7 +14,9 @@ const (
 	maxFragmentCount    = (MaxContentBytes+8192)/fragmentBytes + 1
 
 	initialLinkWindow = 3
+	minLinkWindow     = 1
 	maxLinkWindow     = 64
+	maxLinkQueueDelay = 600 * time.Millisecond
 
 	maxBulkTransfers     = 512
 	maxAssembliesPerLink = 16
@@ -79,7 +81,7 @@ func (p *Peer) pumpBulk() {
 		}
 		count := max(1, (b.size()+fragmentBytes-1)/fragmentBytes)
 		for b.nextIndex < count && hasRoom() && l.health == healthGood &&
-			l.bulkInFlight < max(l.bulkWindow, initialLinkWindow) && len(t.unacknowledged) < maxUnacknowledged {
+			l.bulkInFlight < l.bulkWindow && len(t.unacknowledged) < maxUnacknowledged {
 			p.sendReliable(l, b.buildFragment(count))
 			packet := &t.unacknowledged[len(t.unacknowledged)-1]
 			packet.isBulk = true
@@ -105,9 +107,14 @@ func (b *bulkTransfer) buildFragment(count int) message {
 	return message{kind: msgFragment, head: head, record: b.record[max(start, split)-split : max(end, split)-split]}
 }
 
-// growBulkWindow follows the slow start of the link's own congestion window, so that fragments do not wait in it.
-func (c *channel) growBulkWindow(now Time) {
-	c.bulkWindow = min(max(c.bulkWindow, initialLinkWindow)+1, maxLinkWindow)
+// adaptBulkWindow follows the link's own congestion window, so that fragments
+// do not wait in it. queueDelay is how long the acknowledged one did.
+func (c *channel) adaptBulkWindow(now Time, queueDelay time.Duration) {
+	if queueDelay > maxLinkQueueDelay {
+		c.bulkWindow = max(c.bulkWindow*3/4, minLinkWindow)
+	} else {
+		c.bulkWindow = min(c.bulkWindow+1, maxLinkWindow)
+	}
 	c.bulkAckedAt = now
 }
 

@@ -66,14 +66,15 @@ type joinState struct {
 	aloneAt        Time // When the peer lost its last router, or was paused.
 	newcomerSeenAt Time // The last offer of a tab that was not a router.
 	// recoveryEnd is when the mesh's own routers should be back on a tracker that was down.
-	recoveryEnd  Time
-	announceAt   Time
-	attemptCount int
-	answerCount  int
-	offers       []Signal
-	heldOffers   []heldOffer
-	greeterUntil Time
-	greeterAt    Time // The next draw.
+	recoveryEnd   Time
+	announceAt    Time
+	attemptCount  int
+	answerCount   int
+	offers        []Signal
+	heldOffers    []heldOffer
+	greeterUntil  Time
+	greeterAt     Time // The next draw.
+	greeterTicket float64
 	// isMain means that the peer is connected to the mesh that pays.
 	isMain bool
 	// isDeferring holds back this newcomer's own subscriptions; see reviewRush.
@@ -95,9 +96,13 @@ func (p *Peer) runJoin() {
 	}
 	if p.role == roleRouter && p.now >= j.greeterAt {
 		j.greeterAt = p.now + p.addJitter(greeterTerm)
-		if p.drawFraction()*p.estimatePeerCount() < greeterCount {
+		if j.greeterTicket = p.drawFraction(); j.greeterTicket*p.estimatePeerCount() < greeterCount {
 			j.greeterUntil = j.greeterAt + 2*tickInterval
 		}
+	}
+	if j.greeterTicket*p.estimatePeerCount() > 2*greeterCount {
+		// The draw used a much lower estimate.
+		j.greeterUntil = 0
 	}
 	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
 	isNeeded := !j.isMain || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)

@@ -336,7 +336,8 @@ func (p *Peer) releaseSpareLinks() {
 }
 
 // updateRole makes the peer a router once its table is complete. A mobile leaf
-// that too few routers accept starts to build a table itself.
+// that too few routers accept starts to build a table itself,
+// and becomes a leaf again when the mesh has enough other routers.
 func (p *Peer) updateRole(isTableComplete bool) {
 	age := p.now - p.join.joinedAt
 	switch {
@@ -349,6 +350,12 @@ func (p *Peer) updateRole(isTableComplete bool) {
 		p.setRole(roleJoining)
 		p.table.discovery = discovery{}
 		p.join.joinedAt = p.now
+	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge &&
+		len(p.table.routers) > nearCount && p.estimatePeerCount() > 4*HolderCount &&
+		// Phones step down a few at a time, and not while many leaves depend on them.
+		len(p.links.all)-len(p.table.routers) < 3*leafSlotCount && p.drawFraction() < 0.3:
+		p.setRole(roleLeaf)
+		p.table.discovery = discovery{}
 	}
 }
 

@@ -222,7 +222,8 @@ func (p *Peer) handleRelay(from *link, kind messageType, packet []byte) {
 	peer, inner := PeerID(binary.BigEndian.Uint64(packet[1:])), packet[relayHeaderBytes:]
 	l := p.links.getByPeer(peer)
 	if kind == msgRelay {
-		if l != nil && l.state == linkReady && l.via == nil {
+		// Relayed packets bypass the window, so a full uplink drops them and their sender slows down.
+		if l != nil && l.state == linkReady && l.via == nil && p.transport.uplinkFreeAt-p.now < congestionDelay {
 			header := binary.BigEndian.AppendUint64([]byte{byte(msgRelayed)}, uint64(from.peer))
 			p.transmit(l, header, inner, nil)
 		}
@@ -277,7 +278,7 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 		sentAt = packet.sentAt
 	}
 	if packet.isBulk {
-		l.growBulkWindow(p.now)
+		l.adaptBulkWindow(p.now, p.now-sentAt-packet.uplinkDelay-l.clockRoundTrip)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
 		t.adaptWindow(p.now, packet.getWireBytes(), p.now-sentAt-l.clockRoundTrip)
