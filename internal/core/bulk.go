@@ -30,6 +30,9 @@ type bulkTransfer struct {
 	queuedAt  Time
 	id        uint16
 	nextIndex int
+	byteCount int
+	// stream, if set, supplies the fragments as they arrive.
+	stream *assembly
 	message
 }
 
@@ -40,31 +43,42 @@ type assembly struct {
 	fragments    [][]byte
 	missingCount int
 	size         int
+	// The rest is set while the message is streamed. restated is its first fragment in this peer's clock.
+	restated   []byte
+	recipients []*link
+	isAccepted bool
 }
 
-// queueBulk queues m. Smaller messages go first, and copies last.
 func (p *Peer) queueBulk(l *link, m message, replacedFeed FeedID) {
-	t := &p.transport
-	if replacedFeed != 0 {
+	p.queueTransfer(&bulkTransfer{link: l, feed: replacedFeed, byteCount: m.size(), message: m})
+}
+
+// queueTransfer reports whether transfer fits in the queue. Smaller messages go first, and copies last.
+func (p *Peer) queueTransfer(transfer *bulkTransfer) bool {
+	t, l := &p.transport, transfer.link
+	if transfer.feed != 0 {
 		t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool {
-			return b.link == l && b.feed == replacedFeed && b.nextIndex == 0
+			return b.link == l && b.feed == transfer.feed && b.nextIndex == 0
 		})
 	}
 	if len(t.bulk) >= maxBulkTransfers {
-		return
-	}
-	getPriority := func(m message) int {
-		if m.kind == msgCopy {
-			return MaxContentBytes
-		}
-		return m.size() / (4 * fragmentBytes)
+		return false
 	}
 	index := len(t.bulk)
-	for index > 0 && getPriority(t.bulk[index-1].message) > getPriority(m) {
+	for index > 0 && t.bulk[index-1].getPriority() > transfer.getPriority() {
 		index--
 	}
 	l.nextSequence++
-	t.bulk = slices.Insert(t.bulk, index, &bulkTransfer{link: l, feed: replacedFeed, queuedAt: p.now, id: l.nextSequence, message: m})
+	transfer.id, transfer.queuedAt = l.nextSequence, p.now
+	t.bulk = slices.Insert(t.bulk, index, transfer)
+	return true
+}
+
+func (b *bulkTransfer) getPriority() int {
+	if b.kind == msgCopy {
+		return MaxContentBytes
+	}
+	return b.byteCount / (4 * fragmentBytes)
 }
 
 // pumpBulk sends queued fragments while the windows allow.
@@ -79,8 +93,8 @@ func (p *Peer) pumpBulk() {
 		if l.bulkInFlight == 0 && p.now-l.bulkAckedAt > tickInterval {
 			l.bulkWindow = initialLinkWindow
 		}
-		count := max(1, (b.size()+fragmentBytes-1)/fragmentBytes)
-		for b.nextIndex < count && hasRoom() && l.health == healthGood &&
+		count := max(1, (b.byteCount+fragmentBytes-1)/fragmentBytes)
+		for b.nextIndex < count && (b.stream == nil || b.stream.getStreamed(b.nextIndex) != nil) && hasRoom() && l.health == healthGood &&
 			l.bulkInFlight < l.bulkWindow && len(t.unacknowledged) < maxUnacknowledged {
 			p.sendReliable(l, b.buildFragment(count))
 			packet := &t.unacknowledged[len(t.unacknowledged)-1]
@@ -102,6 +116,9 @@ func (b *bulkTransfer) buildFragment(count int) message {
 		head = binary.BigEndian.AppendUint16(head, value)
 	}
 	head = append(head, byte(b.kind))
+	if b.stream != nil {
+		return message{kind: msgFragment, head: head, record: b.stream.getStreamed(b.nextIndex)}
+	}
 	split := len(b.head)
 	head = append(head, b.head[min(start, split):min(end, split)]...)
 	return message{kind: msgFragment, head: head, record: b.record[max(start, split)-split : max(end, split)-split]}
@@ -126,7 +143,7 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 	}
 	id, kind := binary.BigEndian.Uint16(header), messageType(header[6])
 	index, count := int(binary.BigEndian.Uint16(header[2:])), int(binary.BigEndian.Uint16(header[4:]))
-	if index >= count || count > maxFragmentCount || kind <= msgBundle || len(r.bytes) == 0 {
+	if index >= count || count > maxFragmentCount || kind <= msgBundle || len(r.bytes) == 0 || len(r.bytes) > fragmentBytes {
 		return
 	}
 	if t.assemblyBytes+len(r.bytes) > maxAssemblyBytes {
@@ -150,7 +167,12 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 	if a.missingCount--; a.missingCount == 0 {
 		t.assemblyBytes -= a.size
 		l.assemblies = slices.Delete(l.assemblies, position, position+1)
+		t.completed = a
 		p.dispatchMessage(l, kind, slices.Concat(a.fragments...))
+		t.completed = nil
+		t.cancelStream(a)
+	} else if index == 0 && kind == msgUpdate && count >= minStreamedFragments {
+		p.startStream(l, a)
 	}
 }
 
@@ -158,6 +180,7 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 func (p *Peer) expireAssemblies(l *link, keptCount int) {
 	for len(l.assemblies) > 0 && (len(l.assemblies) > keptCount || p.now-l.assemblies[0].startedAt > bulkTimeout) {
 		p.transport.assemblyBytes -= l.assemblies[0].size
+		p.transport.cancelStream(l.assemblies[0])
 		l.assemblies = slices.Delete(l.assemblies, 0, 1)
 	}
 }

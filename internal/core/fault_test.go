@@ -196,6 +196,37 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	}
 }
 
+func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	n.contentBytes = 12_000
+	descriptor := newTestDescriptor("book")
+	descriptor.Contract.Period = 10 * time.Second
+	id := n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	relay := n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool {
+		return tab.peer.id == n.listRoots(id)[0].peer.feeds.get(id).children[0].link.peer
+	})]
+	relay.peer.SetFaults(Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
+		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
+	}})
+	n.run(59*time.Second - n.now%descriptor.Contract.Period)
+	rejectionCount := 0
+	for _, tab := range n.tabs {
+		for _, event := range tab.events {
+			if event.Kind == EventRejected {
+				rejectionCount++
+				if sender := tab.peer.links.getByPeer(event.Peer); event.Peer != relay.peer.id && sender != nil && sender.distrustedUntil != 0 {
+					t.Errorf("tab %d distrusts an honest neighbor", tab.index)
+				}
+			}
+		}
+	}
+	if rejectionCount == 0 {
+		t.Error("no corrupt update was sent")
+	}
+	n.requireLive(n.tabs, descriptor)
+}
+
 func newTrustPeersDescriptor(n *testNetwork) *Descriptor {
 	descriptor := newTestDescriptor("eth")
 	descriptor.PublicKey, descriptor.Contract.MaxVersionsPerSecond = nil, 1

@@ -14,7 +14,7 @@ const (
 	steadyInventoryInterval = 15 * time.Second
 	maxKnownHolders         = 64
 	// maxCopyBytes bounds the copies that answer one inventory or one request.
-	maxCopyBytes = 96 << 10
+	maxCopyBytes = 512 << 10
 	maxWanted    = 128
 	// inventoryCutoff leaves out versions that are about to expire.
 	inventoryCutoff = 15 * time.Second

@@ -86,25 +86,38 @@ func (r *Record) Encode() []byte {
 func DecodeRecord(encoded []byte) (*Record, error) {
 	record := &Record{Encoded: bytes.Clone(encoded)}
 	r := reader{bytes: record.Encoded}
-	format := r.getByte()
-	record.Version, record.Revision = r.getUvarint(), r.getUvarint()
-	copy(record.Hash[:], r.getRaw(sha256.Size))
-	for _, field := range [...]*int64{&record.PublishedAt, &record.AsOf, &record.NextAt} {
-		value := r.getUvarint()
-		if value > maxUnixMilliseconds {
-			r.fail()
-		}
-		*field = int64(value)
-	}
-	record.Signer, record.Signature = r.getBytes(), r.getBytes()
+	record.decodeAnnouncement(&r)
 	record.announcement = record.Encoded[:len(encoded)-len(r.bytes)]
 	if record.HasContent = len(r.bytes) > 0; record.HasContent {
 		record.Content = r.getBytes()
 	}
-	if r.hasFailed || len(r.bytes) > 0 || format != recordFormat || len(record.Content) > MaxContentBytes {
+	if r.hasFailed || len(r.bytes) > 0 || len(record.Content) > MaxContentBytes {
 		return nil, ErrMalformedRecord
 	}
 	return record, nil
+}
+
+// cutAnnouncement returns the announcement at the start of a partial encoding.
+func cutAnnouncement(partial []byte) []byte {
+	r := reader{bytes: partial}
+	new(Record).decodeAnnouncement(&r)
+	return partial[:len(partial)-len(r.bytes)]
+}
+
+func (r *Record) decodeAnnouncement(source *reader) {
+	if source.getByte() != recordFormat {
+		source.fail()
+	}
+	r.Version, r.Revision = source.getUvarint(), source.getUvarint()
+	copy(r.Hash[:], source.getRaw(sha256.Size))
+	for _, field := range [...]*int64{&r.PublishedAt, &r.AsOf, &r.NextAt} {
+		value := source.getUvarint()
+		if value > maxUnixMilliseconds {
+			source.fail()
+		}
+		*field = int64(value)
+	}
+	r.Signer, r.Signature = source.getBytes(), source.getBytes()
 }
 
 // VerifyRecord decodes a copy of encoded and checks its hash and its signature.

@@ -89,6 +89,7 @@ type transport struct {
 	intervalStart             Time
 	lowestDelay               time.Duration // Negative in the first interval of a burst.
 	congestedAt               Time
+	completed                 *assembly // The message being dispatched, if it came in fragments.
 	assemblyBytes             int
 }
 
@@ -385,6 +386,7 @@ func (t *transport) release(index int) {
 func (t *transport) discardLink(l *link) {
 	for _, a := range l.assemblies {
 		t.assemblyBytes -= a.size
+		t.cancelStream(a)
 	}
 	l.assemblies = nil
 	for index := len(t.unacknowledged) - 1; index >= 0; index-- {

@@ -84,6 +84,10 @@ func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
 func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
+	var streamed []*link
+	if isNewVersion && source != nil {
+		streamed = p.transport.acceptStream()
+	}
 	if len(f.children) == 0 {
 		return
 	}
@@ -93,7 +97,7 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
 	sequences := buffer[:0]
 	for _, c := range f.children {
 		var sequence uint16
-		if c.link != source && c.link.isUsable() {
+		if c.link != source && c.link.isUsable() && !slices.Contains(streamed, c.link) {
 			sequence = p.sendUpdate(f, c.link, m)
 		}
 		sequences = append(sequences, sequence)
