@@ -94,7 +94,7 @@ func (p *Peer) pumpBulk() {
 			l.bulkWindow = initialLinkWindow
 		}
 		count := max(1, (b.byteCount+fragmentBytes-1)/fragmentBytes)
-		for b.nextIndex < count && (b.stream == nil || b.stream.getStreamed(b.nextIndex) != nil) && hasRoom() && l.health == healthGood &&
+		for b.nextIndex < count && (b.stream == nil || b.stream.getStreamed(b.nextIndex) != nil) && hasRoom() && l.health == healthGood && !l.isBacklogged() &&
 			l.bulkInFlight < l.bulkWindow && len(t.unacknowledged) < maxUnacknowledged {
 			p.sendReliable(l, b.buildFragment(count))
 			packet := &t.unacknowledged[len(t.unacknowledged)-1]
@@ -124,10 +124,9 @@ func (b *bulkTransfer) buildFragment(count int) message {
 	return message{kind: msgFragment, head: head, record: b.record[max(start, split)-split : max(end, split)-split]}
 }
 
-// adaptBulkWindow follows the link's own congestion window, so that fragments
-// do not wait in it. queueDelay is how long the acknowledged one did.
-func (c *channel) adaptBulkWindow(now Time, queueDelay time.Duration) {
-	if queueDelay > maxLinkQueueDelay {
+// adaptBulkWindow follows the link's own congestion window, so that fragments do not wait in it.
+func (c *channel) adaptBulkWindow(now Time) {
+	if c.queueDelay > maxLinkQueueDelay {
 		c.bulkWindow = max(c.bulkWindow*3/4, minLinkWindow)
 	} else {
 		c.bulkWindow = min(c.bulkWindow+1, maxLinkWindow)

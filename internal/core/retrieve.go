@@ -104,7 +104,12 @@ func (p *Peer) answerGet(m *routed) bool {
 }
 
 // answerFirstGet lets a peer on the route answer. A retry travels on, in case that answer was withheld.
-func (p *Peer) answerFirstGet(m *routed) bool { return !m.isScattered && p.answerGet(m) }
+func (p *Peer) answerFirstGet(m *routed) bool {
+	if m.isScattered && p.selectNextHop(m.key, 0) == nil {
+		return false // handleGet answers.
+	}
+	return p.answerGet(m) && !m.isScattered
+}
 
 func (p *Peer) handleGet(m *routed, r *reader) {
 	isAnswered := p.answerGet(m)

@@ -17,6 +17,8 @@ const (
 	// targetQueueDelay is the queueing under which a full window grows; over four times that, it shrinks.
 	targetQueueDelay = 25 * time.Millisecond
 	windowInterval   = 160 * time.Millisecond
+	// backloggedLinkWindow is about the congestion window of a lossy link.
+	backloggedLinkWindow = 5_000
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 
@@ -38,6 +40,11 @@ func (m message) getWireBytes() int { return m.size() + headerBytes + 2*packetOv
 
 func (t *transport) hasRoom() bool { return float64(t.inFlightBytes) < t.window }
 
+// isBacklogged reports whether more packets would only wait in the send buffer of this one link.
+func (c *channel) isBacklogged() bool {
+	return c.inFlightBytes > backloggedLinkWindow && c.queueDelay > maxLinkQueueDelay
+}
+
 func (p *Peer) isCongested() bool {
 	t := &p.transport
 	return p.now-t.congestedAt < tickInterval
@@ -54,11 +61,11 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 	case m.size() > maxBodyBytes:
 		p.queueBulk(l, m, feed)
 		return 0
-	case feed != 0 && t.hasRoom() && len(t.updates) == 0:
+	case feed != 0 && t.hasRoom() && len(t.updates) == 0 && !l.isBacklogged():
 		return p.sendReliable(l, m)
 	}
 	queue := &t.control
-	if m.kind >= msgFind && m.kind <= msgAnswer {
+	if (m.kind >= msgFind && m.kind <= msgAnswer) || m.kind == msgGet || m.kind == msgGot {
 		queue = &t.overlay
 	} else if feed != 0 {
 		queue = &t.updates
@@ -81,29 +88,30 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 // updates take turns, so that neither starves; fragments get what is left.
 func (p *Peer) pumpQueues() {
 	t := &p.transport
-	for t.hasRoom() && len(t.overlay) > 0 {
-		p.sendBundle(&t.overlay)
+	for hasSent := true; hasSent && t.hasRoom(); {
+		hasSent = p.sendBundle(&t.overlay)
 	}
-	for t.hasRoom() && len(t.control)+len(t.updates) > 0 {
-		p.sendBundle(&t.control)
-		p.sendBundle(&t.updates)
+	for hasSent := true; hasSent && t.hasRoom(); {
+		hasSent = p.sendBundle(&t.control)
+		hasSent = p.sendBundle(&t.updates) || hasSent
 	}
 	p.pumpBulk()
 }
 
-// sendBundle sends the first message of queue, in one packet with the later
-// ones for the same link. The longer the queue, the less each message costs.
-func (p *Peer) sendBundle(queue *[]queuedMessage) {
-	if len(*queue) == 0 {
-		return
+// sendBundle sends the first message of queue whose link is not backlogged, in one packet with the
+// later ones for that link. The longer the queue, the less each message costs. It reports whether the queue shrank.
+func (p *Peer) sendBundle(queue *[]queuedMessage) bool {
+	index := slices.IndexFunc(*queue, func(q queuedMessage) bool { return !q.link.isBacklogged() || p.now-q.queuedAt > queueTimeout })
+	if index < 0 {
+		return false
 	}
-	first := (*queue)[0]
-	if p.now-first.queuedAt > congestionDelay {
+	first := (*queue)[index]
+	if p.now-first.queuedAt > congestionDelay && first.link.queueDelay <= maxLinkQueueDelay {
 		p.transport.congestedAt = p.now
 	}
 	var bundle writer
-	keptCount := 0
-	for _, q := range (*queue)[1:] {
+	keptCount := index
+	for _, q := range (*queue)[index+1:] {
 		if q.link == first.link && len(bundle.bytes)+first.size()+q.size()+2*partHeaderBytes <= maxBodyBytes {
 			bundle.putPart(q.message)
 		} else {
@@ -116,7 +124,7 @@ func (p *Peer) sendBundle(queue *[]queuedMessage) {
 		*queue = nil
 	}
 	if first.link.state == linkClosed || p.now-first.queuedAt > queueTimeout {
-		return
+		return true
 	}
 	if len(bundle.bytes) > 0 {
 		var head writer
@@ -124,6 +132,7 @@ func (p *Peer) sendBundle(queue *[]queuedMessage) {
 		first.message = message{kind: msgBundle, head: head.bytes, record: bundle.bytes}
 	}
 	p.sendReliable(first.link, first.message)
+	return true
 }
 
 func (w *writer) putPart(m message) {

@@ -52,6 +52,10 @@ type channel struct {
 	// remoteDelay is the uplink delay in the neighbor's last acknowledgement.
 	remoteDelay time.Duration
 
+	// inFlightBytes is the link's part of transport.inFlightBytes, and queueDelay the last wait in the link's own send buffer.
+	inFlightBytes int
+	queueDelay    time.Duration
+
 	bulkAckedAt                  Time
 	bulkFeed                     FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow     uint16
@@ -109,6 +113,7 @@ func (p *Peer) sendReliable(l *link, m message) uint16 {
 	if len(t.unacknowledged) < maxUnacknowledged {
 		packet.windowBytes, packet.firstUplinkDelay = uint16(m.getWireBytes()), packet.uplinkDelay
 		t.inFlightBytes += m.getWireBytes()
+		l.inFlightBytes += m.getWireBytes()
 		t.unacknowledged = append(t.unacknowledged, packet)
 		t.deadline = min(t.deadline, packet.retryAt)
 	}
@@ -278,8 +283,9 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 	if attempt == packet.attempt && attempt < attemptUnreliable-1 {
 		sentAt = packet.sentAt
 	}
+	l.queueDelay = p.now - sentAt - packet.uplinkDelay - remoteDelay - l.clockRoundTrip
 	if packet.isBulk {
-		l.adaptBulkWindow(p.now, p.now-sentAt-packet.uplinkDelay-l.clockRoundTrip)
+		l.adaptBulkWindow(p.now)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
 		t.adaptWindow(p.now, packet.getWireBytes(), p.now-sentAt-l.clockRoundTrip)
@@ -358,6 +364,7 @@ func (p *Peer) retransmit(packet *unacknowledged, isSilent bool) {
 	if isSilent && packet.attempt > 0 && l.state == linkReady {
 		// A neighbor that may be gone does not hold the window.
 		t.inFlightBytes -= int(packet.windowBytes)
+		l.inFlightBytes -= int(packet.windowBytes)
 		packet.windowBytes, packet.retryAt = 0, p.now+max(l.roundTrip, minRetryTimeout)*time.Duration(3+2*l.health)/2
 	} else {
 		packet.attempt++
@@ -374,6 +381,7 @@ func (p *Peer) retransmit(packet *unacknowledged, isSilent bool) {
 func (t *transport) release(index int) {
 	packet := &t.unacknowledged[index]
 	t.inFlightBytes -= int(packet.windowBytes)
+	packet.link.inFlightBytes -= int(packet.windowBytes)
 	if packet.isBulk {
 		packet.link.bulkInFlight--
 	}
