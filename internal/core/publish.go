@@ -127,7 +127,9 @@ func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher
 		s.observeLag(o)
 		return false
 	}
-	if !isNew && !o.isHeartbeat && !s.isPolling && s.requestCount > 0 && o.servedAt < s.dueAt-periodTolerance && o.sentAt < lastCheckedAt+FreshnessBound {
+	// A scheduled request can appear early too, because converted times err early.
+	isUnscheduled := o.servedAt < s.dueAt-max(periodTolerance, (s.dueAt-lastCheckedAt)/2)
+	if !isNew && !o.isHeartbeat && !s.isPolling && s.requestCount > 0 && isUnscheduled && o.sentAt < lastCheckedAt+FreshnessBound {
 		// A simultaneous fetcher must not back off a feed that is only slightly late.
 		return false
 	}
