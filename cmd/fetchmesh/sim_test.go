@@ -7,18 +7,21 @@ import (
 	"testing"
 )
 
+// writeInput writes text to the file name in directory, and returns its path.
+func writeInput(t *testing.T, directory, name, text string) string {
+	t.Helper()
+	path := filepath.Join(directory, name)
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
 func TestSimAndCheckExitStatuses(t *testing.T) {
 	directory := t.TempDir()
-	writeInput := func(name, text string) string {
-		path := filepath.Join(directory, name)
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
-	}
 	const text = "{warmup: 20s, duration: 30s, tabs: {count: 1}, feeds: {groups: [{count: 3}]}}"
-	valid, trace, report := writeInput("valid.yaml", text), filepath.Join(directory, "trace.jsonl"), filepath.Join(directory, "report.json")
-	violation := writeInput("violation.jsonl", `{"time_us":1,"event":"saved","feed":0,"version":1,"holders":[1]}`)
+	valid, trace, report := writeInput(t, directory, "valid.yaml", text), filepath.Join(directory, "trace.jsonl"), filepath.Join(directory, "report.json")
+	violation := writeInput(t, directory, "violation.jsonl", `{"time_us":1,"event":"saved","feed":0,"version":1,"holders":[1]}`)
 	for _, test := range []struct {
 		arguments []string
 		expected  int
@@ -27,7 +30,7 @@ func TestSimAndCheckExitStatuses(t *testing.T) {
 		{[]string{"check", trace}, 0},
 		{[]string{"check", violation}, exitFailure},
 		{[]string{"check", valid}, exitBadInput},
-		{[]string{"sim", writeInput("unknown.yaml", "tab: 1")}, exitBadInput},
+		{[]string{"sim", writeInput(t, directory, "unknown.yaml", "tab: 1")}, exitBadInput},
 		{[]string{"sim", valid, "--election", "lottery"}, exitBadInput},
 		{[]string{"sim", valid, "--max-links", "1"}, exitBadInput},
 		{[]string{"sim", valid, "--workers", "0"}, exitBadInput},

@@ -1,21 +1,13 @@
 package main
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 )
 
 func TestTargetsExitStatus(t *testing.T) {
 	directory := t.TempDir()
-	writeInput := func(name, text string) string {
-		path := filepath.Join(directory, name)
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return path
-	}
-	writeInput("targets.json", `{
+	writeInput(t, directory, "targets.json", `{
 		"run.yaml": {"held": {"equals": true}, "a.b": {"min": 1, "max": 9}, "speed": {"a.b": {"max": 2}}},
 		"typo.yaml": {"held": {"most": 1}}
 	}`)
@@ -34,7 +26,7 @@ func TestTargetsExitStatus(t *testing.T) {
 		{"other.yaml", `{}`, "", exitBadInput},
 		{"typo.yaml", `{}`, "", exitBadInput},
 	} {
-		arguments := []string{"targets", filepath.Join(directory, test.scenario), writeInput("report.json", test.report)}
+		arguments := []string{"targets", filepath.Join(directory, test.scenario), writeInput(t, directory, "report.json", test.report)}
 		if test.flag != "" {
 			arguments = append(arguments, test.flag)
 		}

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
 	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/scenario"
@@ -30,31 +30,8 @@ type watch struct {
 	status       core.Status
 }
 
-// buildFeed declares feed in a source document, as an application would.
 func buildFeed(feed *workload.Feed, providerURL string, tabID int) (*provider.Feed, error) {
-	type object = map[string]any
-	descriptor, contract := feed.Descriptor, feed.Descriptor.Contract
-	trust := object{"trustPeers": true}
-	if descriptor.PublicKey != nil {
-		trust = object{"publicKey": descriptor.PublicKey}
-	}
-	timing := object{
-		"mode": feed.Group.Timing, "periodMs": contract.Period.Milliseconds(), "jitterMs": contract.Jitter.Milliseconds(),
-		"minIntervalMs": contract.MinInterval.Milliseconds(), "maxIntervalMs": contract.MaxInterval.Milliseconds(),
-	}
-	document, err := json.Marshal(object{
-		"key": descriptor.Source, "provider": descriptor.Provider, "scope": "public", "trust": trust, "timing": timing,
-		"feed": "{name}", "url": fmt.Sprintf("%s/feeds/{name}?tab=%d", providerURL, tabID), "response": "envelope",
-		"maxVersionsPerSecond": contract.MaxVersionsPerSecond,
-	})
-	if err != nil {
-		return nil, err
-	}
-	source, err := provider.ParseSource(document)
-	if err != nil {
-		return nil, err
-	}
-	return source.NewFeed(map[string]string{"name": descriptor.Name})
+	return mockprovider.DeclareFeed(feed, providerURL, fmt.Sprintf("?tab=%d", tabID))
 }
 
 // subscribe starts to watch feed, unless the tab already does.

@@ -3,8 +3,6 @@ package sim
 import (
 	"sync"
 	"unsafe"
-
-	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
 // Events and payloads in flight live in pooled chunks, so that memory follows
@@ -20,11 +18,7 @@ const (
 var (
 	eventChunks   = sync.Pool{New: func() any { return new(eventChunk) }}
 	payloadChunks = sync.Pool{New: func() any { return new(payloadChunk) }}
-	// packetBuffers hold the packets that wait for the congestion window.
-	packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
 )
-
-type packetBuffer = [core.MaxPacketBytes]byte
 
 type eventChunk struct {
 	next   *eventChunk

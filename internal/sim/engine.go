@@ -11,7 +11,6 @@ import (
 	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/harness"
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
 )
 
 // The number of partitions depends only on the number of slots, because it
@@ -49,8 +48,7 @@ type worker struct {
 	offsets     []int32
 	active      []activeTab
 	// consumed holds the memory of due until the next collectDue.
-	consumed    bucket
-	description [linkmodel.DescriptionBytes]byte
+	consumed bucket
 	// current is the tab that is running, for the message of a panic.
 	current *tab
 	_       [64]byte

@@ -5,23 +5,16 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
 )
 
 type eventKind uint8
 
-// Events for a tab. Unless noted, event.id is the tab's core.LinkID.
+// Events for a tab.
 const (
-	eventPacket eventKind = iota
-	// eventRelease moves a packet from the congestion window to the uplink.
-	eventRelease
-	eventDescription
-	// eventHandshake reaches the answering side one flight before the link opens.
-	eventHandshake
-	eventLinkOpen
-	eventLinkClose
-	eventSetupTimeout
-	eventPartitionTimeout
+	// eventLink carries the fields of a linkhost.Event.
+	eventLink eventKind = iota
 	// eventReply and the provider's events have a core.RequestID.
 	eventReply
 	// The tracker's events, in both directions, have the number of the tab's tracker connection.
@@ -58,8 +51,9 @@ type event struct {
 	sourceSlot, sequence uint32
 	id                   uint32
 	kind                 eventKind
-	// isLost marks an eventRelease that uses the uplink and never arrives.
-	isLost bool
+	// linkKind and isLost belong to an eventLink.
+	linkKind linkhost.Kind
+	isLost   bool
 	// payload points into an arena that is reused two windows later.
 	payload []byte
 	detail  *detail

@@ -18,9 +18,8 @@ const trackerPingTimeout = 20 * time.Second
 
 // providerClient is a tab's connection to the provider.
 type providerClient struct {
-	connection linkmodel.ProviderConnection
-	stream     linkmodel.Stream
-	requests   []core.RequestID
+	stream   linkmodel.Stream
+	requests []core.RequestID
 }
 
 // trackerClient is a tab's connection to the tracker.
@@ -31,28 +30,10 @@ type trackerClient struct {
 	isActive, isOpen bool
 }
 
-func (t *tab) getServerPath() linkmodel.Path {
-	return t.worker.simulation.network.GetServerPath(t.Now, t.Index)
-}
-
 // sendToServer sends a TCP message of payloadBytes that can leave from readyAt on.
 func (t *tab) sendToServer(server *service, stream *linkmodel.Stream, readyAt time.Duration, payloadBytes int, e event) {
-	path := t.getServerPath()
-	departure := max(t.uplink.EnqueueSegments(t.Now, payloadBytes), readyAt)
-	e.time, e.target, e.detail.source = stream.DrawArrival(departure, payloadBytes, &path, &t.random), address{slot: server.slot}, t.address
+	e.time, e.target, e.detail.source = t.DrawServerArrival(stream, readyAt, payloadBytes), address{slot: server.slot}, t.address
 	t.post(e)
-}
-
-func (t *tab) useProviderConnection() (readyAt time.Duration) {
-	path, roundTripCount := t.getServerPath(), t.worker.simulation.workload.Scenario.Provider.ColdConnectionRoundTrips
-	return t.provider.connection.Use(t.Now, roundTripCount, &t.uplink, &path, &t.random)
-}
-
-// Preconnect implements core.Host.
-func (t *tab) Preconnect(core.FeedID) {
-	if t.IsAlive() {
-		t.useProviderConnection()
-	}
 }
 
 // Fetch implements core.Host.
@@ -67,7 +48,7 @@ func (t *tab) Fetch(request core.FetchRequest) {
 	}
 	t.provider.requests = append(t.provider.requests, request.ID)
 	fields := &detail{request: mockprovider.Request{Feed: feed, Key: uint64(t.Index), KnownVersion: request.KnownVersion, HasKnownVersion: request.HasKnownVersion}}
-	t.sendToServer(&s.provider.service, &t.provider.stream, t.useProviderConnection(), linkmodel.HTTPHeaderBytes,
+	t.sendToServer(&s.provider.service, &t.provider.stream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes,
 		event{kind: eventRequest, id: uint32(request.ID), detail: fields})
 }
 
@@ -88,8 +69,8 @@ func (t *tab) receiveReply(e *event) {
 	if !reply.IsHeartbeat {
 		t.provider.requests = slices.Delete(t.provider.requests, index, index+1)
 	}
-	t.uplink.AcknowledgeSegments(t.Now, s.provider.getReplyBytes(reply))
-	t.useProviderConnection()
+	t.Uplink.AcknowledgeSegments(t.Now, s.provider.getReplyBytes(reply))
+	t.UseProviderConnection()
 	if reply.Status != http.StatusOK || !t.CrashWinner(scenario.PhaseAfterFetch) {
 		t.Peer.HandleFetchResult(t.GetPeerTime(), core.RequestID(e.id), s.provider.model.BuildResult(reply))
 	}
@@ -102,8 +83,7 @@ func (t *tab) ConnectTracker() {
 	}
 	t.DisconnectTracker()
 	t.tracker = trackerClient{number: t.tracker.number + 1, isActive: true}
-	path := t.getServerPath()
-	readyAt := t.uplink.Enqueue(t.Now, linkmodel.TLSHandshakeBytes) + path.DrawFlights(2*linkmodel.WebSocketRoundTripCount-2, &t.random)
+	readyAt := t.DrawTrackerHandshake()
 	t.sendToTracker(readyAt, eventConnect, nil)
 }
 
@@ -124,7 +104,7 @@ func (t *tab) leaveTracker(at time.Duration) {
 // AnnounceToTracker implements core.Host.
 func (t *tab) AnnounceToTracker(offers []core.Signal) {
 	if t.IsAlive() && t.tracker.isOpen {
-		t.traffic.SignalingCount++
+		t.Traffic.SignalingCount++
 		t.sendToTracker(t.Now, eventAnnounce, offers)
 	}
 }
@@ -132,7 +112,7 @@ func (t *tab) AnnounceToTracker(offers []core.Signal) {
 // AnswerThroughTracker implements core.Host.
 func (t *tab) AnswerThroughTracker(answer core.Signal) {
 	if t.IsAlive() && t.tracker.isOpen {
-		t.traffic.SignalingCount++
+		t.Traffic.SignalingCount++
 		t.sendToTracker(t.Now, eventAnswer, []core.Signal{answer})
 	}
 }
@@ -154,8 +134,8 @@ func (t *tab) handleTrackerEvent(e *event) {
 		return
 	}
 	if e.kind >= eventTrackerCount {
-		t.traffic.SignalingCount++
-		t.uplink.AcknowledgeSegments(t.Now, getSignalingBytes(e.detail.signals))
+		t.Traffic.SignalingCount++
+		t.Uplink.AcknowledgeSegments(t.Now, getSignalingBytes(e.detail.signals))
 	}
 	switch now := t.GetPeerTime(); e.kind {
 	case eventTrackerOpen:

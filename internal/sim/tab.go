@@ -2,14 +2,12 @@ package sim
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"time"
 	"unsafe"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/harness"
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/workload"
 )
 
@@ -26,14 +24,11 @@ type tab struct {
 	sequence uint32
 	// flushAt is the end of the second that traffic covers.
 	flushAt time.Duration
-	links   linkTable
 	// local has the events that the tab scheduled for itself.
-	local  eventHeap
-	random rand.PCG
-	uplink linkmodel.Uplink
+	local eventHeap
+	linkhost.Host
 	harness.Slot
 
-	traffic check.Traffic
 	// deferred has the events that wait for the end of a pause.
 	deferred []event
 	provider providerClient
@@ -81,8 +76,8 @@ func (t *tab) prefetchFields(inbox []*event) {
 func (t *tab) prefetchReferences(inbox []*event) {
 	prefetch(unsafe.Pointer(t.Peer), unsafe.Sizeof(*t.Peer))
 	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
-		if entries := t.links.entries; e.kind == eventPacket && len(entries) > 0 {
-			prefetch(unsafe.Pointer(&entries[int(e.id)&(len(entries)-1)]), 2*unsafe.Sizeof(link{}))
+		if start, size := t.GetLinkMemory(e.id); e.kind == eventLink && size > 0 {
+			prefetch(start, size)
 			prefetch(unsafe.Pointer(unsafe.SliceData(e.payload)), uintptr(len(e.payload)))
 		}
 	}
@@ -90,19 +85,12 @@ func (t *tab) prefetchReferences(inbox []*event) {
 
 func (t *tab) advanceClock(now time.Duration) {
 	for ; now >= t.flushAt; t.flushAt += time.Second {
-		t.flushTraffic(t.flushAt)
+		t.FlushTraffic(t.flushAt-time.Second, t.flushAt)
 		if t.flushAt == t.worker.simulation.workload.MeasureStart {
 			t.addMessages(-1)
 		}
 	}
 	t.Now = now
-}
-
-func (t *tab) flushTraffic(now time.Duration) {
-	t.traffic.UploadedBytes, t.traffic.LinkTime = t.uplink.Collect(now)
-	t.traffic.DisplayedBytes, t.DisplayedBytes = t.DisplayedBytes, 0
-	t.Recorder.Shard.AddTraffic(&t.Observed, t.flushAt-time.Second, t.traffic)
-	t.traffic = check.Traffic{MaxLinkCount: t.uplink.AddLinks(now, 0)}
 }
 
 func (t *tab) addMessages(sign int64) {
@@ -122,14 +110,12 @@ func (t *tab) handleEvent(e *event) {
 		t.deferEvent(e)
 		return
 	}
-	switch {
-	case e.kind == eventPacket:
-		t.receivePacket(e)
-	case e.kind < eventReply:
-		t.handleLinkEvent(e)
-	case e.kind == eventReply:
+	switch e.kind {
+	case eventLink:
+		t.HandleLinkEvent(&linkhost.Event{Kind: e.linkKind, LinkID: e.id, IsLost: e.isLost, Payload: e.payload})
+	case eventReply:
 		t.receiveReply(e)
-	case e.kind == eventProbe:
+	case eventProbe:
 		t.Probe(e.detail.feed, e.detail.version)
 	default:
 		t.handleTrackerEvent(e)
@@ -140,8 +126,9 @@ func (t *tab) handleEvent(e *event) {
 // deferEvent drops a message for a paused tab. Changes of a connection's state and
 // responses of the provider are kept until it resumes.
 func (t *tab) deferEvent(e *event) {
-	switch e.kind {
-	case eventPacket, eventRelease, eventHandshake, eventTrackerCount, eventTrackerOffer, eventTrackerAnswer, eventProbe:
+	switch {
+	case e.kind == eventLink && e.linkKind.IsDroppedByPause():
+	case e.kind == eventTrackerCount, e.kind == eventTrackerOffer, e.kind == eventTrackerAnswer, e.kind == eventProbe:
 	default:
 		t.deferred = append(t.deferred, *e)
 		t.deferred[len(t.deferred)-1].payload = bytes.Clone(e.payload)
@@ -162,26 +149,21 @@ func (t *tab) ResumeTab() {
 func (t *tab) StartTab() {
 	s := t.worker.simulation
 	t.address = address{uint32(t.Index), uint32(t.Generation)}
-	t.random.Seed(s.workload.ComputeHash("link model", uint64(t.Index), uint64(t.Generation)), uint64(t.GetTabID()))
-	t.uplink = linkmodel.NewUplink(t.Now, t.GetClass().UploadKbps)
+	t.StartNetwork(&t.Slot, s.harness, s.network, t)
 	t.flushAt = t.Now + time.Second - ((t.Now-s.workload.MeasureStart)%time.Second+time.Second)%time.Second
-	for _, partition := range s.network.ListPartitions() {
-		if at := partition.Start + linkmodel.FailureTimeout; at < partition.End && partition.Start > t.Now {
-			t.schedule(event{time: at, kind: eventPartitionTimeout})
-		}
-	}
 }
 
 // EndTab implements harness.Driver. It closes nothing but the connections to the servers.
 func (t *tab) EndTab(isCrash bool) {
 	t.closeServerConnections(isCrash)
 	t.finishMeasurement()
-	t.flushAt, t.links, t.local, t.deferred = workload.Never, linkTable{}, nil, nil
-	t.traffic, t.provider, t.tracker = check.Traffic{}, providerClient{}, trackerClient{}
+	t.DropLinks()
+	t.flushAt, t.local, t.deferred = workload.Never, nil, nil
+	t.provider, t.tracker = providerClient{}, trackerClient{}
 }
 
 func (t *tab) finishMeasurement() {
-	t.flushTraffic(t.Now)
+	t.FlushTraffic(t.flushAt-time.Second, t.Now)
 	if t.Now >= t.worker.simulation.workload.MeasureStart {
 		t.addMessages(1)
 	}
@@ -203,10 +185,6 @@ func (t *tab) schedule(e event) {
 	e.target = t.address
 	t.stamp(&e)
 	t.local.push(e)
-}
-
-func (t *tab) getPath(remote address) linkmodel.Path {
-	return t.worker.simulation.network.GetPath(t.Now, int(t.address.slot), int(remote.slot))
 }
 
 var _ core.Host = (*tab)(nil)

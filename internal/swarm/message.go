@@ -3,17 +3,15 @@ package swarm
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/linkhost"
 )
 
 type messageKind uint8
 
 const (
-	// For these kinds, message.target is a tab and message.id is its core.LinkID.
-	messagePacket messageKind = iota
-	// messageHandshake reaches the answering side one flight before the link opens.
-	messageHandshake
-	messageLinkOpen
-	messageLinkClose
+	// Up to messageLinkClose, a kind is a linkhost.Kind. message.target is a tab and message.id is its core.LinkID.
+	messageLinkClose = messageKind(linkhost.KindClose) + iota
 	// messageCrash selects the target as a victim of the scenario's crash_holders event.
 	messageCrash
 

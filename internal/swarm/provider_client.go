@@ -2,7 +2,6 @@ package swarm
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -23,34 +22,15 @@ const requestTimeout = 2 * mockprovider.LongPollTimeout
 // providerClient is a tab's modelled connection to the provider. The real requests share
 // the host's connections, and are sent at the time at which the model says they arrive.
 type providerClient struct {
-	connection           linkmodel.ProviderConnection
 	upstream, downstream linkmodel.Stream
 	// requests has, for each open request, the function that aborts it.
 	requests map[core.RequestID]func()
 }
 
-// declareFeeds returns the request builder and response parser of each feed. Tabs subscribe with
-// the workload's descriptors, so the timing here only selects between a plain request and a long poll.
+// declareFeeds returns the request builder and response parser of each feed.
 func declareFeeds(source *workload.Workload, providerURL string) (feeds []*provider.Feed, err error) {
-	type object = map[string]any
 	for index := range source.Feeds {
-		descriptor, timing := source.Feeds[index].Descriptor, object{"mode": scenario.TimingNone, "minIntervalMs": 1000, "maxIntervalMs": 1000}
-		if descriptor.Contract.Timing == core.TimingLongPoll {
-			timing["mode"] = scenario.TimingLongPoll
-		}
-		trust := object{"trustPeers": true}
-		if descriptor.PublicKey != nil {
-			trust = object{"publicKey": descriptor.PublicKey}
-		}
-		document, _ := json.Marshal(object{ // These types always encode.
-			"key": descriptor.Source, "scope": "public", "trust": trust, "timing": timing,
-			"feed": "{name}", "url": providerURL + "/feeds/{name}", "response": "envelope",
-		})
-		declared, err := provider.ParseSource(document)
-		if err != nil {
-			return nil, fmt.Errorf("declare feed %d: %w", index, err)
-		}
-		feed, err := declared.NewFeed(map[string]string{"name": descriptor.Name})
+		feed, err := mockprovider.DeclareFeed(&source.Feeds[index], providerURL, "")
 		if err != nil {
 			return nil, fmt.Errorf("declare feed %d: %w", index, err)
 		}
@@ -59,14 +39,9 @@ func declareFeeds(source *workload.Workload, providerURL string) (feeds []*provi
 	return feeds, nil
 }
 
-func (t *tab) getServerPath() linkmodel.Path {
-	return t.worker.host.network.GetServerPath(t.Now, t.Index)
-}
-
 // sendToServer runs deliver when a TCP message of payloadBytes, which can leave from readyAt on, has arrived.
 func (t *tab) sendToServer(stream *linkmodel.Stream, readyAt time.Duration, payloadBytes int, deliver func()) {
-	path, departure := t.getServerPath(), max(t.uplink.EnqueueSegments(t.Now, payloadBytes), readyAt)
-	t.schedule(stream.DrawArrival(departure, payloadBytes, &path, &t.random), modeDetached, deliver)
+	t.schedule(t.DrawServerArrival(stream, readyAt, payloadBytes), modeDetached, deliver)
 }
 
 // receiveFromServer runs deliver when a TCP message of payloadBytes, which the server has just sent to
@@ -75,22 +50,10 @@ func (t *tab) receiveFromServer(id int, stream *linkmodel.Stream, payloadBytes i
 	sentAt := t.worker.host.clock.getTime()
 	t.post(sentAt, id, modeDetached, func() {
 		if t.id == id {
-			path := t.getServerPath()
-			t.schedule(stream.DrawArrival(sentAt, payloadBytes, &path, &t.random), mode, deliver)
+			path := t.GetServerPath()
+			t.schedule(stream.DrawArrival(sentAt, payloadBytes, &path, &t.Random), mode, deliver)
 		}
 	})
-}
-
-func (t *tab) useProviderConnection() (readyAt time.Duration) {
-	path, roundTripCount := t.getServerPath(), t.worker.host.workload.Scenario.Provider.ColdConnectionRoundTrips
-	return t.provider.connection.Use(t.Now, roundTripCount, &t.uplink, &path, &t.random)
-}
-
-// Preconnect implements core.Host.
-func (t *tab) Preconnect(core.FeedID) {
-	if t.IsAlive() {
-		t.useProviderConnection()
-	}
 }
 
 // Fetch implements core.Host.
@@ -113,7 +76,7 @@ func (t *tab) Fetch(request core.FetchRequest) {
 			cancel()
 		}
 	}
-	t.sendToServer(&t.provider.upstream, t.useProviderConnection(), linkmodel.HTTPHeaderBytes, func() {
+	t.sendToServer(&t.provider.upstream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes, func() {
 		go func() {
 			defer cancel()
 			t.performRequest(ctx, id, h.feeds[index], request)
@@ -144,8 +107,8 @@ func (t *tab) receiveResult(request core.RequestID, result core.FetchResult, siz
 	if !result.IsHeartbeat {
 		delete(t.provider.requests, request)
 	}
-	t.uplink.AcknowledgeSegments(t.Now, size)
-	t.useProviderConnection()
+	t.Uplink.AcknowledgeSegments(t.Now, size)
+	t.UseProviderConnection()
 	if result.Outcome != core.OutcomeContent || !t.CrashWinner(scenario.PhaseAfterFetch) {
 		t.Peer.HandleFetchResult(t.GetPeerTime(), request, result)
 	}

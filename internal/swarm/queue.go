@@ -3,6 +3,8 @@ package swarm
 import (
 	"sync"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/linkhost"
 )
 
 // eventMode says when an event with a function runs.
@@ -30,7 +32,7 @@ type event struct {
 
 // isDroppedByPause is false for changes of a connection's state and for responses of the provider.
 func (e *event) isDroppedByPause() bool {
-	return e.mode == modeDropped || (e.mode == modeDeferred && e.run == nil && (e.kind == messagePacket || e.kind == messageHandshake))
+	return e.mode == modeDropped || (e.mode == modeDeferred && e.run == nil && e.kind <= messageLinkClose && linkhost.Kind(e.kind).IsDroppedByPause())
 }
 
 type heapEntry struct {

@@ -5,10 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/harness"
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/linkhost"
 	"github.com/fetchmesh/fetchmesh/internal/workload"
 )
 
@@ -27,13 +26,10 @@ type tab struct {
 	// timerAt is the time of the one modeTimer event that is valid, and flushAt the end of the second that traffic covers.
 	timerAt, flushAt time.Duration
 	// state is for the controller: twice the id, plus 1 if the tab is counted.
-	state  atomic.Int64
-	random rand.PCG
-	uplink linkmodel.Uplink
+	state atomic.Int64
+	linkhost.Host
 	harness.Slot
 
-	links   linkTable
-	traffic check.Traffic
 	// reportedStats has the message counters that the Shard has or must not count.
 	reportedStats core.Stats
 	// deferred has the events that wait for the end of a pause.
@@ -85,7 +81,7 @@ func (t *tab) handleEvent(e *event) {
 	case e.run != nil:
 		e.run()
 	default:
-		t.handleLinkMessage(&e.message)
+		t.HandleLinkEvent(&linkhost.Event{Kind: linkhost.Kind(e.kind), LinkID: e.id, Payload: e.payload})
 	}
 	t.FinishCall()
 }
@@ -94,16 +90,10 @@ func (t *tab) handleEvent(e *event) {
 func (t *tab) StartTab() {
 	h := t.worker.host
 	t.id = t.GetTabID()
-	t.random.Seed(h.workload.ComputeHash("link model", uint64(t.id), 0), uint64(t.id))
-	t.uplink = linkmodel.NewUplink(t.Now, t.GetClass().UploadKbps)
+	t.StartNetwork(&t.Slot, h.harness, h.network, t)
 	t.flushAt = h.workload.MeasureStart%time.Second + t.Now.Truncate(time.Second)
 	if t.flushAt <= t.Now {
 		t.flushAt += time.Second
-	}
-	for _, partition := range h.network.ListPartitions() {
-		if at := partition.Start + linkmodel.FailureTimeout; at < partition.End && partition.Start > t.Now {
-			t.schedule(at, modeDeferred, t.failCutLinks)
-		}
 	}
 }
 
@@ -118,8 +108,9 @@ func (t *tab) EndTab(isCrash bool) {
 		}
 	}
 	t.finishMeasurement()
-	t.id, t.flushAt, t.links, t.deferred = -1, workload.Never, linkTable{}, nil
-	t.traffic, t.reportedStats, t.provider = check.Traffic{}, core.Stats{}, providerClient{}
+	t.DropLinks()
+	t.id, t.flushAt, t.deferred = -1, workload.Never, nil
+	t.reportedStats, t.provider = core.Stats{}, providerClient{}
 }
 
 // ResumeTab implements harness.Driver.
@@ -134,20 +125,13 @@ func (t *tab) ResumeTab() {
 // advanceClock reports the traffic of each second that has ended, and sets Now.
 func (t *tab) advanceClock(now time.Duration) {
 	for ; now >= t.flushAt; t.flushAt += time.Second {
-		t.flushTraffic(t.flushAt)
+		t.FlushTraffic(t.flushAt-time.Second, t.flushAt)
 		if measured := t.flushAt - t.worker.host.workload.MeasureStart; measured >= 0 && measured%sampleInterval == 0 {
 			t.flushMessageCounts(measured > 0)
 			t.samplePeerCount(int(measured/sampleInterval) - 1)
 		}
 	}
 	t.Now = now
-}
-
-func (t *tab) flushTraffic(until time.Duration) {
-	t.traffic.UploadedBytes, t.traffic.LinkTime = t.uplink.Collect(until)
-	t.traffic.DisplayedBytes, t.DisplayedBytes = t.DisplayedBytes, 0
-	t.Recorder.Shard.AddTraffic(&t.Observed, t.flushAt-time.Second, t.traffic)
-	t.traffic = check.Traffic{MaxLinkCount: t.uplink.AddLinks(until, 0)}
 }
 
 // flushMessageCounts adds the counters since the previous call, so that a lost host loses at most one interval.
@@ -176,6 +160,6 @@ func (t *tab) samplePeerCount(index int) {
 }
 
 func (t *tab) finishMeasurement() {
-	t.flushTraffic(t.Now)
+	t.FlushTraffic(t.flushAt-time.Second, t.Now)
 	t.flushMessageCounts(t.Now >= t.worker.host.workload.MeasureStart)
 }

@@ -57,8 +57,8 @@ func (t *tab) ConnectTracker() {
 			// A forwarded offer has the fields of an answer, and a count those of one with no payload.
 			size := len(c.codec.EncodeAnswer(m.Signal))
 			receive(size, modeDropped, func() {
-				t.traffic.SignalingCount++
-				t.uplink.AcknowledgeSegments(t.Now, size)
+				t.Traffic.SignalingCount++
+				t.Uplink.AcknowledgeSegments(t.Now, size)
 				m.Deliver(t.GetPeerTime(), t.Peer)
 			})
 		},
@@ -70,8 +70,7 @@ func (t *tab) ConnectTracker() {
 			})
 		},
 	}
-	path := t.getServerPath()
-	readyAt := t.uplink.Enqueue(t.Now, linkmodel.TLSHandshakeBytes) + path.DrawFlights(2*linkmodel.WebSocketRoundTripCount-2, &t.random)
+	readyAt := t.DrawTrackerHandshake()
 	t.sendToServer(&c.upstream, readyAt, 0, func() {
 		c.client = tracker.Connect(options)
 		c.stopCleanup = context.AfterFunc(h.ctx, c.client.Close)
@@ -100,7 +99,7 @@ func (t *tab) leaveTracker(at time.Duration) {
 // AnnounceToTracker implements core.Host.
 func (t *tab) AnnounceToTracker(offers []core.Signal) {
 	if c := t.tracker; c != nil && c.isOpen && t.IsAlive() {
-		t.traffic.SignalingCount++
+		t.Traffic.SignalingCount++
 		offers = slices.Clone(offers)
 		for index := range offers {
 			offers[index].Payload = bytes.Clone(offers[index].Payload)
@@ -112,7 +111,7 @@ func (t *tab) AnnounceToTracker(offers []core.Signal) {
 // AnswerThroughTracker implements core.Host.
 func (t *tab) AnswerThroughTracker(answer core.Signal) {
 	if c := t.tracker; c != nil && c.isOpen && t.IsAlive() {
-		t.traffic.SignalingCount++
+		t.Traffic.SignalingCount++
 		answer.Payload = bytes.Clone(answer.Payload)
 		t.sendToServer(&c.upstream, t.Now, len(c.codec.EncodeAnswer(answer)), func() { c.client.Answer(answer) })
 	}

@@ -1,4 +1,4 @@
-package sim
+package linkhost
 
 import "github.com/fetchmesh/fetchmesh/internal/linkmodel"
 
@@ -10,7 +10,7 @@ type link struct {
 	id uint32
 	// remoteID and remote are set by the remote side's description.
 	remoteID uint32
-	remote   address
+	remote   Address
 	isOpen   bool
 	model    linkmodel.Link
 }
