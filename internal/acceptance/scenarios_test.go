@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"flag"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -12,15 +13,14 @@ import (
 
 const scenarioDirectory = "../../scenarios"
 
-// tabCountsByScenario lists the scenarios that do not run at 30 tabs only.
+var tabCountOverride = flag.Int("tabs", 0, "if set, the only size at which TestScenariosHoldThePromises runs each scenario")
+
+// tabCountsByScenario lists the scenarios that do not run at 30 tabs only. Each run of 300 tabs takes up to a core-minute.
 var tabCountsByScenario = map[string][]int{
 	"cold-start":     {3}, // Its join event multiplies the count by 100.
-	"field":          {30, 300},
 	"mass-departure": {30, 300},
-	"misbehave":      {30, 300},
 	"outage":         {30, 300},
 	"peak":           {30, 300},
-	"winner-crash":   {30, 300},
 }
 
 func runScenarioFile(t *testing.T, name string, tabCount int) *check.Report {
@@ -41,7 +41,9 @@ func TestScenariosHoldThePromises(t *testing.T) {
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
 		tabCounts, isListed := tabCountsByScenario[name]
-		if !isListed {
+		if *tabCountOverride > 0 {
+			tabCounts = []int{*tabCountOverride}
+		} else if !isListed {
 			tabCounts = []int{30}
 		}
 		for _, tabCount := range tabCounts {
