@@ -1,0 +1,43 @@
+# Who fetches: open sortition, shortlist or claims
+
+## Problem
+
+The [baseline](baseline.md) pays 4.9 requests per update, and no tuning gets it under 1.8. [sortition.md](sortition.md) explains why.
+
+## Options
+
+All three draw the same ticket: SHA-256 of peer id, feed, version, last content hash and attempt.
+
+- **Open.** A ticket under the threshold pays.
+- **Shortlist.** A ticket under the threshold registers, for about 2 minutes. The five members rank their tickets every round, and the lowest pays.
+- **Claims.** The same with a term of one round: after each version, watchers under the threshold claim the next one, and rank themselves from the root's echo.
+
+Simulated, 3,000 tabs, 3 minutes, seed 5. The standing pull is used unless noted.
+
+| election | requests per update, prices / all | most for one version | prices p50 / p99, ms | stale | upload, kbps | tabs that paid | fetchers per feed |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| open, announce then pull | 3.82 / 3.80 | 26 | 2,355 / 6,311 | 10.1% | 168 | 3,263 | 12.1 |
+| open | 1.94 / 2.04 | 20 | 884 / 4,727 | 7.3% | 120 | 3,178 | 9.9 |
+| claims | 1.004 / 1.116 | 4 | 522 / 1,112 | 0.05% | 89 | 2,973 | 7.9 |
+| shortlist | 1.003 / 1.116 | 4 | 534 / 1,114 | 0.05% | 80 | 2,653 | 5.5 |
+
+With a fifth of winners crashing (`winner-crash.yaml`):
+
+| election | requests per update, prices | most for one version | prices p99, ms | upload, kbps |
+| --- | --- | --- | --- | --- |
+| open | 1.85 | 37 | 5,071 | 147 |
+| claims | 1.020 | 5 | 1,826 | 122 |
+| shortlist | 1.020 | 5 | 1,885 | 114 |
+
+We expected claims to lose on latency, since a new fetcher has no warm connection or direct link. It does not: 2 s is enough to open both. It loses only on upload (12%) and on connections created (52% more),
+which browsers ration. The shortlist is the default and claims stays behind `Config.Election`.
+
+No tab keeps the role. With the shortlist, 2,653 tabs paid in 3 minutes, and the busiest fetcher of the median feed made 31% of its requests. A feed with one watcher necessarily has one fetcher.
+
+## Fallbacks
+
+A fixed step must outlast a slow response: a lost TCP segment alone adds 360 ms, on 4% of requests. Instead a fetcher reports every 400 ms while its request is open, and fallbacks leave their question at the root, which
+answers one at a time. So a crash costs about 550 ms and a slow provider costs nothing. This gives the root more say than a pure echo: it decides when the next rank may go, though never who that is.
+
+- Order books first cost 1.38 to 1.52 requests per update, because the fetcher stopped reporting while its 20 KB result was still uploading. A report for that brought them to 1.05 to 1.13.
+- A fetcher that corrupted its results asked again, was first in rank again, and stalled a feed for as long as it misbehaved. The root now drops a fetcher that it did not hear from.
