@@ -12,8 +12,10 @@ const (
 	// freshPollGap is the longest gap that leaves time for delivery within FreshnessBound.
 	freshPollGap   = 3700 * time.Millisecond
 	defaultPollGap = 4600 * time.Millisecond
-	maxPollGap     = 8 * time.Second
-	maxProviders   = 8
+	// splitPollGap leaves room for the other side of a partition, which polls the same versions.
+	splitPollGap = 5100 * time.Millisecond
+	maxPollGap   = 8 * time.Second
+	maxProviders = 8
 )
 
 // totals counts a provider's recent requests and updates.

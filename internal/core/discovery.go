@@ -13,6 +13,7 @@ const (
 	emptySlotInterval = 90 * time.Second
 	findSelfInterval  = 60 * time.Second
 	searchesPerRouter = 5
+	splitInterval     = 90 * time.Second
 	maxFoundPeers     = 8
 	// prefixExact in a find asks for the closest router, not the first one in a region.
 	prefixExact = 64
@@ -43,14 +44,16 @@ type discovery struct {
 	askNearAt   Time
 	askedNearAt Time
 	// lostAt holds the last times at which a link became unresponsive, latest first.
-	lostAt      [3]Time
+	lostAt [12]Time
+	// splitUntil is set when a fifth of the links fail together, which suggests a partition.
+	splitUntil  Time
 	nearLostAt  Time
 	mergedAt    Time
 	unreachable []unreachablePeer
 }
 
 // isTurbulent reports whether several links failed in the last seconds, as in a partition.
-func (d *discovery) isTurbulent(now Time) bool { return now-d.lostAt[len(d.lostAt)-1] < 10*time.Second }
+func (d *discovery) isTurbulent(now Time) bool { return now-d.lostAt[2] < 10*time.Second }
 
 // sendFind looks for a router that shares prefixBits with key. The find never
 // returns to its origin, so it can test whether another router is closer.
@@ -300,6 +303,9 @@ func (p *Peer) noteLostRouter(l *link) {
 	if l.health == healthUnresponsive && l.state == linkReady {
 		copy(p.table.lostAt[1:], p.table.lostAt[:])
 		p.table.lostAt[0] = p.now
+		if index := min(max(2, len(p.links.all)/5), len(p.table.lostAt)-1); p.now-p.table.lostAt[index] < 15*time.Second {
+			p.table.splitUntil = p.now + splitInterval
+		}
 	}
 	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance {
 		p.table.nearLostAt = p.now

@@ -27,6 +27,8 @@ const (
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 
+	// recountDelay is the time after which a founder asks for the tracker's count again, before it pays.
+	recountDelay = 700 * time.Millisecond
 	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
 	founderCount = 0.8
 
@@ -100,8 +102,10 @@ func (p *Peer) runJoin() {
 			j.greeterUntil = j.greeterAt + 2*tickInterval
 		}
 	}
-	if j.greeterTicket*p.estimatePeerCount() > 2*greeterCount {
-		// The draw used a much lower estimate.
+	// The tracker's count corrects a wrong estimate in both directions.
+	if isCounted := j.tracker == trackerConnected && p.role == roleRouter && p.now-j.swarmSizeAt < 2*mergeOfferInterval; isCounted && j.swarmSize <= greeterCount/2 {
+		j.greeterUntil = max(j.greeterUntil, p.now+2*tickInterval)
+	} else if isCounted && j.swarmSize > 2*greeterCount && j.greeterTicket*p.estimatePeerCount() > 2*greeterCount {
 		j.greeterUntil = 0
 	}
 	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
@@ -139,6 +143,10 @@ func (p *Peer) mayPay() bool { return p.join.isMain }
 func (p *Peer) reviewComponent() {
 	j := &p.join
 	if j.isMain || p.now < j.recoveryEnd || p.role != roleRouter || j.swarmSizeAt <= j.aloneAt || p.now-j.swarmSizeAt > 2*mergeOfferInterval {
+		return
+	}
+	if j.swarmSizeAt < p.table.promotedAt+recountDelay {
+		// The first tab at a tracker that has just restarted is not alone for long.
 		return
 	}
 	size := max(p.estimatePeerCount(), float64(p.links.directCount-p.links.setupCount+1))
@@ -207,7 +215,7 @@ func (p *Peer) markJoined() {
 func (p *Peer) foundMesh() {
 	p.markJoined()
 	p.table.hasFoundSelf = true
-	p.join.greeterAt, p.join.announceAt = p.now, p.now+joinInterval
+	p.join.greeterAt, p.join.announceAt = p.now, p.now+recountDelay
 	p.setRole(roleRouter)
 }
 
@@ -237,7 +245,9 @@ func (p *Peer) announce() {
 	case j.isMain && p.now >= j.greeterUntil:
 		return
 	case j.joinedAt != 0:
-		offerCount = 1
+		if len(p.table.routers) > 0 {
+			offerCount = 1
+		}
 		if j.isMain && (len(p.table.routers) > 0 || j.swarmSize <= 1) {
 			j.announceAt = p.now + p.addJitter(mergeOfferInterval)
 		}

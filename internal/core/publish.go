@@ -161,7 +161,9 @@ func (p *Peer) chargeObservation(f *feed, previous, record *Record, o *observati
 	if s.checkedAt != 0 || record == nil {
 		p.chargeRequest(f.provider, updateCount, s.chargedGap)
 	}
-	s.pollGap = p.computePollGap(f.provider)
+	if s.pollGap = p.computePollGap(f.provider); p.now < p.table.splitUntil {
+		s.pollGap = max(s.pollGap, splitPollGap)
+	}
 }
 
 // announceHolding passes the holder's latest version and schedule to its own subtree and display.

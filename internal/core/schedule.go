@@ -221,6 +221,9 @@ func (s *schedule) plan(contract *Contract, record *Record, o *observation) {
 		s.dueAt = o.servedAt + heartbeatInterval
 	case contract.Timing == TimingLongPoll && s.requestCount <= 3:
 		s.dueAt = max(o.servedAt, s.leaseAt-time.Second)
+	case isTimed && contract.Timing == TimingHint && s.requestCount >= 3:
+		// Hints that move while the version stays are no longer followed.
+		s.dueAt = o.servedAt + getOverdueDelay(s.requestCount)
 	case o.servedAt >= latest || s.requestCount >= 5:
 		s.planOverdue(contract, o, latest)
 	case isTimed:
@@ -246,7 +249,8 @@ func (s *schedule) planTimed(contract *Contract, latest Time) {
 // planPoll asks one budgeted gap into the lease, or at the learned publish time if that comes first.
 func (s *schedule) planPoll(latest Time) {
 	gap := cmp.Or(s.pollGap, defaultPollGap)
-	s.dueAt, s.chargedGap = min(s.leaseAt+gap, latest+dueMargin), gap
+	// A poll at the longest interval must not arrive early, or it would buy the same version once more.
+	s.dueAt, s.chargedGap = min(s.leaseAt+gap, latest+2*periodTolerance), gap
 	if s.learnedPeriod == 0 {
 		return
 	}
