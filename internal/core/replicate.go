@@ -151,6 +151,9 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 	if compareRecords(record, h.getLatest()) == 0 {
 		if s.checkedAt != 0 && (isAhead || h.schedule.checkedAt == 0 || (f.root == nil && s.checkedAt >= h.schedule.checkedAt-confirmationSpacing)) {
 			h.proof, h.schedule, h.sampledAt, h.callLevel = record, s, sampledAt, callLevel
+			if f.root != nil && f.root.isRunning && s.dueAt > f.root.dueAt+reissueCutoff {
+				f.root.isRunning, f.root.actAt = false, p.now
+			}
 			if !slices.Contains(h.observationIDs[:], observationID) {
 				h.rememberObservation(observationID)
 			}
@@ -158,6 +161,7 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 				p.announceHolding(f)
 			}
 		}
+		h.schedule.requestCount = max(h.schedule.requestCount, s.requestCount)
 		if source != nil && record.HasContent {
 			w := writer{}
 			w.putUint64(uint64(id))

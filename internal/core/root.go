@@ -55,12 +55,16 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 
 // inheritRecord lets a new root continue from what it received as a subscriber.
 func (p *Peer) inheritRecord(f *feed) {
-	if f.proof == nil || (f.holding != nil && compareRecords(f.record, f.holding.proof) <= 0) {
+	if f.proof == nil {
 		return
 	}
-	h := p.openHolding(f)
-	p.storeRecord(f, f.record, p.now)
-	h.schedule.dueAt = f.notice.dueAt
+	if f.holding == nil || compareRecords(f.record, f.holding.proof) > 0 {
+		p.openHolding(f)
+		p.storeRecord(f, f.record, p.now)
+	}
+	if s := &f.holding.schedule; s.checkedAt == 0 && s.failureCount == 0 {
+		s.dueAt = f.notice.dueAt
+	}
 }
 
 func (p *Peer) isConfirmedRoot(f *feed) bool {
@@ -87,9 +91,9 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, heldVersion uint64) {
 	p.scheduleFeed(f)
 }
 
-// getHeldVersion returns the latest stored version, or zero. f may be nil.
+// getHeldVersion returns the latest version that is stored with its schedule, or zero. f may be nil.
 func (f *feed) getHeldVersion() uint64 {
-	if f == nil || f.holding == nil || f.holding.proof == nil {
+	if f == nil || f.holding == nil || f.holding.proof == nil || f.holding.schedule.checkedAt == 0 {
 		return 0
 	}
 	return f.holding.proof.Version

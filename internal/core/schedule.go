@@ -265,6 +265,11 @@ func (s *schedule) planPoll(latest Time) {
 
 // planOverdue backs off from a version that should have been replaced.
 func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) {
+	// A root that lost the count assumes that the earlier requests were made.
+	for count, elapsed := uint8(3), getOverdueDelay(3)*3/4; count < 7 && s.checkedAt-latest > elapsed; count++ {
+		s.requestCount = max(s.requestCount, count+1)
+		elapsed += getOverdueDelay(count + 1)
+	}
 	delay := getOverdueDelay(s.requestCount)
 	if s.checkedAt < latest && s.requestCount <= 5 {
 		// Nothing shows that the version is late: the response is early, or from a lagging replica.
