@@ -90,7 +90,8 @@ func (s *Slot) updateFaults() {
 		}
 	}
 	if faults.RewriteRecord != nil && !s.isMisbehaving {
-		s.isMisbehaving = true
+		// The observer ends the tab's probes when it starts to misbehave.
+		s.isMisbehaving, s.probes = true, nil
 		s.observe(check.Event{Kind: check.KindMisbehave})
 	}
 	s.Peer.SetFaults(faults)
