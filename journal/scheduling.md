@@ -20,7 +20,17 @@ counted to its next gossip partner. The memory was cut from 180 to 90 s in the s
 We blamed that noise when `blind.yaml` at 10,000 tabs spent only 1.34 and was 14% stale. Printing the sums showed that the mesh-wide gap was itself 5.2 s, with a spread of only 6%: duplicate roots during warmup had
 spent the budget. With those fixed it spends 1.42 and is 8.3% stale.
 
-BUDGET_TABLE
+`blind.yaml`, 3,000 tabs, 4 minutes:
+
+| budget | spent | stale | within 5 s |
+| --- | --- | --- | --- |
+| 1.1 | 1.10 | 29.4% | 78.5% |
+| 1.3 | 1.29 | 15.0% | 89.7% |
+| 1.43 | 1.41 | 7.3% | 95.1% |
+| 1.5 | 1.49 | 3.7% | 97.7% |
+| 1.8 | 1.76 | 0.15% | 99.95% |
+
+The default is 1.43 and not 1.5 because roots cannot count the requests of fetchers that crash.
 
 ## Learned periods
 
@@ -31,4 +41,4 @@ one version 10 times. It now takes three.
 
 Eight requests must cover 10 minutes, so the delays grow: 0.35, 4, 25, 75, 100, 200 and 200 s. Three things that looked like a stopped feed each silenced a healthy one for up to 240 s: seven
 simultaneous winners of an open election, delayed reports of an older version, and a replaying fetcher. The first two are now recognized. Five replays in a row still back a feed off. The opposite error: a
-provider whose hint kept moving while the version did not was asked 25 times, so hints are ignored after five responses.
+provider whose hint kept moving while the version did not was asked 25 times, so hints are ignored after three responses. A new root that had the version but not its count started again at one; it now infers the count from how late the version is.
