@@ -1,0 +1,38 @@
+# Acceptance tests and random fault schedules
+
+All figures are simulated. The scenarios had been run mostly at large sizes and with one fault at a time.
+`internal/acceptance` runs them at 1 to 300 tabs, and adds seeded schedules in which about seven faults overlap.
+Seeds and limits were fixed before the first run, and none was changed afterwards. Six cases failed in that run.
+
+## What failed
+
+| case | cause | change, and its effect |
+| --- | --- | --- |
+| `outage`, 30 and 300 tabs: a `Get` takes 10 to 16 s | A link with 10% loss drains about 9 KB/s. Its fragment window only grew, and the shared window saw no delay on the other links, so its round trip reached 10 s | The fragment window shrinks on delay: 3 violations to 1 on seed 1. With holders on a retry's route answering, 2 of 6 seeds hold. With at most 5 KB in flight on a delayed link and `Get` first in the queue, 6 of 6 |
+| `field`, 30 tabs: 197 failed retrievals | A phone became a router while the mesh was tiny and stayed one. Relayed packets bypassed its window, and its uplink queue reached 60 s | Phones become leaves again, and a full uplink drops relayed packets. Together with the fragment window, over 3 minutes: 84 violations to 0, 5.1% stale to 0.1% |
+| `peak`, 3 tabs: saved versions expire early | A version could be reported saved 60 s after it was stored, but retention had only 40 s of slack | The slack exceeds that window |
+| 1,000 settled tabs: 155 tracker connections | Newcomers drew a term on the tracker with a lagging peer count | The draw is evaluated again: 30 connections |
+| `outage`, 300 tabs: 9 requests for one version | Scheduled requests appeared 120 to 140 ms early, were not counted, and were repeated. In a partition each side's last poll was early too. A tab that opened as the tracker restarted founded its own mesh and paid | Early requests count, the last poll is later, and a founder asks for the tracker's count again: 7 requests |
+| random seed 8: a retrieval fails after 0 ms | The harness, not the protocol: a probe of a tab that began to misbehave was counted twice | The harness drops those probes |
+
+The first guess for the slow retrievals was a full uplink. The core's queues were empty; a trace of each hop showed one message waiting 30 s inside one link.
+
+## Further seeds
+
+Seeds 13 to 96 ran once each, on cores with some or all of those changes. Four of the 84 failed.
+
+- Seeds 24, 76 and 89: the small side of a partition (15 to 21% of the tabs) falls apart, because a tab may have no neighbor on its side.
+  The pieces can meet only through the tracker, where most offers go to the other side, and in seeds 24 and 89 the tracker was down.
+  The checker counts a holder on the prober's side as reachable, so these are violations.
+- Seed 70: 98.9% of pairs on time, against a limit of 99%, 95 s after the faults. Values were 4 to 6% stale and up to 8 s late until 125 s after a provider outage and throttling.
+  The probable cause is that failed requests count against the budget, which holds the poll gap at 8 s.
+
+The reduced case is 100 tabs with an 88 / 12 partition of 45 s, on 40 seeds.
+
+| option | runs with a violation | violations |
+| --- | --- | --- |
+| no change | 3 | 13 |
+| a router that failures left with under five neighbors sends a newcomer's offers for a minute | 1 | 4 |
+
+Letting an isolated tab make ten attempts, not three, before it backs off changed nothing on 20 seeds of a similar case.
+Keeping unresponsive links for 25 s would let a short partition heal without the tracker. It was not tried.
