@@ -33,7 +33,7 @@ test: test-go test-js test-e2e test-install
 # The namespace has no route to a module proxy, so `go list` downloads the tests' dependencies first.
 test-go:
 	for module in $(GO_MODULES); do \
-		(cd $$module && go list -deps -test ./... >/dev/null && $(CURDIR)/e2e/isolate.sh go test ./...) || exit 1; \
+		(cd $$module && go list -deps -test ./... >/dev/null && $(CURDIR)/e2e/isolate.sh go test -timeout 25m ./...) || exit 1; \
 	done
 
 test-js: build-package

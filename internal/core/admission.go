@@ -21,7 +21,8 @@ func (p *Peer) reviewComponent() {
 			return
 		}
 	}
-	if 3*size >= float64(j.swarmSize) {
+	// A mesh that can carry all feeds does not wait for the rest of a rush.
+	if 3*size >= float64(j.swarmSize) || size >= rushRouterCount/2 {
 		p.markMain()
 	}
 }

@@ -109,7 +109,7 @@ func (p *Peer) runJoin() {
 		j.greeterUntil = 0
 	}
 	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
-	isNeeded := !j.isMain || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)
+	isNeeded := !j.isMain || p.isCutOff() || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)
 	switch {
 	case !isNeeded:
 		p.disconnectTracker()
@@ -122,6 +122,13 @@ func (p *Peer) runJoin() {
 		p.announce()
 	}
 	p.flushOffers(true)
+}
+
+// isCutOff reports whether failed links left this router with few neighbors. The small side
+// of a partition falls apart into such groups, and most of their offers go to the other side.
+func (p *Peer) isCutOff() bool {
+	t := &p.table
+	return p.role == roleRouter && len(t.routers) < nearCount && p.now-t.lostAt[len(t.lostAt)-1] < greeterTerm
 }
 
 func (p *Peer) hasRouterLink() bool {
@@ -190,6 +197,7 @@ func (p *Peer) announce() {
 	offerCount := joinOfferCount
 	j.announceAt = p.now + joinInterval
 	switch {
+	case p.isCutOff(): // It sends as many offers as a newcomer.
 	case j.isMain && p.now >= j.greeterUntil:
 		return
 	case j.joinedAt != 0:

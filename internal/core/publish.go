@@ -161,7 +161,7 @@ func (p *Peer) chargeObservation(f *feed, previous, record *Record, o *observati
 	if s.checkedAt != 0 || record == nil {
 		p.chargeRequest(f.provider, updateCount, s.chargedGap)
 	}
-	if s.pollGap = p.computePollGap(f.provider); p.now < p.table.splitUntil {
+	if s.pollGap = p.computePollGap(f.provider); p.now < p.table.splitUntil || p.isFrugal() {
 		s.pollGap = max(s.pollGap, splitPollGap)
 	}
 }

@@ -9,6 +9,7 @@ const (
 	// rootProbeCount lookups through distant neighbors must find no closer router before a root starts rounds.
 	rootProbeCount    = 2
 	rootProbeRetry    = 600 * time.Millisecond
+	rushProbeInterval = 2500 * time.Millisecond
 	rootProbeInterval = 20 * time.Second
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval    = 900 * time.Millisecond
@@ -68,7 +69,16 @@ func (p *Peer) inheritRecord(f *feed) {
 }
 
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	return p.isBuyingAlone(f) || (p.mayPay() && (len(p.table.routers) == 0 || f.root.confirmationCount >= rootProbeCount))
+	return p.isBuyingAlone(f) || (p.mayPay() && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveRival(f))))
+}
+
+// mayHaveRival reports whether a root of a rushed mesh, in which many tables have
+// gaps, has a reason of its own to expect a closer router.
+func (p *Peer) mayHaveRival(f *feed) bool {
+	key := uint64(f.id)
+	return p.isFrugal() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
+		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
+	}))
 }
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer.
@@ -85,7 +95,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, heldVersion uint64) {
 	} else if heldVersion > f.getHeldVersion() && root.confirmationCount < rootProbeCount && root.probeCount <= 3 {
 		root.probeAt = min(root.probeAt, p.now+rootProbeRetry)
 	} else if root.confirmationCount++; root.confirmationCount == rootProbeCount {
-		root.probeAt, root.probeCount = p.now+p.addJitter(rootProbeInterval), 0
+		root.probeAt, root.probeCount = p.now+p.addJitter(p.getRootProbeInterval()), 0
 	}
 	root.actAt = p.now
 	p.scheduleFeed(f)
@@ -111,6 +121,14 @@ func (p *Peer) updateProbingRoot(probe *routed) uint64 {
 	return version
 }
 
+// getRootProbeInterval is short in a rush, when a closer router appears every few seconds.
+func (p *Peer) getRootProbeInterval() time.Duration {
+	if p.isFrugal() {
+		return rushProbeInterval
+	}
+	return rootProbeInterval
+}
+
 func (p *Peer) runRootTimer(f *feed) {
 	root := f.root
 	root.actAt = never
@@ -118,7 +136,7 @@ func (p *Peer) runRootTimer(f *feed) {
 		return
 	}
 	if p.now >= root.probeAt && !p.isBuyingAlone(f) {
-		root.probeAt = p.now + p.addJitter(rootProbeInterval)
+		root.probeAt = p.now + p.addJitter(p.getRootProbeInterval())
 		for range max(1, rootProbeCount-root.confirmationCount) {
 			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
 		}
