@@ -11,8 +11,8 @@ import (
 const GetTimeout = 30 * time.Second
 
 const (
-	getRetryInterval = 1500 * time.Millisecond
-	maxAskedHolders  = 6
+	getRetryInterval = 900 * time.Millisecond
+	maxAskedHolders  = 4
 	maxPendingGets   = 256
 )
 
@@ -69,7 +69,7 @@ func (p *Peer) retryGets() {
 			}
 			p.forwardRouted(m)
 			get.attemptCount++
-			get.retryAt = p.now + getRetryInterval
+			get.retryAt = p.now + getRetryInterval*time.Duration(1+get.attemptCount/8)
 		}
 		return false
 	})
@@ -119,7 +119,11 @@ func (p *Peer) handleGet(m *routed, r *reader) {
 	}
 	// A new root has not heard from the holders yet; they are most likely its neighbors.
 	var holders []address
-	for _, r := range p.listClosest(uint64(m.feed), replicaCount) {
+	neighborCount := replicaCount
+	if m.isScattered && !isAnswered {
+		neighborCount = nearCount
+	}
+	for _, r := range p.listClosest(uint64(m.feed), neighborCount) {
 		holders = append(holders, address{r.peer, r.peer})
 	}
 	if f != nil && f.root != nil && len(f.root.holders) > 0 {
@@ -127,7 +131,7 @@ func (p *Peer) handleGet(m *routed, r *reader) {
 		start := p.drawIndex(len(known))
 		for index := range known {
 			k := known[(start+index)%len(known)]
-			if k.first <= version && version <= k.last && len(holders) < maxAskedHolders && !slices.Contains(holders, k.address) {
+			if k.first <= version && version <= k.last && len(holders) < neighborCount+maxAskedHolders && !slices.Contains(holders, k.address) {
 				holders = append(holders, k.address)
 			}
 		}

@@ -192,7 +192,8 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 	} else {
 		next = p.selectNextHop(m.key, excluded)
 	}
-	if next == nil && m.mode == routeToKey && m.hopCount < maxHops*2/3 && p.lacksRouteTo(m.key) {
+	// A retry also goes around a router that has no link to a recent arrival.
+	if next == nil && m.hopCount < maxHops*2/3 && ((m.mode == routeToKey && p.lacksRouteTo(m.key)) || (m.mode == routeToPeer && m.isScattered)) {
 		// Another router probably has the link that this one lacks.
 		if next = p.selectRandomRouter(); next != nil && next.peer != excluded {
 			return next, false
