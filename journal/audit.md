@@ -53,3 +53,15 @@ Simulated at 5dce635, with and without the rule on joined tabs:
 | field, 300 tabs, 2 minutes | 2,392 | 5 | 0 |
 
 So the rule hid no fault in these runs, but it is wider than its reason: in a cold start it drops the 9% of probes that come from joining tabs.
+
+## After the last fixes to the core
+
+Commit a2b6dac, `go run ./audit --seed 21` and `--seed 22`, once each and side by side, on a shared 32-core host with a 1-minute load average of 11 to 34.
+
+| seed | violations in 14 checks | requests per update (production, staging) | most per version | `saved`: checked, undecided, versions that lost all holders | time under 3 holders (p50, p99, max) | slowest `Get` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 21 | 0 | 1.13, 1.00 | 4 | 2,916, 0, 1 | 0, 19,812, 19,822 ms | 7,411 ms |
+| 22 | 0 | 1.14, 1.03 | 4 | 2,897, 0, 0 | 0, 4,735, 11,321 ms | 9,751 ms |
+
+The slowest `Get` of seed 22 was 249 ms under the 10 s limit. Failed `Get` calls that the check does not count, for seeds 21 and 22: caller stopped 3 and 0,
+no running holder 6 and 0, caller not joined after the tracker's outage 13 and 17.
