@@ -26,7 +26,26 @@ One packet of prices (560 B on the wire) takes 4.5 ms of a 1 Mbps uplink, and a 
 
 ## Breakdown at 150,000 tabs, prices
 
-BREAKDOWN
+| part | p50, ms | p99, ms | what it is |
+| --- | --- | --- | --- |
+| publish to fetched | 156 | 549 | waiting out the declared jitter, 80 ms back; 4% of requests lose a TCP segment, which costs 360 ms |
+| fetched to display | 591 | 1,064 | one hop to the holders, about 5.4 down the tree, queueing near the root; 200 ms per lost packet |
+| both | 756 | 1,381 | targets: 700 and 1,100 |
+
+With 4% of updates 360 ms late at the source, the p99 cannot be below the upper quartile of the rest plus 360 ms, about 1,200 ms at this depth. Meeting 1,100 needs a median near 620, which
+is two hops fewer. Hedging the request does not help: a second request can only start once the first is overdue, and gains about 130 ms for 4% more cost. More links under the present rules buy little. At 10,000 tabs:
+
+| link limit | prices p50 / p99, ms | requests per update, prices |
+| --- | --- | --- |
+| 24 | 1,044 / 2,895 | 1.19 |
+| 32 | 762 / 1,924 | 1.02 |
+| 48 | 645 / 1,266 | 1.01 |
+| 64 | 626 / 1,227 | 1.01 |
+
+Upload is 89 kbps against a target of 75: 30 for idle keepalives on 42 links, 27 for updates and fragments, 3 for other messages, and 29 for the headers and transport acknowledgements of 23 packets a second, 11 of
+which are our own acknowledgements. Sending the fetcher's report twice and gossiping every 3 s instead of 2 came after these figures.
+
+`chain_state` has a p99 of 3,685 ms against 1,600: its 200 feeds publish at the same instant, in several packets each. Nothing was tried for it beyond the limit on fan-out below.
 
 ## Large payloads
 

@@ -29,6 +29,9 @@ We had assumed that admission was the limit. It is free links: each generation a
 Admitting one or two at a time (2,530 and 3,578) was slower too. We guessed three times at the cause of the missing buckets and tuned admission twice, with no gain,
 before printing the state of the affected routers, which showed both causes in one line each.
 
+A cold start at full size still bought one version 17 times, between 20 and 40 s. Asking the tracker for a second count before paying, added for another reason, then kept the founder from paying
+at all for over 45 s. Now a mesh pays from 1,500 routers, and a root in a rush repeats its lookup every 2.5 s and waits while it is dialing a closer router: at most 5 requests per version in the first 65 s.
+
 ## What is left
 
 Growth is exponential with a doubling time of about 4.5 s, so 150,000 tabs need about 80 s from one founder and 500,000 need more than the 90 s of warmup.

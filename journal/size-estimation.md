@@ -31,4 +31,16 @@ exp(digamma(5)) = 4.509, gave 495, 1,963, 3,740 and 4,910 in the same test.
 
 ## Measured (simulated)
 
-SIZE_TABLE
+Estimate over true router count in `mass-departure.yaml` at 150,000 tabs, where 30% leave silently between 20 and 80 s:
+
+| time | routers | 1st percentile | median | 99th percentile |
+| --- | --- | --- | --- | --- |
+| 10 to 20 s | 149,400 | 0.71 | 0.92 | 1.28 |
+| 30 to 40 s | 134,300 | 0.78 | 1.06 | 1.57 |
+| last 10 s of the departure (an injected factor of 50 divided out) | 104,500 | 0.81 | 1.10 | 1.63 |
+| 10 s after it | 104,600 | 0.78 | 1.03 | 1.50 |
+| 20 s after it | 104,600 | 0.77 | 1.01 | 1.43 |
+
+The median lags by 10% at worst and is within 1% after 20 s. The spread between peers is permanent: it is the price of taking in the local value every round.
+Errors of 50 times in both directions left the cost of prices at 1.02 requests per update. At 30 tabs they did harm: with an estimate 50 times too high every router left the tracker, and a newcomer
+founded a second mesh. Routers now also stay while the tracker's own count is low.

@@ -51,3 +51,18 @@ Tabs per core rises with the population, because the work of 2,000 feeds and abo
   tracker. At 75 joins per second and core, lag reached 0.9 s and caused 83 `unmarked_stale` violations. Hence `--max-arrival-rate`.
 - **Delivering the backlog after SIGSTOP.** A worker was 0.7 s behind after a 10 s stop, with 31 violations. Dropping those packets, as a
   scenario's pause does, left 0.35 s and 5 in a similar run. Running timers ahead of queued messages left the 0.35 s and none.
+
+## 150,000 tabs on virtual machines
+
+Hosts had 8 cores and shared physical machines with other work; one lost 2,000 CPU-seconds to that in half an hour.
+
+| tab hosts | arrivals per second | result |
+| --- | --- | --- |
+| 20 | 1,000 | one host stalled for 8 s at 80,000 tabs; all others followed within 10 s |
+| 32 | 700 | 6.5 measured minutes with a p99 lag of 8 ms at 1.8 cores per host; then one host stalled for 10 s, and all followed. Over the whole run: 6.5 requests per update, one version bought 1,545 times, 24% stale |
+| 32, collection off until 9 GiB | 700 | collapsed in warmup, at about the first collection |
+SWARM4
+
+Once a host lags by over 0.4 s, all its tabs and their neighbors retransmit, repair and rejoin at once. That multiplies the CPU needed, so the lag spreads and stays at 5 to 15 s; the tracker then reaches its limit of
+open files. Real tabs do not share a CPU, so the spread is the swarm's. The bill is not: with every peer stalling again and again, many roots bought the same versions. Nothing bounds that but the per-source cap of each tab.
+We guessed that the first stalls were page faults on untouched memory, and touched it beforehand, to no effect. Their cause is unknown.
