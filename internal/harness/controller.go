@@ -71,6 +71,8 @@ func (h *Harness) NewControllerShare(population Population, index, count int) *C
 	return &Controller{
 		harness: h, population: population, random: h.Workload.NewRandom("controller", uint64(index), 0), shareIndex: index, shareCount: count,
 		nextProbeAt: h.Workload.MeasureStart + time.Duration(index)*probeInterval, refillAt: h.Workload.MeasureStart, isCrashDone: map[holderCrash]bool{},
+		// With 20 tabs an empty budget would allow the first crash only after 10 s.
+		crashBudget: 1,
 	}
 }
 
