@@ -42,6 +42,31 @@ tabs: {count: 3, classes: [{name: slow, fraction: 0.5, upload_kbps: 80}, {name: 
 	}
 }
 
+func TestLinkWithAnExternalPeerHasLatencyAndNoPrefix(t *testing.T) {
+	source := buildWorkload(t, "network: {latency: 100ms, jitter: 0s, loss: 0}\ntabs: {count: 1}")
+	var sockets [2]net.PacketConn
+	for index := range sockets {
+		socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = socket.Close() })
+		sockets[index] = socket
+	}
+	sockets[1] = newConditioner(source, newClock(time.Now().UnixMilli()), endpoint{}).wrapSocket(sockets[1])
+	const payload = "a packet that is longer than a prefix"
+	for index, sender := range sockets {
+		sentAt, receiver, buffer := time.Now(), sockets[1-index], make([]byte, maxDatagramBytes)
+		if _, err := sender.WriteTo([]byte(payload), receiver.LocalAddr()); err != nil {
+			t.Fatal(err)
+		}
+		size, _, err := receiver.ReadFrom(buffer)
+		if delay := time.Since(sentAt); err != nil || string(buffer[:size]) != payload || delay < 100*time.Millisecond {
+			t.Errorf("socket %d: got %q after %v with error %v, expected the payload after at least 100ms", 1-index, buffer[:size], delay, err)
+		}
+	}
+}
+
 func TestConnectionsPayForSetupAndCanBeDropped(t *testing.T) {
 	const latency = 50 * time.Millisecond
 	plain, err := net.Listen("tcp", "127.0.0.1:0")

@@ -18,6 +18,9 @@ const (
 	partitionMargin = time.Minute
 	// generationMargin is how many generations other hosts may be ahead of twice this host's latest.
 	generationMargin = 16
+	// An external peer's tab is externalTabBase plus its id modulo externalTabCount. e2e/cluster-tabs.ts computes the same.
+	externalTabBase  = 1_000_000_000
+	externalTabCount = 1 << 28
 )
 
 type versionKey struct {
@@ -66,7 +69,7 @@ func (l *versionLog) markSaved(event check.Event) *versionEntry {
 	return entry
 }
 
-// findTabIDs returns the tabs of peers, which may run on any host, and omits a peer that is no tab.
+// findTabIDs returns the tabs of peers, which may run on any host or be external.
 func (s *supervisor) findTabIDs(peers []core.PeerID) []int {
 	latestGeneration := 0
 	for _, tab := range s.tabs {
@@ -78,9 +81,10 @@ func (s *supervisor) findTabIDs(peers []core.PeerID) []int {
 		for ; !isFound && log.generationCount < 2*latestGeneration+generationMargin; id, isFound = log.tabIDs[peer] {
 			s.addGeneration()
 		}
-		if isFound {
-			tabIDs = append(tabIDs, id)
+		if !isFound {
+			id = externalTabBase + int(peer%externalTabCount)
 		}
+		tabIDs = append(tabIDs, id)
 	}
 	return tabIDs
 }

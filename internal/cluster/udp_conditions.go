@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
@@ -13,9 +14,11 @@ import (
 )
 
 const (
-	// prefixBytes is the size of what a conditioner adds to each datagram: the
+	// prefixBytes is the size of what a conditioner adds to each datagram: prefixMarker, the
 	// sender's slot, generation and class, and the packet's time on its uplink.
-	prefixBytes = 14
+	prefixBytes = 15
+	// prefixMarker is the first byte of no STUN or DTLS packet.
+	prefixMarker = 0xff
 	// ipHeaderBytes is the IPv4 and UDP headers, which count as upload.
 	ipHeaderBytes      = 28
 	maxDatagramBytes   = 2048
@@ -30,6 +33,9 @@ type endpoint struct{ slot, generation, classIndex int }
 // The sender transmits at once, with a prefix, and the receiver delays or drops
 // the packet. So packets in flight survive the sender's crash, and both ends of a
 // link agree on partitions and NATs with no table of addresses, across hosts too.
+//
+// An external peer, such as a browser, sends no prefix and accepts none. From its
+// first packet on, the local socket applies latency and loss to both directions.
 type conditioner struct {
 	workload *workload.Workload
 	clock    clock
@@ -99,6 +105,27 @@ type conditionedSocket struct {
 	// hasFailed is closed after failure is set.
 	hasFailed chan struct{}
 	failure   error
+	// external is the direction toward an external peer, and nil until one has sent a packet.
+	external atomic.Pointer[direction]
+}
+
+// direction is the loss state of one direction of a link. It is safe for concurrent use.
+type direction struct {
+	mutex  sync.Mutex
+	link   linkmodel.Link
+	random *rand.PCG
+}
+
+// carryPacket calls deliver after uplinkDelay and the latency between two slots, unless the packet is lost.
+func (c *conditioner) carryPacket(state *direction, fromSlot, toSlot int, uplinkDelay time.Duration, deliver func()) {
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	now := c.clock.getTime()
+	path := c.network.GetPath(now, fromSlot, toSlot)
+	// Only the model's loss applies: the congestion window is the real transport's.
+	if _, isLost := state.link.Admit(now, 0, &linkmodel.Uplink{}, &path, state.random); !isLost {
+		time.AfterFunc(uplinkDelay+path.DrawLatency(state.random), deliver)
+	}
 }
 
 // wrapSocket is webrtc.Options.WrapSocket.
@@ -117,7 +144,14 @@ func (s *conditionedSocket) WriteTo(packet []byte, address net.Addr) (int, error
 		return len(packet), nil
 	}
 	local := s.conditioner.local
-	prefixed := binary.BigEndian.AppendUint32(make([]byte, 0, prefixBytes+len(packet)), uint32(local.slot))
+	if outgoing := s.external.Load(); outgoing != nil {
+		payload := bytes.Clone(packet)
+		// An error means that the socket has closed, which loses the packet.
+		s.conditioner.carryPacket(outgoing, local.slot, local.slot, uplinkDelay, func() { _, _ = s.PacketConn.WriteTo(payload, address) })
+		return len(packet), nil
+	}
+	prefixed := append(make([]byte, 0, prefixBytes+len(packet)), prefixMarker)
+	prefixed = binary.BigEndian.AppendUint32(prefixed, uint32(local.slot))
 	prefixed = binary.BigEndian.AppendUint32(prefixed, uint32(local.generation))
 	prefixed = binary.BigEndian.AppendUint16(prefixed, uint16(local.classIndex))
 	prefixed = binary.BigEndian.AppendUint32(prefixed, uint32(uplinkDelay.Microseconds()))
@@ -137,8 +171,7 @@ func (s *conditionedSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *conditionedSocket) receivePackets() {
-	c, buffer, random := s.conditioner, make([]byte, maxDatagramBytes), newGenerator()
-	var link linkmodel.Link
+	c, buffer, incoming := s.conditioner, make([]byte, maxDatagramBytes), &direction{random: newGenerator()}
 	for {
 		size, sender, err := s.PacketConn.ReadFrom(buffer)
 		if err != nil {
@@ -146,19 +179,21 @@ func (s *conditionedSocket) receivePackets() {
 			close(s.hasFailed)
 			return
 		}
-		remote := endpoint{int(binary.BigEndian.Uint32(buffer)), int(binary.BigEndian.Uint32(buffer[4:])), int(binary.BigEndian.Uint16(buffer[8:]))}
-		if size < prefixBytes || !c.canLink(remote) {
+		// An external peer counts as a tab like the local one.
+		remote, payload, uplinkDelay := c.local, buffer[:size], time.Duration(0)
+		if size >= prefixBytes && buffer[0] == prefixMarker {
+			remote = endpoint{int(binary.BigEndian.Uint32(buffer[1:])), int(binary.BigEndian.Uint32(buffer[5:])), int(binary.BigEndian.Uint16(buffer[9:]))}
+			payload, uplinkDelay = payload[prefixBytes:], time.Duration(binary.BigEndian.Uint32(buffer[11:]))*time.Microsecond
+			// A stray packet for an earlier socket on this port must not decide the link's format.
+			s.external.Store(nil)
+		} else if s.external.Load() == nil {
+			s.external.Store(&direction{random: newGenerator()})
+		}
+		if !c.canLink(remote) {
 			continue
 		}
-		now := c.clock.getTime()
-		path := c.network.GetPath(now, remote.slot, c.local.slot)
-		// Only the model's loss applies: the congestion window is the real transport's.
-		if _, isLost := link.Admit(now, 0, &linkmodel.Uplink{}, &path, random); isLost {
-			continue
-		}
-		uplinkDelay := time.Duration(binary.BigEndian.Uint32(buffer[10:])) * time.Microsecond
-		next := datagram{bytes.Clone(buffer[prefixBytes:size]), sender}
-		time.AfterFunc(uplinkDelay+path.DrawLatency(random), func() {
+		next := datagram{bytes.Clone(payload), sender}
+		c.carryPacket(incoming, remote.slot, c.local.slot, uplinkDelay, func() {
 			select {
 			case s.arrivals <- next:
 			default: // The queue is full, as a socket's buffer can be.
