@@ -10,9 +10,12 @@ signals and state directories, without root, to show where that model is wrong.
 The rejected options below were reasoned about, not built.
 
 - **The receiver delays and drops UDP packets.** `tc netem` needs root. Delaying in the sender loses the packets in flight at
-  a `SIGKILL` and the last packets of a graceful close. The sender therefore transmits at once with a 14-byte prefix (tab, class, time
+  a `SIGKILL` and the last packets of a graceful close. The sender therefore transmits at once with a 15-byte prefix (a marker, tab, class, time
   on its uplink), which is not counted as upload. The prefix also lets partitions and NATs apply across hosts with no address table.
-  The cost: a cluster's tabs cannot link with other peers.
+  A browser can neither read nor write it, so a socket that receives a packet without the marker drops the prefix and conditions both
+  directions itself. Its connectivity checks before that packet are lost, and so are its delayed packets at a `SIGKILL`.
+- **A restarted host replays an unbuffered event log.** Appending to the trace would have been less code, but the trace lags by the 5 s
+  reorder window, and the displays of those 5 s are the ones that a lost write would fall below.
 - **TCP is delayed at the listener.** Replacing a tab's HTTP client would disable the driver's preconnect, which is part of what is measured.
 - **Tabs stamp their own events and write them unbuffered.** Stamping in the supervisor would add its load to the freshness check,
   and a buffered `held` event would be lost in a crash and appear as `false_saved`.

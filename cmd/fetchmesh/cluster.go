@@ -24,10 +24,12 @@ func init() { commands = append(commands, newClusterCommand, newClusterTabComman
 
 type clusterFlags struct {
 	runFlags
-	hosts        []string
-	hostIndex    int
-	port         uint16
-	startSeconds int64
+	hosts          []string
+	hostIndex      int
+	port           uint16
+	startSeconds   int64
+	listenAddress  netip.Addr
+	stateDirectory string
 }
 
 func newClusterCommand() *cobra.Command {
@@ -49,6 +51,8 @@ func newClusterCommand() *cobra.Command {
 	set.IntVar(&flags.hostIndex, "host-index", 0, "index of this host in --hosts")
 	set.Uint16Var(&flags.port, "port", 0, "port of the provider; the tracker has the next one (default: free ports, or 8470 with several hosts)")
 	set.Int64Var(&flags.startSeconds, "start", 0, "when warmup starts, in Unix seconds (default now)")
+	set.TextVar(&flags.listenAddress, "listen", netip.Addr{}, "IP `address` on which the provider and the tracker listen (default: the first of --hosts)")
+	set.StringVar(&flags.stateDirectory, "state-directory", "", "keep the tabs' state here, so that the same command continues the run after this host was killed")
 	return command
 }
 
@@ -91,6 +95,10 @@ func (f *clusterFlags) buildOptions(command *cobra.Command, scenarioPath string)
 		return options, err
 	}
 	options = cluster.Options{Workload: workload.New(source), TabCommand: []string{executable, clusterTabName}, HostIndex: f.hostIndex, Port: f.port}
+	options.ListenAddress, options.StateDirectory = f.listenAddress, f.stateDirectory
+	if f.stateDirectory != "" {
+		options.EventLogPath = fmt.Sprintf("%s.%d.events", f.tracePath, f.startSeconds)
+	}
 	if options.Config, err = f.buildConfig(); err != nil {
 		return options, err
 	}

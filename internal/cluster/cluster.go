@@ -39,10 +39,23 @@ type Options struct {
 	HostIndex int
 	// Port is the provider's port, and the tracker has the next one. Zero picks free ports, on a single host.
 	Port uint16
+	// ListenAddress is where the provider and the tracker listen. The zero value means Hosts[0].
+	ListenAddress netip.Addr
 	// Start is time zero. The zero value means at once, on a single host.
 	Start time.Time
 	// Trace receives this host's events. It may be nil on a single host.
 	Trace io.Writer
+	// StateDirectory has the state directory of each slot, and is kept. Empty means a temporary directory.
+	StateDirectory string
+	// EventLogPath, if set, is the file from which a host that was killed continues its run.
+	// It needs StateDirectory and several hosts, and is removed when the run has ended.
+	EventLogPath string
+}
+
+// hasEventLog reports whether this host has started the run before.
+func (o *Options) hasEventLog() bool {
+	_, err := os.Stat(o.EventLogPath)
+	return err == nil
 }
 
 func (o *Options) isSingleHost() bool { return len(o.Hosts) == 1 }
@@ -63,12 +76,14 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the scenario has %d tabs, expected at least one for each of %d hosts", o.Workload.Scenario.Tabs.Count, hostCount)
 	case o.Port == 65535 || (o.Port == 0 && hostCount > 1):
 		return fmt.Errorf("--port is %d, expected 1 to 65534, the same on every host", o.Port)
+	case o.StateDirectory != "" && hostCount == 1:
+		return errors.New("--state-directory needs several --hosts, because a single host cannot be restarted")
 	case o.Start.IsZero() && hostCount > 1:
 		return errors.New("--start is missing, expected the same time on every host")
 	case !o.Start.IsZero() && time.Until(o.Start).Abs() > scenario.MaxDuration:
 		return fmt.Errorf("--start is %s, expected Unix seconds in the near future", o.Start.UTC().Format(time.RFC3339))
-	case !o.Start.IsZero() && time.Until(o.Start) < 0:
-		return fmt.Errorf("--start was %v ago, expected a time in the future", time.Since(o.Start).Round(time.Millisecond))
+	case !o.Start.IsZero() && time.Until(o.Start) < 0 && !o.hasEventLog():
+		return fmt.Errorf("--start was %v ago, expected a time in the future or an unfinished run with --state-directory", time.Since(o.Start).Round(time.Millisecond))
 	}
 	for _, event := range o.Workload.Events {
 		if event.Type == scenario.EventCrashHolders && hostCount > 1 {
@@ -86,12 +101,12 @@ func (o *Options) Validate() error {
 // returns when every process that it started has ended. The report is nil
 // if there are several hosts: check.CheckTraces computes it from their traces.
 func Run(ctx context.Context, options Options) (_ *check.Report, err error) {
-	stateDirectory, err := os.MkdirTemp("", "fetchmesh-cluster-")
-	if err != nil {
-		return nil, err
+	if options.StateDirectory == "" {
+		if options.StateDirectory, err = os.MkdirTemp("", "fetchmesh-cluster-"); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.StateDirectory)) }()
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(stateDirectory)) }()
-
 	if options.Start.IsZero() {
 		options.Start = time.Now()
 	}
@@ -101,11 +116,23 @@ func Run(ctx context.Context, options Options) (_ *check.Report, err error) {
 		model = mockprovider.NewModel(options.Workload, mockprovider.Options{Epoch: options.Start})
 	}
 	recorder := newRecorder(&options, model)
+	var earlierEvents []check.Event
+	if options.EventLogPath != "" {
+		var log *eventLog
+		if log, earlierEvents, err = openEventLog(options.EventLogPath); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, log.close(err == nil)) }()
+		for _, event := range earlierEvents {
+			recorder.addEvent(event)
+		}
+		recorder.log = log
+	}
 	servers, err := startServers(&options, clock, model, recorder)
 	if err != nil {
 		return nil, err
 	}
-	err = newSupervisor(&options, clock, recorder, servers, stateDirectory).run(ctx)
+	err = newSupervisor(&options, clock, recorder, servers).run(ctx, earlierEvents)
 	if err = errors.Join(err, servers.stop()); err != nil {
 		return nil, errors.Join(err, recorder.flushTrace())
 	}

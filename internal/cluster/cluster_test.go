@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -150,6 +152,80 @@ func TestHostsFormOneMeshAndTheirTracesMerge(t *testing.T) {
 	}
 	// Each host has two tabs, so a saved version has holders on both.
 	assertSafety(t, report)
+}
+
+// runWithRestart kills host 1 of two after 15 s, calls prepareRestart, runs it again and returns the report and its trace.
+func runWithRestart(t *testing.T, prepareRestart func(*Options)) (*check.Report, string) {
+	options := buildOptions(t, testFeeds+"warmup: 10s\nduration: 25s\ntabs: {count: 6, session: {median: 1h, p99: 1h}, feeds_per_tab: {median: 6, p99: 6}}")
+	options.Hosts, options.Port, options.Start = []netip.Addr{loopback, loopback}, findPortPair(t), time.Now()
+	var traces [2]bytes.Buffer
+	restarted := options
+	options.Trace, restarted.Trace, restarted.HostIndex = &traces[0], &traces[1], 1
+	restarted.StateDirectory, restarted.EventLogPath = t.TempDir(), filepath.Join(t.TempDir(), "events")
+	result := make(chan error, 1)
+	go func() {
+		_, err := Run(t.Context(), options)
+		result <- err
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if _, err := Run(ctx, restarted); err == nil || !strings.Contains(err.Error(), "interrupted") {
+		t.Errorf("got error %v, expected an interrupt", err)
+	}
+	traces[1].Reset()
+	prepareRestart(&restarted)
+	validationErr := restarted.Validate()
+	_, err := Run(t.Context(), restarted)
+	if err = errors.Join(validationErr, err, <-result); err != nil {
+		t.Fatal(err)
+	}
+	if restarted.Validate() == nil {
+		t.Error("a run that has ended can be restarted, which would erase its trace")
+	}
+	trace := traces[1].String()
+	report, err := check.CheckTraces(t.Context(), []check.Trace{{Name: "host 0", Input: &traces[0]}, {Name: "host 1", Input: &traces[1]}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report, trace
+}
+
+func TestRestartedHostReloadsItsTabs(t *testing.T) {
+	t.Parallel()
+	report, trace := runWithRestart(t, func(options *Options) {
+		log, err := os.OpenFile(options.EventLogPath, os.O_WRONLY|os.O_APPEND, 0)
+		if err == nil {
+			_, err = log.WriteString(`{"Time":1`)
+		}
+		if err = errors.Join(err, log.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	assertSafety(t, report)
+	for _, slot := range []int{1, 3, 5} {
+		pattern := fmt.Sprintf(`(?s)"display","tab":%d,.*"close","tab":%[1]d}.*"previous_tab":%[1]d}.*"display","tab":%d,[^\n]*"stale":false`, slot, slot+6)
+		if !regexp.MustCompile(pattern).MatchString(trace) {
+			t.Errorf("the trace does not match %s", pattern)
+		}
+	}
+}
+
+func TestVersionRegressionAcrossARestartIsReported(t *testing.T) {
+	t.Parallel()
+	report, _ := runWithRestart(t, func(options *Options) {
+		// The log claims a display that the state directory of tab 1 does not have.
+		log, events, err := openEventLog(options.EventLogPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		log.appendEvent(&check.Event{Time: events[len(events)-1].Time, Kind: check.KindDisplay, Tab: 1, Version: 1000})
+		if err := log.close(false); err != nil {
+			t.Error(err)
+		}
+	})
+	if report.Violations.VersionRegression == 0 {
+		t.Errorf("expected a version regression, got\n%s", report.FormatSummary())
+	}
 }
 
 func TestRunFailsIfATabEndsUnexpectedlyOrOnInterrupt(t *testing.T) {

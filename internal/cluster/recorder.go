@@ -37,6 +37,8 @@ type recorder struct {
 	// publishes is nil except on host 0, and trace may be nil.
 	publishes *mockprovider.PublishCursor
 	trace     *check.TraceWriter
+	// log is nil unless the host can be restarted.
+	log *eventLog
 	// observer is nil if there are several hosts.
 	observer *check.Observer
 	// networkShard takes the figures that Observer has no sequential method for,
@@ -85,7 +87,12 @@ func (r *recorder) addObservation(next observation) {
 	r.pending = append(r.pending, next)
 }
 
-func (r *recorder) addEvent(event check.Event) { r.addObservation(r.convertEvent(event)) }
+func (r *recorder) addEvent(event check.Event) {
+	if r.log != nil {
+		r.log.appendEvent(&event)
+	}
+	r.addObservation(r.convertEvent(event))
+}
 
 func (r *recorder) convertEvent(event check.Event) observation {
 	return observation{event.Time, func(at time.Duration) {

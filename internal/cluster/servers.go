@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,11 +34,12 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 	if model == nil {
 		return &servers{providerURL: "http://" + providerAddress.String(), trackerURL: "ws://" + trackerAddress.String(), stop: func() error { return nil }}, nil
 	}
-	providerListener, err := net.Listen("tcp", providerAddress.String())
+	listenAddress := cmp.Or(options.ListenAddress, options.Hosts[0])
+	providerListener, err := net.Listen("tcp", netip.AddrPortFrom(listenAddress, providerAddress.Port()).String())
 	if err != nil {
 		return nil, fmt.Errorf("start the provider: %w", err)
 	}
-	trackerListener, err := net.Listen("tcp", trackerAddress.String())
+	trackerListener, err := net.Listen("tcp", netip.AddrPortFrom(listenAddress, trackerAddress.Port()).String())
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start the tracker: %w", err), providerListener.Close())
 	}
@@ -67,9 +69,12 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 
 	ctx, cancel := context.WithCancel(context.Background())
 	results := make(chan error, 2)
+	formatAddress := func(listener net.Listener) string {
+		return netip.AddrPortFrom(options.Hosts[0], listener.Addr().(*net.TCPAddr).AddrPort().Port()).String()
+	}
 	started := &servers{
-		providerURL: "http://" + providerListener.Addr().String(),
-		trackerURL:  "ws://" + trackerListener.Addr().String(),
+		providerURL: "http://" + formatAddress(providerListener),
+		trackerURL:  "ws://" + formatAddress(trackerListener),
 		tracker:     tracker.NewServer(tracker.DefaultServerOptions()),
 		stop: func() error {
 			cancel()

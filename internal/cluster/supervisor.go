@@ -30,20 +30,21 @@ const (
 // of run; timers and readers reach it through postAction.
 type supervisor struct {
 	*Options
-	clock          clock
-	recorder       *recorder
-	servers        *servers
-	stateDirectory string
-	random         *rand.Rand
-	actions        chan func()
-	isDone         chan struct{}
+	clock    clock
+	recorder *recorder
+	servers  *servers
+	random   *rand.Rand
+	actions  chan func()
+	isDone   chan struct{}
 
 	// tabs has, by slot, every tab whose process has not ended.
 	tabs       map[int]*supervisedTab
 	isStopping bool
 	failure    error
-	versions   versionLog
-	crashes    crashState
+	// restartedAt is when this process took over the run from a killed one, or zero.
+	restartedAt time.Duration
+	versions    versionLog
+	crashes     crashState
 	// maxTimerDelay is the largest sample.TimerDelay outside pauses.
 	maxTimerDelay time.Duration
 }
@@ -59,12 +60,23 @@ type supervisedTab struct {
 	isPaused, isMisbehaving, isClosed bool
 	// interruptedAt is the latest pause, misbehavior or close. It voids the probes that started earlier.
 	interruptedAt time.Duration
-	lastSample    sample
+	// isLostWithHost makes the next tab of the slot a reload.
+	isLostWithHost bool
+	lastSample     sample
 }
 
-func newSupervisor(options *Options, clock clock, recorder *recorder, servers *servers, stateDirectory string) *supervisor {
+// updateFeeds applies event if it is a change of the tab's subscriptions.
+func (t *supervisedTab) updateFeeds(event check.Event) {
+	if event.Kind == check.KindSubscribe && !slices.Contains(t.feeds, event.Feed) {
+		t.feeds = append(t.feeds, event.Feed)
+	} else if event.Kind == check.KindUnsubscribe {
+		t.feeds = slices.DeleteFunc(t.feeds, func(feed int) bool { return feed == event.Feed })
+	}
+}
+
+func newSupervisor(options *Options, clock clock, recorder *recorder, servers *servers) *supervisor {
 	return &supervisor{
-		Options: options, clock: clock, recorder: recorder, servers: servers, stateDirectory: stateDirectory,
+		Options: options, clock: clock, recorder: recorder, servers: servers,
 		random:  options.Workload.NewRandom("supervisor", uint64(options.HostIndex), 0),
 		actions: make(chan func(), actionQueueLength), isDone: make(chan struct{}),
 		tabs: map[int]*supervisedTab{}, versions: versionLog{entries: map[versionKey]*versionEntry{}},
@@ -73,12 +85,14 @@ func newSupervisor(options *Options, clock clock, recorder *recorder, servers *s
 }
 
 // run returns when the run has ended or failed and no tab process is left.
-func (s *supervisor) run(ctx context.Context) error {
+// earlierEvents is what this host recorded before it was killed.
+func (s *supervisor) run(ctx context.Context, earlierEvents []check.Event) error {
 	defer close(s.isDone)
 	defer context.AfterFunc(ctx, func() { s.postAction(func() { s.stop(errors.New("the run was interrupted")) }) })()
+	lastTabs := s.recoverTabs(earlierEvents)
 	for index, slot := range s.Workload.Slots {
 		if s.isLocalSlot(index) {
-			s.scheduleAt(slot.OpenAt, func() { s.openTab(index, nil) })
+			s.scheduleAt(max(slot.OpenAt, s.restartedAt), func() { s.openTab(index, lastTabs[index]) })
 		}
 	}
 	for index := range s.Workload.Events {
@@ -88,7 +102,7 @@ func (s *supervisor) run(ctx context.Context) error {
 	s.scheduleEvery(progressInterval, progressInterval, s.logProgress)
 	s.scheduleEvery(s.Workload.MeasureStart, sampleInterval, s.recordGauges)
 	s.scheduleEvery(s.Workload.MeasureStart, probeInterval*time.Duration(len(s.Hosts)), s.probeRandomVersion)
-	s.scheduleAt(s.Workload.MeasureEnd, func() { s.stop(nil) })
+	s.clock.scheduleAt(s.Workload.MeasureEnd, func() { s.postAction(func() { s.stop(nil) }) })
 	for !s.isStopping || len(s.tabs) > 0 {
 		(<-s.actions)()
 	}
@@ -105,9 +119,9 @@ func (s *supervisor) postAction(action func()) {
 	}
 }
 
-// scheduleAt runs action at time at, unless the run ends first.
+// scheduleAt runs action at time at, unless the run ends first or the host was down then.
 func (s *supervisor) scheduleAt(at time.Duration, action func()) {
-	if at > s.Workload.MeasureEnd {
+	if at > s.Workload.MeasureEnd || at < s.restartedAt {
 		return
 	}
 	s.clock.scheduleAt(at, func() {
@@ -120,6 +134,7 @@ func (s *supervisor) scheduleAt(at time.Duration, action func()) {
 }
 
 func (s *supervisor) scheduleEvery(first, interval time.Duration, action func()) {
+	first = max(first, s.restartedAt)
 	s.scheduleAt(first, func() {
 		action()
 		s.scheduleEvery(first+interval, interval, action)
@@ -158,8 +173,9 @@ func (s *supervisor) openTab(slot int, previous *supervisedTab) {
 		generation = previous.Generation + 1
 	}
 	tab := &supervisedTab{Tab: s.Workload.DrawTab(slot, generation), id: computeTabID(s.Workload, slot, generation)}
+	tab.IsReload = tab.IsReload || (previous != nil && previous.isLostWithHost)
 	opening := check.Event{Kind: check.KindOpen, Class: tab.Class.Name, NAT: string(tab.Class.NAT), IsReload: tab.IsReload}
-	directory := filepath.Join(s.stateDirectory, strconv.Itoa(slot))
+	directory := filepath.Join(s.StateDirectory, strconv.Itoa(slot))
 	var err error
 	if tab.IsReload {
 		tab.feeds, opening.PreviousTab = previous.feeds, previous.id
@@ -231,13 +247,8 @@ func (s *supervisor) handleMessage(tab *supervisedTab, next *message) {
 }
 
 func (s *supervisor) handleEvent(tab *supervisedTab, event check.Event, source *message) {
+	tab.updateFeeds(event)
 	switch event.Kind {
-	case check.KindSubscribe:
-		if !slices.Contains(tab.feeds, event.Feed) {
-			tab.feeds = append(tab.feeds, event.Feed)
-		}
-	case check.KindUnsubscribe:
-		tab.feeds = slices.DeleteFunc(tab.feeds, func(feed int) bool { return feed == event.Feed })
 	case check.KindResume:
 		if tab.pauseCount > 0 {
 			return
