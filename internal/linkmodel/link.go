@@ -9,7 +9,7 @@ import (
 const (
 	PacketOverheadBytes  = 78
 	AcknowledgementBytes = 78
-	DescriptionBytes     = 374
+	DescriptionBytes     = 150
 	// HandshakeBytes is what each side sends for ICE, DTLS and SCTP. It is an estimate.
 	HandshakeBytes = 2500
 )

@@ -4,8 +4,8 @@
 //
 // A description is a format byte, the DTLS role, the SHA-256 fingerprint, three
 // strings (mid, ICE username fragment, ICE password), then candidates to the
-// end: type, priority (4 bytes), port (2 bytes) and an address string. A string
-// is a length byte and text. The package is part of the WebAssembly build.
+// end: address form and type (4 bits each), priority (4 bytes), port (2 bytes) and
+// the address. A string is a length byte and text. The package is part of the WebAssembly build.
 package sdp
 
 import (
@@ -36,8 +36,6 @@ var (
 	// textAttributes are the strings of a description, with the punctuation that each may contain.
 	textAttributes = [...]struct{ name, punctuation string }{{"mid", "-_"}, {"ice-ufrag", "+/"}, {"ice-pwd", "+/"}}
 )
-
-const addressPunctuation = ".:-"
 
 type candidate struct {
 	kind     int
@@ -86,9 +84,9 @@ func Compact(sdp string) ([]byte, error) {
 		description = appendString(description, attributes[attribute.name])
 	}
 	for _, c := range rankCandidates(candidates) {
-		if len(description)+candidateHeadBytes+1+len(c.address) <= MaxCompactBytes {
-			description = binary.BigEndian.AppendUint32(append(description, byte(c.kind)), c.priority)
-			description = appendString(binary.BigEndian.AppendUint16(description, c.port), c.address)
+		if form, address := encodeAddress(c.address); len(description)+candidateHeadBytes+len(address) <= MaxCompactBytes {
+			description = binary.BigEndian.AppendUint32(append(description, byte(form)<<formShift|byte(c.kind)), c.priority)
+			description = append(binary.BigEndian.AppendUint16(description, c.port), address...)
 		}
 	}
 	return description, nil
@@ -153,17 +151,18 @@ func Expand(description []byte) (string, error) {
 		media = append(media, "a="+attribute.name+":"+values[index])
 	}
 	for foundation := 1; len(remainder) > 0; foundation++ {
-		if len(remainder) < candidateHeadBytes || int(remainder[0]) >= len(candidateTypes) {
+		form, kind := addressForm(remainder[0]>>formShift), int(remainder[0]&(1<<formShift-1))
+		if len(remainder) < candidateHeadBytes || kind >= len(candidateTypes) {
 			return "", ErrMalformed
 		}
 		head := remainder
 		var address string
-		if address, remainder = cutString(remainder[candidateHeadBytes:]); !isToken(address, addressPunctuation) {
+		if address, remainder = decodeAddress(form, remainder[candidateHeadBytes:]); !isToken(address, addressPunctuation) {
 			return "", ErrMalformed
 		}
 		line := "a=candidate:" + strconv.Itoa(foundation) + " 1 udp " + strconv.FormatUint(uint64(binary.BigEndian.Uint32(head[1:])), 10) +
-			" " + address + " " + strconv.Itoa(int(binary.BigEndian.Uint16(head[5:]))) + " typ " + candidateTypes[head[0]]
-		if head[0] != 0 {
+			" " + address + " " + strconv.Itoa(int(binary.BigEndian.Uint16(head[5:]))) + " typ " + candidateTypes[kind]
+		if kind != 0 {
 			line += " raddr 0.0.0.0 rport 9" // RFC 8839, section 5.1: the values for a hidden related address.
 		}
 		media = append(media, line)

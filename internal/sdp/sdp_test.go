@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
 )
 
 const fingerprint = "a=fingerprint:sha-256 0A:1B:2C:3D:4E:5F:60:71:82:93:A4:B5:C6:D7:E8:F9:0A:1B:2C:3D:4E:5F:60:71:82:93:A4:B5:C6:D7:E8:F9"
@@ -82,6 +84,16 @@ func TestCompactAndExpandKeepWhatALinkNeeds(t *testing.T) {
 	}
 }
 
+func TestDualStackDescriptionFitsTheLinkModel(t *testing.T) {
+	description, err := Compact(samples["Chromium"].sdp +
+		"a=candidate:4 1 udp 2113939711 9b36eaac-bb2e-49bb-bb78-21c41c499900.local 50002 typ host generation 0\n" +
+		"a=candidate:5 1 udp 1677732095 2001:db8:1111:2222:3333:4444:5555:6666 50002 typ srflx raddr :: rport 0 generation 0\n")
+	expanded, _ := Expand(description)
+	if err != nil || strings.Count(expanded, "a=candidate") != 4 || len(description) > linkmodel.DescriptionBytes {
+		t.Errorf("got %d bytes for %q, error %v, expected 4 candidates in %d bytes", len(description), expanded, err, linkmodel.DescriptionBytes)
+	}
+}
+
 func TestManyInterfacesDoNotDisplaceOtherCandidateTypes(t *testing.T) {
 	text := samples["Firefox"].sdp
 	for index := range 40 {
@@ -107,7 +119,8 @@ func FuzzExpandWritesOnlyItsOwnLines(f *testing.F) {
 	valid, _ := Compact(samples["Chromium"].sdp)
 	f.Add(valid)
 	f.Add(bytes.Replace(valid, []byte("ghijklmn"), []byte("\r\na=evil"), 1))
-	f.Add(bytes.Replace(valid, []byte("203.0.113.7"), []byte("1 typ relay"), 1))
+	named, _ := Compact(strings.ReplaceAll(samples["Chromium"].sdp, "203.0.113.7", "example.org"))
+	f.Add(bytes.Replace(named, []byte("example.org"), []byte("1 typ relay"), 1))
 	for length := range valid {
 		f.Add(valid[:length])
 	}
