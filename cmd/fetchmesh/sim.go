@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"time"
 
@@ -100,6 +101,7 @@ func (f *simFlags) runSimulation(command *cobra.Command, arguments []string) (er
 	var profileErr error
 	options.OnSecond = func(snapshot sim.Snapshot) {
 		eventCount = snapshot.EventCount
+		raiseMemoryLimit()
 		_ = bar.Add(1) // The run does not depend on its progress bar.
 		if heapProfile != nil && snapshot.Now+time.Second > length {
 			runtime.GC()
@@ -130,5 +132,13 @@ func configureHeap(source *scenario.Scenario) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimitBytes / memoryLimitTabCount * max(tabCount, memoryLimitTabCount))
+	}
+}
+
+// raiseMemoryLimit keeps the default limit 40% above the live heap. At the limit the collector would take all processors.
+func raiseMemoryLimit() {
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	if metrics.Read(liveHeap); os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(debug.SetMemoryLimit(-1), int64(liveHeap[0].Value.Uint64()*7/5)))
 	}
 }
