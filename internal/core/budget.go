@@ -16,6 +16,9 @@ const (
 	splitPollGap = 5100 * time.Millisecond
 	maxPollGap   = 8 * time.Second
 	maxProviders = 8
+	// A feed with popularRatio times the mean number of watchers polls at popularGapFactor times the gap.
+	popularRatio     = 1.0
+	popularGapFactor = 0.72
 )
 
 // totals counts a provider's recent requests and updates.
@@ -25,6 +28,8 @@ type totals struct {
 	timedRequests float64
 	// polledSeconds is the sum of the gaps of all other requests.
 	polledSeconds float64
+	// watchers is the sum of the watchers of all updates.
+	watchers float64
 }
 
 // scaleAndAdd sets t to t*factor + other*otherFactor.
@@ -32,6 +37,7 @@ func (t *totals) scaleAndAdd(factor float64, other totals, otherFactor float64) 
 	t.updates = t.updates*factor + other.updates*otherFactor
 	t.timedRequests = t.timedRequests*factor + other.timedRequests*otherFactor
 	t.polledSeconds = t.polledSeconds*factor + other.polledSeconds*otherFactor
+	t.watchers = t.watchers*factor + other.watchers*otherFactor
 }
 
 // budget is this peer's share of one provider's totals. Gossip evens the shares
@@ -64,33 +70,45 @@ func (p *Peer) getBudget(provider providerKey) *budget {
 }
 
 // chargeRequest counts one request that found updateCount versions. pollGap is zero for a timed request.
-func (p *Peer) chargeRequest(provider providerKey, updateCount float64, pollGap time.Duration) {
-	b := p.getBudget(provider)
+func (p *Peer) chargeRequest(f *feed, updateCount float64, pollGap time.Duration) {
+	b := p.getBudget(f.provider)
 	if b == nil {
 		return
 	}
-	request := totals{updates: updateCount, polledSeconds: pollGap.Seconds()}
+	request := totals{updates: updateCount, polledSeconds: pollGap.Seconds() / b.getGapFactor(f), watchers: updateCount * float64(f.sumWeights())}
 	if pollGap == 0 {
 		request.timedRequests = 1
 	}
-	if len(p.table.routers) < nearCount || provider.isPrivate() {
+	if len(p.table.routers) < nearCount || f.provider.isPrivate() {
 		b.scaleAndAdd(1, request, 1)
 	} else {
 		b.unsent.scaleAndAdd(1, request, 1)
 	}
 }
 
-// computePollGap returns the gap at which polled feeds spend what timed feeds leave of the budget.
-func (p *Peer) computePollGap(provider providerKey) time.Duration {
-	b := p.getBudget(provider)
-	if b == nil || b.polledSeconds == 0 || b.updates == 0 {
+// getGapFactor shortens the poll gap of a feed with many more watchers than the
+// mean: its requests cost the same as any other's, and keep more tabs fresh.
+func (b *budget) getGapFactor(f *feed) float64 {
+	if b.watchers > 0 && float64(f.sumWeights())*b.updates > popularRatio*b.watchers {
+		return popularGapFactor
+	}
+	return 1
+}
+
+// computePollGap returns f's gap, at which polled feeds spend what timed feeds leave of the budget.
+func (p *Peer) computePollGap(f *feed) time.Duration {
+	b := p.getBudget(f.provider)
+	if b == nil {
 		return defaultPollGap
 	}
-	allowed := p.options.Config.RequestBudget*b.updates - b.timedRequests
-	if allowed*maxPollGap.Seconds() <= b.polledSeconds {
-		return maxPollGap
+	gap := defaultPollGap.Seconds()
+	if b.polledSeconds > 0 && b.updates > 0 {
+		gap = b.polledSeconds / max(p.options.Config.RequestBudget*b.updates-b.timedRequests, 0)
 	}
-	return max(freshPollGap, time.Duration(b.polledSeconds/allowed*float64(time.Second)))
+	if p.now < p.table.splitUntil || p.isFrugal() {
+		gap = max(gap, splitPollGap.Seconds())
+	}
+	return max(freshPollGap, time.Duration(min(gap*b.getGapFactor(f), maxPollGap.Seconds())*float64(time.Second)))
 }
 
 func (p *Peer) encodeBudgets(w *writer) {
@@ -105,13 +123,14 @@ func (p *Peer) encodeBudgets(w *writer) {
 			w.putFloat(sent.updates)
 			w.putFloat(sent.timedRequests)
 			w.putFloat(sent.polledSeconds)
+			w.putFloat(sent.watchers)
 		}
 	}
 }
 
 func (p *Peer) mergeBudgets(r *reader) {
 	for len(r.bytes) > 0 {
-		provider, remote := providerKey(r.getUint32()), totals{r.getFloat(), r.getFloat(), r.getFloat()}
+		provider, remote := providerKey(r.getUint32()), totals{r.getFloat(), r.getFloat(), r.getFloat(), r.getFloat()}
 		if r.hasFailed || provider.isPrivate() {
 			return
 		}

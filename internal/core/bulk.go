@@ -13,7 +13,7 @@ const (
 	fragmentBytes       = maxBodyBytes - fragmentHeaderBytes
 	maxFragmentCount    = (MaxContentBytes+8192)/fragmentBytes + 1
 
-	initialLinkWindow = 3
+	initialLinkWindow = 8
 	minLinkWindow     = 1
 	maxLinkWindow     = 64
 	maxLinkQueueDelay = 600 * time.Millisecond
@@ -146,9 +146,7 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 		return
 	}
 	if t.assemblyBytes+len(r.bytes) > maxAssemblyBytes {
-		for _, other := range p.links.all {
-			p.expireAssemblies(other, 0)
-		}
+		p.expireAllAssemblies(0)
 	}
 	position := slices.IndexFunc(l.assemblies, func(a *assembly) bool { return a.id == id })
 	if position < 0 {
@@ -172,6 +170,14 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 		t.cancelStream(a)
 	} else if index == 0 && kind == msgUpdate && count >= minStreamedFragments {
 		p.startStream(l, a)
+	}
+}
+
+func (p *Peer) expireAllAssemblies(keptCount int) {
+	if p.transport.assemblyBytes > 0 {
+		for _, l := range p.links.all {
+			p.expireAssemblies(l, keptCount)
+		}
 	}
 }
 

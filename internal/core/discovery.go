@@ -2,7 +2,7 @@ package core
 
 import (
 	"cmp"
-	"math/bits"
+	"math"
 	"slices"
 	"time"
 )
@@ -88,24 +88,18 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 	isOffered := true
 	if isLastHop {
 		// A search of a large region is answered with routers that have room, if there are any.
-		isInRegion := func(peer PeerID) bool { return bits.LeadingZeros64(uint64(peer)^m.key) >= prefixBits }
 		closest := p.listClosest(m.key, maxFoundPeers+2)
-		hasChoice := slices.ContainsFunc(closest, func(r router) bool { return isInRegion(r.peer) && !r.link.isFull && r.peer != m.origin.peer })
+		hasChoice := slices.ContainsFunc(closest, func(r router) bool {
+			return isInRegion(r.peer, m.key, prefixBits) && !r.link.isFull && r.peer != m.origin.peer
+		})
 		for _, r := range closest {
 			if r.peer != m.origin.peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
 				peers = append(peers, r.peer)
 			}
 		}
 		isOffered = !hasChoice || !p.table.isFull
-	} else {
-		if p.role != roleRouter || bits.LeadingZeros64(uint64(p.id)^m.key) < prefixBits || p.links.getByPeer(m.origin.peer) != nil {
-			return false
-		}
-		// Newcomers of one neighbor all reach the same first router. In a rush it takes only what fills its own slots.
-		_, slotLinkCount := p.rateNeed(m.origin.peer)
-		if p.table.isFull || !p.hasLinkCapacity(reserveFind) || (originRole != roleLeaf && (slotLinkCount >= 2 || (slotLinkCount == 1 && p.isFrugal()))) {
-			return false
-		}
+	} else if !isInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.peer, originRole, 0) {
+		return false
 	}
 	if isOffered {
 		peers = append(peers, p.id)
@@ -143,7 +137,7 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 			value, _ := p.rateNeed(peer)
 			isSettled = isSettled && value != needEssential
 		}
-		hasMatch = hasMatch || bits.LeadingZeros64(uint64(peer)^key) >= prefixBits
+		hasMatch = hasMatch || isInRegion(peer, key, prefixBits)
 		if peer == responder {
 			p.considerPeer(peer, path)
 		} else {
@@ -160,13 +154,17 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.
-		isPlausible := len(peers) > 0 && (float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 16 || p.now-p.join.joinedAt > findTimeout)
+		// The tolerance widens with time, in case the count is wrong.
+		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.join.joinedAt).Seconds()/2)
 		if !isPlausible {
 			p.table.findSelfAt = p.now + initialRoundTrip
 			break
 		}
-		if !p.table.hasFoundSelf {
-			// Later answers do not move the goal, or a growing mesh would outrun its newcomers.
+		if len(peers) >= nearCount {
+			p.noteGrowth(nearCount, p.distanceTo(peers[nearCount-1]))
+		}
+		// Only a much better answer moves the goal, or a growing mesh would outrun its newcomers.
+		if !p.table.hasFoundSelf || (len(peers) >= HolderCount && p.distanceTo(peers[HolderCount-1]) < p.table.foundDistance/8) {
 			p.table.hasFoundSelf, p.table.foundCount = true, min(len(peers), HolderCount)
 			p.table.foundDistance = p.distanceTo(peers[p.table.foundCount-1])
 		}
@@ -228,10 +226,15 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			}
 		}
 	}
+	populousBits := p.countPopulousBits()
+	if p.role == roleJoining {
+		// The estimate names the large buckets before the nearest routers are known.
+		soughtCount = max(soughtCount, populousBits*slotsPerBucket)
+	}
 	missingCount := 0
 	allowance := searchesPerRouter * (len(t.routers) + 3)
 	for _, l := range p.links.all {
-		if l.setup != nil && l.isOfferer {
+		if l.setup != nil && l.isOfferer && l.peer != 0 {
 			allowance--
 		}
 	}
@@ -264,7 +267,11 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			if firstHop == nil || s.attemptCount > 0 {
 				firstHop = p.selectRandomRouter()
 			}
-			p.sendFind(firstHop, key, prefixBits, 0)
+			if prefixBits <= populousBits && s.attemptCount < maxOpenDials && firstHop != nil && p.hasLinkCapacity(reserveSlot) {
+				p.dialRegion(firstHop, key, prefixBits)
+			} else {
+				p.sendFind(firstHop, key, prefixBits, 0)
+			}
 			s.retryAt = p.now + p.addJitter(min(findTimeout<<min(s.attemptCount/2, 8), emptySlotInterval))
 			s.attemptCount = min(s.attemptCount+1, 32)
 		}

@@ -51,15 +51,7 @@ func (p *Peer) runGossip() {
 	}
 	g.nextAt = p.now + gossipInterval - tickInterval/2
 	if p.role == roleRouter {
-		local := 1 / float64(len(p.table.routers)+1)
-		if len(p.table.routers) >= nearCount {
-			local = float64(p.table.nearDistance) / math.MaxUint64 / nearSpacingCount
-		}
-		if g.spacing == 0 || len(p.table.routers) < nearCount {
-			g.spacing = local
-		} else {
-			g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)
-		}
+		p.blendLocalEstimate()
 	}
 	var quietest *link
 	for _, l := range p.links.all {
@@ -77,6 +69,29 @@ func (p *Peer) runGossip() {
 	}
 	if quietest != nil {
 		p.sendReliable(quietest, p.buildGossip(quietest, true))
+	}
+}
+
+// blendLocalEstimate takes in the spacing of this router's nearest routers.
+func (p *Peer) blendLocalEstimate() {
+	g, t := &p.gossip, &p.table
+	local := float64(t.nearDistance) / math.MaxUint64 / nearSpacingCount
+	switch {
+	case g.spacing != 0 && p.isFrugal(): // In a rush the table lags behind the mesh; see noteGrowth.
+	case len(t.routers) < nearCount:
+		g.spacing = 1 / float64(len(t.routers)+1)
+	case g.spacing == 0:
+		g.spacing = local
+	default:
+		g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)
+	}
+}
+
+// noteGrowth raises the estimate at once when count routers were found within distance.
+// In a rush the mesh doubles faster than averaging follows.
+func (p *Peer) noteGrowth(count int, distance uint64) {
+	if local := float64(distance) / math.MaxUint64 / float64(count-1); count >= nearCount && local < p.gossip.spacing && p.isInRush() {
+		p.gossip.spacing = blendGeometrically(p.gossip.spacing, local, 0.75)
 	}
 }
 

@@ -46,7 +46,7 @@ type link struct {
 	role   role
 	// hasHello and hasClock are the two conditions of linkReady.
 	hasHello, hasClock bool
-	peer               PeerID // Zero until a tracker offer is answered.
+	peer               PeerID // Zero until a tracker offer or an open dial is answered.
 	via                *link  // The common neighbor of a relayed link.
 	heardAt            Time
 	channel
@@ -61,6 +61,8 @@ type link struct {
 	isSpare, isRemoteSpare bool
 	// pinnedUntil keeps a shortlist member's link to a holder.
 	pinnedUntil Time
+	// shortcutFeed is the feed for which this peer dialed the link past its parent, or zero.
+	shortcutFeed FeedID
 	// distrustedUntil is set when the neighbor sent an invalid record.
 	distrustedUntil Time
 	setup           *linkSetup // Nil once the link is ready.
@@ -72,6 +74,8 @@ type linkSetup struct {
 	offerID   uint64
 	// signal is the routed message that will carry the local description.
 	signal *routed
+	// firstHop is the neighbor through which an open dial leaves.
+	firstHop *link
 }
 
 // linkSet holds all links in creation order, with the keys in parallel slices

@@ -178,7 +178,7 @@ func (p *Peer) prepareToFetch(f *feed) {
 	for _, holder := range holders {
 		l := p.links.getByPeer(holder)
 		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks {
-			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{holder, holder}), reservePinned)
+			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{holder, holder}), offerTerms{reserve: reservePinned})
 		}
 		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
 			l.pinnedUntil = max(own.dueAt, p.now) + pinInterval

@@ -39,6 +39,7 @@ const (
 	msgCopy
 	msgGet
 	msgGot
+	msgShortcut
 	messageTypeCount
 )
 
@@ -47,7 +48,7 @@ func MessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "subscribe", "unsubscribe",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "handover", "inventory", "want", "copy", "get", "got",
+		"round", "publish", "stored", "announce", "handover", "inventory", "want", "copy", "get", "got", "shortcut",
 	}
 }
 
@@ -137,5 +138,7 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleGet(m, r)
 	case msgGot:
 		p.handleGot(m, r)
+	case msgShortcut:
+		p.handleShortcut(m, r)
 	}
 }

@@ -256,8 +256,10 @@ func (p *Peer) finishCall() {
 
 func (p *Peer) runTick() {
 	p.expireLinks()
+	p.expireAllAssemblies(maxAssembliesPerLink)
 	p.runJoin()
 	p.runGossip()
+	p.seekShortcut()
 	p.expireFetches()
 	p.retryGets()
 	p.removeIdleFeeds()

@@ -51,6 +51,7 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 		return
 	}
 	h.rememberObservation(o.id)
+	isObsolete := record != nil && (compareRecords(record, h.proof) < 0 || (compareRecords(record, h.proof) == 0 && record.AsOf != 0 && record.AsOf <= h.proof.AsOf))
 	isNew := p.applyObservation(f, record, &o, m.origin.peer)
 	isLiteral := p.options.Config.Delivery == DeliveryAnnouncePull
 	if f.root == nil {
@@ -61,6 +62,10 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 		return
 	}
 	f.root.noteResult(m.origin, p.now-m.stamp)
+	if isObsolete && len(f.root.members) > 1 && f.root.findMember(m.origin.peer) >= 0 {
+		// A member that replays, or is bound to a lagging replica, would back the feed off by winning again.
+		p.dismiss(f, m.origin)
+	}
 	isUnannounced := record != nil && compareRecords(h.proof, f.record) > 0 && !p.isBuyingAlone(f)
 	if isNew || (isLiteral && isUnannounced) {
 		f.root.publisher = m.origin
@@ -159,11 +164,9 @@ func (p *Peer) chargeObservation(f *feed, previous, record *Record, o *observati
 		}
 	}
 	if s.checkedAt != 0 || record == nil {
-		p.chargeRequest(f.provider, updateCount, s.chargedGap)
+		p.chargeRequest(f, updateCount, s.chargedGap)
 	}
-	if s.pollGap = p.computePollGap(f.provider); p.now < p.table.splitUntil || p.isFrugal() {
-		s.pollGap = max(s.pollGap, splitPollGap)
-	}
+	s.pollGap = p.computePollGap(f)
 }
 
 // announceHolding passes the holder's latest version and schedule to its own subtree and display.
@@ -181,6 +184,10 @@ func (p *Peer) announceHolding(f *feed) {
 		h.callLevel = p.computeCallLevel(f)
 	}
 	n := notice{checkedAt: s.checkedAt, leaseAt: s.leaseAt, dueAt: s.dueAt, failure: s.failure, callLevel: h.callLevel}
+	if f.descriptor.Contract.Timing == TimingLongPoll && !s.isPolling && s.failure == StatusLive {
+		// The next request is held until its first heartbeat.
+		n.dueAt += heartbeatInterval
+	}
 	if h.proof.AsOf != 0 {
 		// The fetcher's own reading gives every watcher an independent clock sample.
 		n.checkedAt = h.sampledAt

@@ -35,10 +35,15 @@ type routed struct {
 	// stamp is when the origin sent the message, converted to each peer's clock.
 	// Times in the payload are relative to it.
 	stamp Time
-	// path is the whole route for routeAlongPath, and the route so far for msgFind.
+	// path is the whole route for routeAlongPath, and the route so far for a search.
 	path    []PeerID
 	payload []byte
 	record  []byte
+}
+
+// isSearch reports whether m looks for a router to link to. It records its path for the reply, and never returns to its origin.
+func (m *routed) isSearch() bool {
+	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer || m.kind == msgShortcut)
 }
 
 func (m *routed) encode() message {
@@ -148,6 +153,10 @@ func (p *Peer) receiveRouted(m *routed) {
 	switch {
 	case m.kind == msgFind && m.mode == routeToKey && p.answerFind(m, false):
 	case m.kind == msgGet && m.mode == routeToKey && p.answerFirstGet(m):
+	case m.kind == msgOffer && m.mode == routeToKey:
+		p.routeOpenDial(m)
+	case m.kind == msgShortcut && m.mode == routeToKey:
+		p.routeShortcutQuery(m)
 	default:
 		p.forwardRouted(m)
 	}
@@ -156,6 +165,16 @@ func (p *Peer) receiveRouted(m *routed) {
 // forwardRouted sends m one hop further, or queues it for delivery if it ends here.
 func (p *Peer) forwardRouted(m *routed) {
 	next, isDestination := p.selectRoute(m)
+	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == msgOffer || m.kind == msgAnswer) {
+		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer, which only its neighbor can reach.
+		last := len(m.path) - 1
+		m.addressTo(address{m.path[last], m.path[last]})
+		if m.kind == msgAnswer && m.path[last-1] != p.id {
+			m.key = uint64(m.path[last-1])
+		}
+		m.path = nil
+		next, isDestination = p.selectRoute(m)
+	}
 	if isDestination {
 		p.loopback = append(p.loopback, m)
 	} else if next != nil {
@@ -184,7 +203,7 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 		}
 	}
 	excluded := m.excluded
-	if m.kind == msgFind {
+	if m.isSearch() {
 		excluded = m.origin.peer
 	}
 	if m.isScattered {
@@ -209,7 +228,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 	}
 	hop := *m
 	hop.hopCount++
-	if m.kind == msgFind && m.mode == routeToKey && !slices.Contains(m.path, p.id) {
+	if m.isSearch() && !slices.Contains(m.path, p.id) {
 		hop.path = append(slices.Clip(m.path), p.id)
 	}
 	if len(m.record) > 0 {

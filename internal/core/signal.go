@@ -93,7 +93,7 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
 	case unreachable == nil && p.makeRoom(reserve):
 		m := p.newRouted(msgOffer, 0, nil)
 		m.mode, m.path = routeAlongPath, path
-		p.dial(peer, m, remoteReserve)
+		p.dial(peer, m, offerTerms{reserve: remoteReserve})
 	case value == needEssential && len(path) > 2 && !p.isInLargeBucket(peer):
 		if via := p.links.getUsable(path[len(path)-2]); via != nil {
 			if l := p.openRelayedLink(peer, via); l != nil {
@@ -103,14 +103,28 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
 	}
 }
 
-// dial starts a link whose offer travels in signal. reserve is the capacity that the other side must have left.
-func (p *Peer) dial(peer PeerID, signal *routed, reserve int) *link {
+// offerTerms precedes the description in an offer.
+type offerTerms struct {
+	id uint64
+	// reserve is the link capacity that the other side must have left.
+	reserve int
+	// prefixBits and role are set in an open dial.
+	prefixBits int
+	role       role
+}
+
+func decodeOfferTerms(r *reader) offerTerms {
+	return offerTerms{r.getUvarint(), int(r.getByte()), int(r.getByte()), role(r.getByte())}
+}
+
+// dial starts a link whose offer travels in signal. peer is zero for an open dial.
+func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	l := p.addLink(peer, nil)
 	l.isOfferer = true
 	l.setup.offerID, l.setup.signal = uint64(l.id), signal
 	w := newWriter()
 	w.putUvarint(l.setup.offerID)
-	w.putByte(byte(reserve))
+	w.putRaw([]byte{byte(terms.reserve), byte(terms.prefixBits), byte(terms.role)})
 	signal.payload = w.bytes
 	p.host.CreateOffer(l.id)
 	return l
@@ -143,7 +157,11 @@ func (p *Peer) sendDescription(l *link, description []byte) {
 	signal := l.setup.signal
 	l.setup.signal = nil
 	signal.payload = append(signal.payload, description...)
-	p.forwardRouted(signal)
+	if l.setup.firstHop != nil {
+		p.sendRoutedOver(l.setup.firstHop, signal)
+	} else {
+		p.forwardRouted(signal)
+	}
 }
 
 // resolveGlare reports whether a link offered by peer replaces the existing one,
@@ -161,15 +179,20 @@ func (p *Peer) resolveGlare(peer PeerID) bool {
 	return true
 }
 
+// newAnswer returns the reply to an offer. Without a description it is a refusal.
+func (p *Peer) newAnswer(offer *routed, terms offerTerms) *routed {
+	w := newWriter()
+	w.putUvarint(terms.id)
+	return p.newReply(offer, msgAnswer, w.bytes)
+}
+
 func (p *Peer) handleOffer(m *routed, r *reader) {
-	offerID, reserve := r.getUvarint(), int(r.getByte())
-	peer := m.origin.peer
+	terms := decodeOfferTerms(r)
+	peer, reserve := m.origin.peer, terms.reserve
 	if r.hasFailed || len(r.bytes) == 0 || len(r.bytes) > MaxDescriptionBytes || peer == p.id || !p.resolveGlare(peer) {
 		return
 	}
-	w := newWriter()
-	w.putUvarint(offerID)
-	answer := p.newReply(m, msgAnswer, w.bytes)
+	answer := p.newAnswer(m, terms)
 	if value, _ := p.rateNeed(peer); value == needEssential {
 		reserve = reserveEssential
 	} else if reserve == reserveSlot && p.isFrugal() {
@@ -184,14 +207,18 @@ func (p *Peer) handleOffer(m *routed, r *reader) {
 	p.host.AcceptOffer(l.id, r.bytes)
 }
 
-// handleAnswer completes a dial. An answer without a description is a refusal.
+// handleAnswer completes a dial.
 func (p *Peer) handleAnswer(m *routed, r *reader) {
-	offerID := r.getUvarint()
-	l := p.links.getByPeer(m.origin.peer)
-	if r.hasFailed || l == nil || l.state != linkAwaitingAnswer || l.setup.offerID != offerID || len(r.bytes) > MaxDescriptionBytes {
+	l, peer := p.links.getByID(LinkID(r.getUvarint())), m.origin.peer
+	if r.hasFailed || l == nil || l.state != linkAwaitingAnswer || l.isFromTracker || peer == p.id || len(r.bytes) > MaxDescriptionBytes {
 		return
 	}
-	p.acceptAnswer(l, r.bytes)
+	switch {
+	case l.peer == 0 && len(r.bytes) == 0:
+		p.closeLink(l)
+	case l.peer == peer || (l.peer == 0 && p.assignPeer(l, peer)):
+		p.acceptAnswer(l, r.bytes)
+	}
 }
 
 func (p *Peer) acceptAnswer(l *link, description []byte) {

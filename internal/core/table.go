@@ -75,6 +75,7 @@ func (p *Peer) drawSlotKey(slot int) (key uint64, prefixBits int) {
 func (p *Peer) rebuildRouters() {
 	t := &p.table
 	hadRouters := len(t.routers) > 0
+	clear(t.routers)
 	t.routers = t.routers[:0]
 	for _, l := range p.links.all {
 		if l.isUsable() && l.role == roleRouter {

@@ -29,7 +29,7 @@ func (p *Peer) flushOffers(isOverdue bool) {
 	if len(j.offers) == 0 {
 		return
 	}
-	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.peer == 0 && l.state == linkDescribing }) {
+	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isFromTracker && l.peer == 0 && l.state == linkDescribing }) {
 		p.host.AnnounceToTracker(j.offers)
 		j.offers = nil
 	}
@@ -89,16 +89,9 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 		return
 	}
 	l := p.links.getByID(LinkID(answer.OfferID))
-	if p.isValidSignal(answer) && l != nil && l.peer == 0 && l.state == linkAwaitingAnswer {
+	if p.isValidSignal(answer) && l != nil && l.isFromTracker && l.peer == 0 && l.state == linkAwaitingAnswer {
 		p.join.answerCount++
-		existing := p.links.getByPeer(answer.Peer)
-		if existing != nil && (existing.state == linkReady || existing.isOfferer || answer.Peer < p.id) {
-			p.closeLink(l)
-		} else {
-			if existing != nil {
-				p.closeLink(existing)
-			}
-			p.links.setPeer(l, answer.Peer)
+		if p.assignPeer(l, answer.Peer) {
 			p.acceptAnswer(l, answer.Payload[1:])
 		}
 	}

@@ -39,9 +39,17 @@ type subscription struct {
 	reviewAt       Time
 	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
 	deliveryDelay time.Duration
+	// depth is the number of hops from a holder that the parent's last update took.
+	depth uint8
+	// shortcut is the link to an ancestor, and shortcutAt the earliest time of the next query for one.
+	shortcut   *link
+	shortcutAt Time
 }
 
 func (f *feed) isCarried() bool { return f.isWatched || len(f.children) > 0 }
+
+// isLarge reports whether f's content takes several packets.
+func (f *feed) isLarge() bool { return f.record != nil && len(f.record.Encoded) > maxBodyBytes }
 
 // sumWeights returns the gossiped number of watchers in f's subtree.
 func (f *feed) sumWeights() uint32 {
@@ -92,8 +100,11 @@ func (p *Peer) reviewFeed(f *feed) {
 func (p *Peer) selectParent(f *feed) *link {
 	key := uint64(f.id)
 	closest := p.selectNextHop(key, 0)
-	if closest == nil || f.record == nil || len(f.record.Encoded) <= maxBodyBytes || p.role != roleRouter {
+	if closest == nil || !f.isLarge() || p.role != roleRouter {
 		return closest
+	}
+	if l := f.shortcut; l != nil && l.isUsable() && l.health == healthGood && p.now >= l.distrustedUntil && uint64(l.peer)^key < uint64(p.id)^key {
+		return l
 	}
 	best, distance := closest, uint64(p.id)^key
 	floor := distance >> maxLargeProgressBits
@@ -134,7 +145,7 @@ func (p *Peer) scheduleReview(f *feed, at Time) {
 
 func (p *Peer) changeParent(f *feed, parent *link) {
 	former := f.parent
-	f.parent, f.parentSince = parent, p.now
+	f.parent, f.parentSince, f.depth, f.shortcutAt = parent, p.now, 0, 0
 	if parent == f.backup {
 		f.backup = nil
 	}

@@ -20,12 +20,14 @@ type notice struct {
 	// leaseAt is the earliest time at which a newer version can exist. A watcher
 	// uses it only where the provider reports no time.
 	leaseAt Time
-	// dueAt is when the next request reaches the provider, or zero if unknown.
+	// dueAt is when the provider is expected to answer the next request, or zero if unknown.
 	dueAt Time
 	// failure is the status after the last request: StatusLive unless it failed.
 	failure Status
 	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
 	callLevel uint8
+	// depth is the number of hops from a holder.
+	depth uint8
 }
 
 func (w *writer) putNotice(n *notice) {
@@ -34,6 +36,7 @@ func (w *writer) putNotice(n *notice) {
 	w.putDuration(max(n.dueAt-n.checkedAt, 0))
 	w.putByte(byte(n.failure))
 	w.putByte(n.callLevel)
+	w.putByte(n.depth)
 }
 
 func (p *Peer) getNotice(r *reader, clockOffset uint32) notice {
@@ -42,7 +45,7 @@ func (p *Peer) getNotice(r *reader, clockOffset uint32) notice {
 	if delay := r.getDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
-	n.failure, n.callLevel = r.getFailure(), r.getByte()
+	n.failure, n.callLevel, n.depth = r.getFailure(), r.getByte(), min(r.getByte(), maxHops)+1
 	return n
 }
 
@@ -129,6 +132,9 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 		return
 	}
 	order := compareRecords(record, f.record)
+	if l == f.parent && order > 0 {
+		f.depth = n.depth
+	}
 	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); isFirst || (order == 0 && p.now-f.acceptedAt < backupDelay) {
 		p.noteDelivery(f, l, isFirst)
 	}

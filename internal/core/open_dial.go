@@ -1,0 +1,90 @@
+package core
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// An open dial names a region of the id space and not a peer. Its offer travels
+// toward a key in the region, and the first router there that has room answers.
+// That saves the round trip of a find, and no offer is spent on a refusal.
+
+const (
+	// minOpenDialRouters is the expected number of routers from which a region gets open
+	// dials. A smaller one may be empty, and a find shows that without a connection.
+	minOpenDialRouters = 12
+	// maxOpenDials is the number of attempts after which a slot is searched by finds.
+	maxOpenDials = 2
+	// scatterHopCount hops spread the searches of one origin over many routers.
+	scatterHopCount = 3
+)
+
+func isInRegion(peer PeerID, key uint64, prefixBits int) bool {
+	return bits.LeadingZeros64(uint64(peer)^key) >= prefixBits
+}
+
+// countPopulousBits returns the longest prefix whose region is expected to hold minOpenDialRouters.
+func (p *Peer) countPopulousBits() int {
+	return bits.Len64(uint64(p.estimatePeerCount()/minOpenDialRouters)) - 1
+}
+
+// dialRegion offers a link to any router that shares prefixBits with key.
+func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
+	m := p.newRouted(msgOffer, 0, nil)
+	m.key, m.origin = key, address{p.id, p.id}
+	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits, role: p.role}).setup.firstHop = firstHop
+}
+
+// acceptsNewLink reports whether this router volunteers for a link that any router of its region could supply.
+func (p *Peer) acceptsNewLink(peer PeerID, peerRole role, hopCount uint8) bool {
+	if p.role != roleRouter || p.table.isFull || !p.hasLinkCapacity(reserveFind) || p.links.getByPeer(peer) != nil {
+		return false
+	}
+	// Newcomers of one neighbor all reach the same first routers, which pass on what their own slots cannot use.
+	_, slotLinkCount := p.rateNeed(peer)
+	return peerRole == roleLeaf || slotLinkCount < 2 || hopCount >= scatterHopCount
+}
+
+// routeOpenDial answers an open dial or passes it on.
+func (p *Peer) routeOpenDial(m *routed) {
+	r := &reader{bytes: m.payload}
+	terms := decodeOfferTerms(r)
+	if r.hasFailed || len(m.path) == 0 {
+		return
+	}
+	isInside := p.role == roleRouter && isInRegion(p.id, m.key, terms.prefixBits)
+	if isInside && p.acceptsNewLink(m.origin.peer, terms.role, m.hopCount) {
+		p.handleOffer(m, &reader{bytes: m.payload})
+		return
+	}
+	var candidates []*link
+	for _, r := range p.table.routers {
+		if isInRegion(r.peer, m.key, terms.prefixBits) && !r.isAvoided && !r.link.isFull && !slices.Contains(m.path, r.peer) {
+			candidates = append(candidates, r.link)
+		}
+	}
+	switch next, _ := p.selectRoute(m); {
+	case len(candidates) > 0 && m.hopCount < maxHops/2:
+		p.sendRoutedOver(candidates[p.drawIndex(len(candidates))], m)
+	case next != nil && !slices.Contains(m.path, next.peer):
+		p.sendRoutedOver(next, m)
+	case isInside && p.links.getByPeer(m.origin.peer) == nil:
+		p.handleOffer(m, &reader{bytes: m.payload})
+	default:
+		p.forwardRouted(p.newAnswer(m, terms))
+	}
+}
+
+// assignPeer names the peer that answered l's offer. It closes l and returns
+// false if another link to that peer takes precedence.
+func (p *Peer) assignPeer(l *link, peer PeerID) bool {
+	if existing := p.links.getByPeer(peer); existing != nil {
+		if existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id) {
+			p.closeLink(l)
+			return false
+		}
+		p.closeLink(existing)
+	}
+	p.links.setPeer(l, peer)
+	return true
+}
