@@ -163,7 +163,7 @@ const site = await serveDirectories(scope, { '/dist/': flags.dist, '/': pageDire
 /** Each tab has a Chromium process and a profile of its own, so that it is visible and counts as one device. */
 async function runTab(index: number): Promise<void> {
   await sleep(catalog.epoch + (fromSeconds + index) * 1000 - Date.now());
-  const browser = await launchChromium(scope);
+  const browser = await launchChromium(scope, { isNetworkInspected: false });
   // With this permission Chromium offers the addresses of all interfaces, not only an mDNS name for that of the default route.
   await browser.defaultBrowserContext().overridePermissions(site.url, ['microphone']);
   const page = await createPage(browser);

@@ -30,6 +30,8 @@ export interface ChromiumOptions {
   /** A profile to reuse. The default is a new one. */
   profileDirectory?: string;
   extraArguments?: string[];
+  /** Default true. DevTools then keeps a copy of every response in the renderer, and reports each request on the main thread. */
+  isNetworkInspected?: boolean;
 }
 
 /**
@@ -40,6 +42,7 @@ export async function launchChromium(scope: Scope, options: ChromiumOptions = {}
   if (!chromiumPath) throw new Error('Chromium not found: install it, or set CHROMIUM_PATH');
   const browser = await puppeteer.launch({
     executablePath: chromiumPath,
+    networkEnabled: options.isNetworkInspected ?? true,
     userDataDir: options.profileDirectory ?? createTemporaryDirectory(),
     // A killed Chromium leaves its temporary files behind.
     env: { ...process.env, TMPDIR: createTemporaryDirectory() },

@@ -1,4 +1,4 @@
-// Measures what fetchmesh costs one Chromium tab that is a router with about 45 links and 20 feeds, while
+// Measures what fetchmesh costs one Chromium tab that is a router with about 46 links and 20 feeds, while
 // native peers leave and join. Linux only. Usage: npm run bench -- [--minutes 30] [--leaf] [--idle-leaves] [--no-transfer] [--dist DIRECTORY]
 // With --leaf the tab is receive-only, so it has a few links and neither pays nor holds versions.
 // With --idle-leaves only one native leaf in seven watches feeds, so the tab forwards each update about once.
@@ -15,13 +15,14 @@ import { createTemporaryDirectory } from '../../e2e/harness/scope.ts';
 import type { MeshStats } from '../src/index.ts';
 
 const FEED_COUNT = 20;
-// In a mesh this small only leaves, which keep 4 links each, can bring a router to 45 links.
+// In a mesh this small only leaves, which keep 4 links each, can bring a router to 46 links.
 const ROUTER_COUNT = 3;
-const TARGET_LINK_COUNT = 45;
+const TARGET_LINK_COUNT = 46;
+const LINK_COUNT_TOLERANCE = 2;
 const MAX_PEER_COUNT = 120;
 const CHURN_INTERVAL_MS = 10_000;
 const CRASH_FRACTION = 0.3;
-const WARMUP_MS = 30_000;
+const WARMUP_MS = 60_000;
 const CLOCK_TICKS_PER_SECOND = 100;
 
 const { values: flags } = parseArgs({
@@ -86,7 +87,7 @@ function startNativePeer(index: number): ManagedProcess {
 }
 
 writeFileSync(join(directory, 'index.html'), '<!doctype html><link rel="icon" href="data:,">');
-const browser = await launchChromium(scope);
+const browser = await launchChromium(scope, { isNetworkInspected: false });
 const group = browser.process()?.pid ?? 0;
 const page = await createPage(browser);
 await page.goto((await serveDirectories(scope, { '/dist/': flags.dist, '/': directory })).url);
@@ -134,6 +135,16 @@ async function addMissingLeaves(): Promise<void> {
   }
 }
 
+/** Replaces a peer. It also adjusts the number of leaves, because the tab would otherwise drift to the limit of 64 links. */
+async function applyChurn(): Promise<void> {
+  const { linkCount } = await getStats();
+  linkCounts.push(linkCount);
+  if (flags.leaf) return;
+  for (let excess = linkCount - TARGET_LINK_COUNT; excess > LINK_COUNT_TOLERANCE && peers.length > ROUTER_COUNT; excess -= 2) peers.pop()?.sendSignal('SIGTERM');
+  if (linkCount < TARGET_LINK_COUNT - LINK_COUNT_TOLERANCE && peers.length < MAX_PEER_COUNT) peers.push(startNativePeer(peers.length));
+  replaceRandomPeer();
+}
+
 function replaceRandomPeer(): void {
   const index = Math.floor(Math.random() * peers.length);
   peers[index]?.sendSignal(Math.random() < CRASH_FRACTION ? 'SIGKILL' : 'SIGTERM');
@@ -141,18 +152,20 @@ function replaceRandomPeer(): void {
 }
 
 await addMissingLeaves();
-if (!flags.leaf) setInterval(replaceRandomPeer, CHURN_INTERVAL_MS);
+const linkCounts: number[] = [];
+const churnTimer = setInterval(() => void applyChurn(), CHURN_INTERVAL_MS);
 await sleep(WARMUP_MS);
 
 let previous = { ...(await getStats()), ...(await takeSample()) };
 console.log(['minute', 'links', 'updates', 'paid', 'main_ms_per_update', 'core_percent', 'added_mb', 'payload_kbps'].join('\t'));
 for (let minute = 1; minute <= Number(flags.minutes); minute++) {
-  await Promise.all([sleep(60_000), addMissingLeaves()]);
+  linkCounts.length = 0;
+  await sleep(60_000);
   const current = { ...(await getStats()), ...(await takeSample()) };
   const getChange = (name: 'seconds' | 'mainThreadSeconds' | 'cpuSeconds' | 'displayCount' | 'paidRequestCount' | 'sentBytes'): number => current[name] - previous[name];
   const row = [
     minute,
-    current.linkCount,
+    Math.round(linkCounts.reduce((sum, count) => sum + count) / linkCounts.length),
     getChange('displayCount'),
     getChange('paidRequestCount'),
     ((1000 * getChange('mainThreadSeconds')) / getChange('displayCount')).toFixed(2),
@@ -163,6 +176,7 @@ for (let minute = 1; minute <= Number(flags.minutes); minute++) {
   console.log(row.join('\t'));
   previous = current;
 }
+clearInterval(churnTimer);
 
 for (const name of ['index.js', 'react.js', 'worker.js', 'fetchmesh.wasm']) {
   console.log(`${name}: ${brotliCompressSync(readFileSync(join(flags.dist, name))).length} bytes with brotli`);
