@@ -9,8 +9,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
-// request is one provider request. The page performs it, because the application's
-// fetch function lives there, and checks new content before the peer may announce it.
+// request is one provider request. The Worker or the page sends it, and the
+// page checks new content before the peer may announce it.
 type request struct {
 	feed   *provider.Feed
 	stream *provider.Stream

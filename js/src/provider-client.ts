@@ -4,7 +4,7 @@ import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 const MAX_RESPONSE_BYTES = 2 << 20;
 const NEWLINE = 0x0a;
 
-/** The one path of this tab's requests to providers, so that the caps and the count cover every mode. */
+/** The one path of the page's requests to providers, so that the caps and the count cover every mode. */
 export class ProviderClient {
   requestCount = 0;
   /** The remote configuration's cap on the polling of public sources. */
@@ -25,10 +25,14 @@ export class ProviderClient {
     }
   }
 
-  send({ options }: FeedDefinition, { url, method, headers, body }: HttpRequest, signal: AbortSignal): Promise<Response> {
+  send({ options }: FeedDefinition, request: HttpRequest, signal: AbortSignal): Promise<Response> {
     this.requestCount++;
-    return (options.fetch ?? fetch)(url, { method, headers, body, cache: 'no-store', signal });
+    return (options.fetch ?? fetch)(request.url, buildRequestInit(request, signal));
   }
+}
+
+export function buildRequestInit({ method, headers, body }: HttpRequest, signal: AbortSignal): RequestInit {
+  return { method, headers, body, cache: 'no-store', signal };
 }
 
 /** Yields the body of `response` whole or, if `isSplit`, each of its lines that is not blank. */

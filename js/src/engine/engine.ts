@@ -8,7 +8,7 @@ import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
 import { ConnectionPool } from './connection-pool.ts';
 import type { CoreStats, CoreStatus, PageMessage, WorkerMessage } from './messages.ts';
-import { preconnect, RequestRunner, type RequestOwner } from './request-runner.ts';
+import { canWorkerFetch, preconnect, RequestRunner, type RequestOwner } from './request-runner.ts';
 
 /** The Worker sends a heartbeat every second. After this silence it is reported as unresponsive. */
 const UNRESPONSIVE_AFTER_MS = 3000;
@@ -182,7 +182,8 @@ export class Engine {
   }
 
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
-    this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: subscriber.getRestoredRecord() });
+    const workerBaseUrl = canWorkerFetch(subscriber.feed) ? document.baseURI : undefined;
+    this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: subscriber.getRestoredRecord(), workerBaseUrl });
     this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
 
@@ -301,10 +302,12 @@ export class Engine {
         return subscriber && preconnect(subscriber.feed);
       case 'fetch':
         return session.requests.start(message, subscriber);
+      case 'fetch_sent':
+        return session.requests.addSent(message.request, subscriber);
       case 'check_content':
         return session.requests.checkContent(message.request, message.content);
       case 'finish_fetch':
-        return session.requests.finish(message.request, message.message);
+        return session.requests.finish(message);
       case 'event': {
         const { kind: type, feedId, version } = message;
         const reference = subscriber && { key: subscriber.feed.key, parameters: subscriber.feed.parameters };

@@ -51,14 +51,15 @@ export type RequestReport =
 
 export type RequestCommand =
   | { type: 'fetch'; request: number; handle: number; httpRequest: HttpRequest; isStream: boolean }
+  | { type: 'fetch_sent'; request: number; handle: number }
   | { type: 'check_content'; request: number; content: Bytes }
-  | { type: 'finish_fetch'; request: number; message: string };
+  | { type: 'finish_fetch'; request: number; message: string; durationMs?: number };
 
 export type PageMessage =
   | LinkReport
   | RequestReport
   | { type: 'start'; wasmUrl: string; options: EngineOptions }
-  | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined }
+  | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined; workerBaseUrl?: string }
   | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }

@@ -1,7 +1,7 @@
-import { toError } from '../errors.ts';
-import { readBody, type ProviderClient } from '../provider-client.ts';
+import type { ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { RequestCommand, RequestReport } from './messages.ts';
+import { describeFailure, reportResponse } from './request-reports.ts';
 
 /** A browser closes an unused preconnected socket at about this age. */
 const PRECONNECT_LIFETIME_MS = 10_000;
@@ -13,12 +13,18 @@ export interface RequestOwner {
 
 interface OpenRequest {
   owner: RequestOwner;
-  abortController: AbortController;
+  /** Unset if the Worker has sent the request. */
+  abortController?: AbortController;
   /** Unset if the request was refused by the source's cap. */
   startedAt?: number;
 }
 
-/** Performs the requests that the core decides on. The core has the timeouts. */
+/** Reports whether the Worker may send a feed's requests. The application's `fetch` and the source's cap exist only in the page. */
+export function canWorkerFetch({ options }: FeedDefinition): boolean {
+  return options.fetch === undefined && options.maxRequestsPerMinute === undefined;
+}
+
+/** The page's side of the requests that the core decides on. The core has the timeouts. */
 export class RequestRunner {
   private readonly requests = new Map<number, OpenRequest>();
   private readonly client: ProviderClient;
@@ -34,6 +40,12 @@ export class RequestRunner {
     if (owner) this.run(command, owner).catch((error: unknown) => this.fail(command.request, error));
   }
 
+  /** Counts a request that the Worker has sent. */
+  addSent(request: number, owner: RequestOwner | undefined): void {
+    this.client.requestCount++;
+    if (owner) this.requests.set(request, { owner, startedAt: performance.now() });
+  }
+
   checkContent(request: number, content: Uint8Array): void {
     this.requests.get(request)?.owner.feed.decode(content).then(
       () => this.post({ type: 'content_accepted', request }),
@@ -41,37 +53,31 @@ export class RequestRunner {
     );
   }
 
-  finish(request: number, message: string): void {
+  /** `durationMs` is set if the Worker has sent the request. */
+  finish({ request, message, durationMs }: Extract<RequestCommand, { type: 'finish_fetch' }>): void {
     const open = this.requests.get(request);
     this.requests.delete(request);
-    open?.abortController.abort();
-    if (open?.startedAt !== undefined) open.owner.handleRequestFinished(performance.now() - open.startedAt, message ? new Error(message) : undefined);
+    open?.abortController?.abort();
+    if (open?.startedAt !== undefined) open.owner.handleRequestFinished(durationMs ?? performance.now() - open.startedAt, message ? new Error(message) : undefined);
   }
 
   close(): void {
-    for (const { abortController } of this.requests.values()) abortController.abort();
+    for (const { abortController } of this.requests.values()) abortController?.abort();
     this.requests.clear();
   }
 
   private async run({ request, httpRequest, isStream }: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner): Promise<void> {
-    const open: OpenRequest = { owner, abortController: new AbortController() };
+    const abortController = new AbortController();
+    const open: OpenRequest = { owner, abortController };
     this.requests.set(request, open);
     this.client.acquireOrThrow(owner.feed);
     open.startedAt = performance.now();
-    const response = await this.client.send(owner.feed, httpRequest, open.abortController.signal);
-    const { status } = response;
-    const lines: string[] = [];
-    response.headers.forEach((value, name) => lines.push(name, value));
-    const headers = lines.join('\n');
-    const isSplit = isStream && status === 200;
-    for await (const body of readBody(response, isSplit)) {
-      this.post(isSplit ? { type: 'stream_line', request, headers, line: body } : { type: 'response', request, status, headers, body });
-    }
-    if (isSplit) this.post({ type: 'stream_line', request, headers, line: new Uint8Array() });
+    const response = await this.client.send(owner.feed, httpRequest, abortController.signal);
+    await reportResponse(request, response, isStream, this.post);
   }
 
   private fail(request: number, error: unknown): void {
-    if (this.requests.has(request)) this.post({ type: 'request_failed', request, message: toError(error).message || 'request failed' });
+    if (this.requests.has(request)) this.post(describeFailure(request, error));
   }
 }
 

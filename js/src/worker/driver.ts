@@ -3,6 +3,7 @@ import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
 import { Links } from './links.ts';
 import { Outbox } from './outbox.ts';
+import { Requests } from './requests.ts';
 import { TrackerSockets } from './tracker-sockets.ts';
 import { WasmPeer } from './wasm-peer.ts';
 
@@ -24,6 +25,7 @@ export class Driver {
   private isThrottled = false;
   private readonly peer: WasmPeer;
   private readonly links: Links;
+  private readonly requests: Requests;
   private readonly trackers: TrackerSockets;
   private readonly options: EngineOptions;
   private readonly outbox: Outbox;
@@ -39,6 +41,7 @@ export class Driver {
       onCrash: (error) => outbox.post({ type: 'crashed', message: toError(error).message }),
     });
     this.links = new Links(this.peer, (command) => outbox.post(command));
+    this.requests = new Requests(outbox, (report) => this.handleMessage(report));
     this.trackers = new TrackerSockets(options.trackers, this.peer);
   }
 
@@ -56,10 +59,12 @@ export class Driver {
     if ('link' in message) return this.links.handleReport(message);
     switch (message.type) {
       case 'subscribe':
+        this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
         return peer.call('subscribe', [message.handle], message.document, message.parameters, message.restored ?? '');
       case 'set_storage_key':
         return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
+        this.requests.setBaseUrl(message.handle, undefined);
         this.outbox.setStorageKey(message.handle, undefined);
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
@@ -94,7 +99,7 @@ export class Driver {
   }
 
   private createImports(): WasmImports {
-    const { peer, links, trackers, outbox } = this;
+    const { peer, links, requests, trackers, outbox } = this;
     return {
       send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
       openLink: (link, ...offer) => links.open(link, peer.readText(...offer) || undefined),
@@ -129,10 +134,10 @@ export class Driver {
         const [method = '', url = '', headers = '', body] = [0, 2, 4, 6].map((index) => peer.readText(slices[index] ?? 0, slices[index + 1] ?? 0));
         const headerPairs = [...headers.matchAll(/(.+)\n(.*)/g)].map(([, name = '', value = '']): [string, string] => [name, value]);
         const httpRequest = { method, url, headers: headerPairs, body: body || undefined };
-        outbox.post({ type: 'fetch', request, handle, httpRequest, isStream: slices[8] !== 0 });
+        requests.start({ type: 'fetch', request, handle, httpRequest, isStream: slices[8] !== 0 });
       },
       checkContent: (request, ...content) => outbox.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
-      finishFetch: (request, ...message) => outbox.post({ type: 'finish_fetch', request, message: peer.readText(...message) }),
+      finishFetch: (request, ...message) => requests.finish(request, peer.readText(...message)),
 
       reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
         const [displayCount, sharedDisplayCount, sentBytes, receivedBytes] = counters;
@@ -145,7 +150,7 @@ export class Driver {
       },
       reportEvent: (address, size, handle, feed, version) => {
         const kind = peer.readText(address, size) as CoreEventKind;
-        const isFrequent = kind === 'held' || kind === 'saved';
+        const isFrequent = kind !== 'joined' && kind !== 'isolated';
         outbox[isFrequent ? 'postTelemetry' : 'post']({ type: 'event', kind, handle, feedId: formatId(feed), version: toUnsigned(version) });
       },
       reportError: (...message) => outbox.post({ type: 'error', message: peer.readText(...message) }),

@@ -1,0 +1,48 @@
+import type { RequestCommand, RequestReport } from '../engine/messages.ts';
+import { describeFailure, reportResponse } from '../engine/request-reports.ts';
+import { buildRequestInit } from '../provider-client.ts';
+import type { Outbox } from './outbox.ts';
+
+/**
+ * The Worker's side of the provider requests. The page's side is RequestRunner, which counts every request,
+ * checks its content, and sends those that the Worker must not send.
+ */
+export class Requests {
+  /** The page's base URL, by the handle of each subscription whose requests the Worker sends. */
+  private readonly baseUrls = new Map<number, string>();
+  private readonly sent = new Map<number, { abortController: AbortController; startedAt: number }>();
+  private readonly outbox: Outbox;
+  private readonly report: (report: RequestReport) => void;
+
+  constructor(outbox: Outbox, report: (report: RequestReport) => void) {
+    this.outbox = outbox;
+    this.report = report;
+  }
+
+  setBaseUrl(handle: number, baseUrl: string | undefined): void {
+    if (baseUrl === undefined) this.baseUrls.delete(handle);
+    else this.baseUrls.set(handle, baseUrl);
+  }
+
+  start(command: Extract<RequestCommand, { type: 'fetch' }>): void {
+    const { request, handle, httpRequest, isStream } = command;
+    const baseUrl = this.baseUrls.get(handle);
+    if (baseUrl === undefined) return this.outbox.post(command);
+    const abortController = new AbortController();
+    this.sent.set(request, { abortController, startedAt: performance.now() });
+    this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
+    const send = async (): Promise<void> => {
+      const response = await fetch(new URL(httpRequest.url, baseUrl), buildRequestInit(httpRequest, abortController.signal));
+      await reportResponse(request, response, isStream, this.report);
+    };
+    send().catch((error: unknown) => this.report(describeFailure(request, error)));
+  }
+
+  finish(request: number, message: string): void {
+    const sent = this.sent.get(request);
+    if (!sent) return this.outbox.post({ type: 'finish_fetch', request, message });
+    this.sent.delete(request);
+    sent.abortController.abort();
+    this.outbox.postTelemetry({ type: 'finish_fetch', request, message, durationMs: performance.now() - sent.startedAt });
+  }
+}
