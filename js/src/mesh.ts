@@ -54,13 +54,14 @@ class PageMesh implements Mesh {
   /** Undefined on a server. */
   private readonly rollout: RolloutController | undefined;
   private isSuspended = false;
-  private clockTimer: ReturnType<typeof setInterval> | undefined;
+  private clockTimer: ReturnType<typeof setTimeout> | undefined;
+  private lastClockCheck = { monotonicMs: performance.now(), wallMs: Date.now() };
 
   constructor(options: MeshOptions) {
     const emit = (event: MeshEvent): void => options.onEvent && callListener(options.onEvent, event);
     const reportError = (error: Error): void => emit({ type: 'error', error });
     const client = new ProviderClient();
-    const engine = new Engine(options, client, emit, () => this.updateFeeds());
+    const engine = new Engine(options, client, emit, () => this.updateFeeds(), () => this.checkClocks());
     this.context = { options, client, engine, emit, store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;
 
@@ -77,7 +78,7 @@ class PageMesh implements Mesh {
       },
       this.abortController.signal,
     );
-    this.watchClocks();
+    this.checkClocks();
     this.applyModes();
   }
 
@@ -165,7 +166,7 @@ class PageMesh implements Mesh {
     const error = new Error('the mesh is closed');
     this.abortController.abort(error);
     this.rollout?.close();
-    clearInterval(this.clockTimer);
+    clearTimeout(this.clockTimer);
     for (const { controller, removalTimer } of this.subscriptions.values()) {
       clearTimeout(removalTimer);
       // Listeners get a last state that is stale, because nothing will tell them when the lease ends.
@@ -230,18 +231,19 @@ class PageMesh implements Mesh {
     this.updateFeeds();
   }
 
-  /** Timers do not count the time asleep, so a step of the wall clock must make every feed check its lease. */
-  private watchClocks(): void {
-    let lastMonotonicMs = performance.now();
-    let lastWallMs = Date.now();
-    this.clockTimer = setInterval(() => {
-      const elapsedMs = performance.now() - lastMonotonicMs;
-      const wallElapsedMs = Date.now() - lastWallMs;
-      lastMonotonicMs += elapsedMs;
-      lastWallMs += wallElapsedMs;
-      if (wallElapsedMs - elapsedMs > CLOCK_CHECK_INTERVAL_MS / 10) this.updateFeeds();
-      // A long gap means that the page itself was paused, which says nothing about the Worker.
-      this.context.engine.checkHeartbeat(Math.min(elapsedMs, 1000));
-    }, CLOCK_CHECK_INTERVAL_MS);
+  /**
+   * Timers do not count the time asleep, so a step of the wall clock must make every feed check its lease.
+   * Each batch of the Worker's messages also runs this check and postpones the timer, which saves a task.
+   */
+  private checkClocks(): void {
+    if (this.abortController.signal.aborted) return;
+    clearTimeout(this.clockTimer);
+    this.clockTimer = setTimeout(() => this.checkClocks(), CLOCK_CHECK_INTERVAL_MS);
+    const previous = this.lastClockCheck;
+    this.lastClockCheck = { monotonicMs: performance.now(), wallMs: Date.now() };
+    const elapsedMs = this.lastClockCheck.monotonicMs - previous.monotonicMs;
+    if (this.lastClockCheck.wallMs - previous.wallMs - elapsedMs > CLOCK_CHECK_INTERVAL_MS / 10) this.updateFeeds();
+    // A long gap means that the page itself was paused, which says nothing about the Worker.
+    this.context.engine.checkHeartbeat(Math.min(elapsedMs, 1000));
   }
 }

@@ -108,6 +108,24 @@ test('invalid content that this tab fetched is not passed to the core', async ()
   expect(worker.received.at(-1)).toEqual({ type: 'request_failed', request: 1, message: 'validate rejected the content' });
 });
 
+test('the Worker sends requests only for a source without a fetch function or a cap', async () => {
+  const mesh = openMesh();
+  for (const options of [{ key: 'plain' }, { key: 'custom', fetch }, { key: 'capped', maxRequestsPerMinute: 10 }]) await watchFeed(mesh, declarePrices(options));
+  expect(getWorker().findMessages('subscribe').map(({ workerBaseUrl }) => workerBaseUrl)).toEqual([document.baseURI, undefined, undefined]);
+});
+
+test('a request that the Worker sent is counted, checked and reported', async () => {
+  const mesh = openMesh();
+  await watchFeed(mesh, declarePrices({ validate: (price) => price > 0 }));
+  const worker = getWorker();
+  worker.send({ type: 'fetch_sent', request: 1, handle: worker.getHandle() }, { type: 'check_content', request: 1, content: new TextEncoder().encode('-1') });
+  await runTasks();
+  expect(worker.received.at(-1)).toEqual({ type: 'request_failed', request: 1, message: 'validate rejected the content' });
+  worker.send({ type: 'finish_fetch', request: 1, message: 'validate rejected the content', durationMs: 42 });
+  expect(events.at(-1)).toMatchObject({ type: 'request', mode: 'mesh', durationMs: 42, error: new Error('validate rejected the content') });
+  expect([mesh.getStats().paidRequestCount, server.requestTimes]).toEqual([1, []]);
+});
+
 test('polling slower than the freshness bound shows stale between polls', async () => {
   const feed = declarePrices({ timing: { mode: 'declared', periodMs: 2000 }, pollIntervalMs: 8000 });
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);

@@ -83,12 +83,15 @@ export class Engine {
   private readonly client: ProviderClient;
   private readonly emit: (event: MeshEvent) => void;
   private readonly onStateChange: () => void;
+  /** Called after each batch of the Worker's messages. */
+  private readonly onBatch: () => void;
 
-  constructor(options: MeshOptions, client: ProviderClient, emit: (event: MeshEvent) => void, onStateChange: () => void) {
+  constructor(options: MeshOptions, client: ProviderClient, emit: (event: MeshEvent) => void, onStateChange: () => void, onBatch: () => void) {
     this.options = options;
     this.client = client;
     this.emit = emit;
     this.onStateChange = onStateChange;
+    this.onBatch = onBatch;
   }
 
   getState(): MeshStats['engine'] {
@@ -216,6 +219,7 @@ export class Engine {
         if ('link' in message) session.connections.handleCommand(message);
         else if (this.session === session) this.handleMessage(session, message);
       }
+      this.onBatch();
     };
     worker.onerror = (event) => {
       event.preventDefault();
