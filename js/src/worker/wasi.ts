@@ -2,21 +2,29 @@ const ERRNO_BADF = 8;
 const ERRNO_NOSYS = 52;
 const SUBSCRIPTION_BYTES = 48;
 const EVENT_BYTES = 32;
+/** The module's only environment variable. Its memory never shrinks, so the heap's peak is what it costs. */
+const ENVIRONMENT = 'GOGC=25\0';
 
 /**
  * Returns the part of WASI preview 1 that the Go runtime needs in a program with no files: clocks,
- * randomness and the text of a panic. Any other function fails with ENOSYS.
+ * the environment, randomness and the text of a panic. Any other function fails with ENOSYS.
  */
 export function createWasiImports(getMemory: () => ArrayBuffer): WebAssembly.ModuleImports {
   let output = '';
   const getView = (): DataView => new DataView(getMemory());
-  const reportEmptyList = (countAddress: number, sizeAddress: number): number => {
-    for (const address of [countAddress, sizeAddress]) getView().setUint32(address, 0, true);
+  const reportListSize = (count: number, size: number) => (countAddress: number, sizeAddress: number): number => {
+    getView().setUint32(countAddress, count, true);
+    getView().setUint32(sizeAddress, size, true);
     return 0;
   };
   const implemented: WebAssembly.ModuleImports = {
-    args_sizes_get: reportEmptyList,
-    environ_sizes_get: reportEmptyList,
+    args_sizes_get: reportListSize(0, 0),
+    environ_sizes_get: reportListSize(1, ENVIRONMENT.length),
+    environ_get(listAddress: number, textAddress: number): number {
+      getView().setUint32(listAddress, textAddress, true);
+      new TextEncoder().encodeInto(ENVIRONMENT, new Uint8Array(getMemory(), textAddress, ENVIRONMENT.length));
+      return 0;
+    },
     sched_yield: () => 0,
     fd_prestat_get: () => ERRNO_BADF,
     clock_time_get(clock: number, _precision: bigint, address: number): number {
