@@ -13,6 +13,12 @@ const CONSTRUCTOR_RETRY_DELAY_MS = 5000;
 // limiter belongs to the page, like that limit, and still admits all links of a joining tab at once.
 const creationLimiter = /* @__PURE__ */ new RateLimiter(80, 10_000);
 
+// A closed connection keeps about 150 KB of native memory until garbage collection, which Chromium does not schedule
+// for that memory: a page that allocates little holds 100 of them. A buffer with the same lifetime is counted, and costs
+// no physical memory while it is not written, if it is large enough to be mapped by itself. See journal/browser-driver.md.
+const MEMORY_PRESSURE_BYTES = 1 << 20;
+const memoryPressure = /* @__PURE__ */ new WeakMap<RTCPeerConnection, ArrayBuffer>();
+
 interface Connection {
   readonly abortController: AbortController;
   peerConnection?: RTCPeerConnection;
@@ -116,7 +122,9 @@ export class ConnectionPool {
     this.connections.delete(link);
     // Aborting removes every listener, so that the connection can be garbage collected.
     connection?.abortController.abort();
-    connection?.peerConnection?.close();
+    if (!connection?.peerConnection) return;
+    connection.peerConnection.close();
+    memoryPressure.set(connection.peerConnection, new ArrayBuffer(MEMORY_PRESSURE_BYTES));
   }
 }
 
