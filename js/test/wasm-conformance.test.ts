@@ -61,8 +61,7 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
 test('the Worker sends a request relative to the page, and aborts it on unsubscribe', { timeout: 30_000 }, async () => {
   const fetch = vi.fn<(url: URL, init: RequestInit) => Promise<Response>>(() => new Promise(() => undefined));
   vi.stubGlobal('fetch', fetch);
-  // This peer is isolated, and pays only for a source with a cap.
-  const { document } = getDefinition(httpSource({ key: 'sent by the Worker', scope: 'public', trust: 'trustPeers', url: '/prices', maxRequestsPerMinute: 60 }));
+  const { document } = getDefinition(declareHttp({ url: '/prices' }));
   const handle = nextHandle++;
   driver.handleMessage({ type: 'subscribe', handle, document, parameters: '{}', restored: undefined, workerBaseUrl: 'https://shop.test/cart' });
   const [url, { signal }] = await vi.waitUntil(() => fetch.mock.lastCall, { timeout: 20_000, interval: 2 });
