@@ -95,10 +95,11 @@ const session = await page.createCDPSession();
 // Thread time does not count the time for which other processes hold the cores.
 await session.send('Performance.enable', { timeDomain: 'threadTicks' });
 
-async function takeSample(): Promise<{ seconds: number; mainThreadSeconds: number; cpuSeconds: number; megabytes: number }> {
+async function takeSample(): Promise<{ seconds: number; mainThreadSeconds: number; connectionCount: number; cpuSeconds: number; megabytes: number }> {
   const { metrics } = await session.send('Performance.getMetrics');
-  const mainThreadSeconds = metrics.find(({ name }) => name === 'TaskDuration')?.value ?? NaN;
-  return { seconds: performance.now() / 1000, mainThreadSeconds, ...readProcessGroup(group) };
+  const getMetric = (expected: string): number => metrics.find(({ name }) => name === expected)?.value ?? NaN;
+  // The connections include closed ones that await garbage collection.
+  return { seconds: performance.now() / 1000, mainThreadSeconds: getMetric('TaskDuration'), connectionCount: getMetric('RTCPeerConnections'), ...readProcessGroup(group) };
 }
 
 const peers = Array.from({ length: ROUTER_COUNT }, (_, index) => startNativePeer(index));
@@ -157,7 +158,7 @@ const churnTimer = setInterval(() => void applyChurn(), CHURN_INTERVAL_MS);
 await sleep(WARMUP_MS);
 
 let previous = { ...(await getStats()), ...(await takeSample()) };
-console.log(['minute', 'links', 'updates', 'paid', 'main_ms_per_update', 'core_percent', 'added_mb', 'payload_kbps'].join('\t'));
+console.log(['minute', 'links', 'connections', 'updates', 'paid', 'main_ms_per_update', 'core_percent', 'added_mb', 'payload_kbps'].join('\t'));
 for (let minute = 1; minute <= Number(flags.minutes); minute++) {
   linkCounts.length = 0;
   await sleep(60_000);
@@ -166,6 +167,7 @@ for (let minute = 1; minute <= Number(flags.minutes); minute++) {
   const row = [
     minute,
     Math.round(linkCounts.reduce((sum, count) => sum + count) / linkCounts.length),
+    current.connectionCount,
     getChange('displayCount'),
     getChange('paidRequestCount'),
     ((1000 * getChange('mainThreadSeconds')) / getChange('displayCount')).toFixed(2),
