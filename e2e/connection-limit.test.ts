@@ -42,8 +42,10 @@ async function cycleConnections(connectionCount: number): Promise<void> {
     await new Promise<void>((resolve) => {
       const mesh = probe.createMesh({
         ...probe.config.options,
-        onEvent({ type }) {
-          if (type !== 'joined') return;
+        onEvent(event) {
+          // The last of these meshes can outlive the first subtest, and is then one of those that the constructor refuses.
+          if (event.type === 'error') probe.events.push({ time: Date.now(), type: event.type, message: event.error.message });
+          if (event.type !== 'joined') return;
           connectionLog.joinCount++;
           mesh.close();
           resolve();
