@@ -203,9 +203,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	relay := n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool {
-		return tab.peer.id == n.listRoots(id)[0].peer.feeds.get(id).children[0].link.peer
-	})]
+	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).children[0].link.peer)
 	relay.peer.SetFaults(Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})
@@ -314,5 +312,48 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 		if ab == nil || ba == nil || a.remotes[ab.id] != (testEnd{b, ba.id}) || countLinks(a, b) != 1 || countLinks(b, a) != 1 {
 			t.Fatalf("offset %d: the peers do not share exactly one link", offset)
 		}
+	}
+}
+
+func TestReplayingMemberIsDismissed(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	root := n.listRoots(id)[0]
+	f := root.peer.feeds.get(id)
+	replayed := f.record.Encoded
+	n.run(4 * time.Second)
+	members := slices.DeleteFunc(slices.Clone(f.root.members), func(m member) bool { return m.peer == root.peer.id })
+	attacker := n.findTab(members[0].peer)
+	attacker.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
+	for ; f.holding.schedule.lagCount == 0; n.run(10 * time.Millisecond) {
+		if f.root.findMember(attacker.peer.id) < 0 {
+			t.Fatal("the member left the shortlist before its replay")
+		}
+	}
+	// It may volunteer again later, like any watcher.
+	if f.root.findMember(attacker.peer.id) >= 0 {
+		t.Error("the member is still on the shortlist after its replay")
+	}
+	n.run(10 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestAbandonedFragmentsAreFreed(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	n.loss = 0
+	sender, receiver := n.tabs[0].peer, n.tabs[1].peer
+	n.tabs[0].call(func(now Time) {
+		sender.beginCall(now)
+		transfer := bulkTransfer{message: message{kind: msgUpdate, record: make([]byte, 2*fragmentBytes)}}
+		sender.sendReliable(sender.links.all[0], transfer.buildFragment(2))
+		sender.finishCall()
+	})
+	if n.run(time.Second); receiver.transport.assemblyBytes != fragmentBytes {
+		t.Fatalf("got %d buffered bytes, expected one fragment", receiver.transport.assemblyBytes)
+	}
+	if n.run(bulkTimeout + tickInterval); receiver.transport.assemblyBytes != 0 {
+		t.Errorf("got %d buffered bytes after the timeout, expected 0", receiver.transport.assemblyBytes)
 	}
 }

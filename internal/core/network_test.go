@@ -157,10 +157,13 @@ func (n *testNetwork) getVersion(descriptor *Descriptor) uint64 {
 }
 
 func (n *testNetwork) buildResponse(descriptor *Descriptor) FetchResult {
-	version := n.getVersion(descriptor)
+	return n.signResponse(descriptor, n.getVersion(descriptor), n.now.Truncate(descriptor.Contract.Period))
+}
+
+func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publishedAt Time) FetchResult {
 	result := FetchResult{
 		Version: version, Content: fmt.Appendf(nil, "%s %0*d", descriptor.Name, n.contentBytes, version),
-		PublishedAt: testEpoch + int64(version-1)*descriptor.Contract.Period.Milliseconds(), AsOf: testEpoch + n.now.Milliseconds(),
+		PublishedAt: testEpoch + publishedAt.Milliseconds(), AsOf: testEpoch + n.now.Milliseconds(),
 	}
 	statement := AppendStatement(nil, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
 	result.Signature = ed25519.Sign(testProviderKey, statement)
