@@ -32,7 +32,28 @@ before printing the state of the affected routers, which showed both causes in o
 A cold start at full size still bought one version 17 times, between 20 and 40 s. Asking the tracker for a second count before paying, added for another reason, then kept the founder from paying
 at all for over 45 s. Now a mesh pays from 1,500 routers, and a root in a rush repeats its lookup every 2.5 s and waits while it is dialing a closer router: at most 5 requests per version in the first 65 s.
 
+## From a doubling time of 4.5 s to 3 s
+
+At 4.5 s, 500,000 tabs were still joining when the warmup ended: 5.1% stale, and one version bought 60 times. We had concluded that only a parallel construction among the
+waiting tabs could be faster. That was wrong; four local changes were enough. Routers at 40 s, when 40,000 tabs arrive within 31 s:
+
+| step | routers | what we saw |
+| --- | --- | --- |
+| open dials: one message finds a router and offers it a link | not run at this size | at 60,000 tabs, doubling in about 4 s. Joins still took 4 to 7 s, and the oldest 2% of routers were congested |
+| descriptions of 150 B, not 374 B | 10,419 | congestion fell to 1% of routers, and joins were no faster, so bandwidth was not the limit that we took it for |
+| any router with room accepts after three hops | 12,280 | |
+| a newcomer raises its estimate from its own lookup, and keeps rejecting implausible answers | 18,184 | see below |
+| an offer or answer whose path has closed is routed by key | about 23,500, of 60,000 | 12% of them had been dropped, each costing a timeout of 4 s |
+
+The large step came from printing the routers that lacked a bucket. Many had been promoted with their "nearest" routers in bucket 0 to 4, of 10. Their lookup had ended at a gap, and the test for that
+uses the size estimate. Averaging follows growth so slowly that we compute a lag of about 20 times. Each such router was a new gap. The estimate is still 6 to 10 times low in a rush, and recovers in 20 s.
+
+With all five, a mesh grows from 150 routers to 60,000 in 28 s, against 48 s from 110, and 8 s later 2% of routers still lack a bucket. Admitting six newcomers at a time was faster still (59,907
+routers against 33,466, of 150,000), but 97% of them lacked a bucket and 268 feeds had two confirmed roots, against 72. Staying frugal three times as long, and advertising fullness later, changed nothing.
+
+The model had charged 374 B for a description, which is the limit of our format and not its size. Addresses are now packed, and a test holds a dual-stack Chromium offer to the model's 150 B.
+
 ## What is left
 
-Growth is exponential with a doubling time of about 4.5 s, so 150,000 tabs need about 80 s from one founder and 500,000 need more than the 90 s of warmup.
-A cold start therefore keeps its promises but leaves tabs loading for tens of seconds. Doing better needs the waiting tabs to build the overlay among themselves, in parallel.
+Growth is still exponential, so a cold start keeps its promises but leaves tabs loading for tens of seconds. If 80% of tabs pause for 20 s, they all rejoin through the tracker, and
+a `Get` took up to 15 s (6 probes of 2,500 tabs).

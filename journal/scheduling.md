@@ -32,6 +32,14 @@ spent the budget. With those fixed it spends 1.42 and is 8.3% stale.
 
 The default is 1.43 and not 1.5 because roots cannot count the requests of fetchers that crash.
 
+## Spending where the watchers are
+
+A request costs the same for every feed, but freshness is counted per watcher. With Zipf popularity, the 12% of feeds above the mean have three quarters of the watchers. Gossip now carries a fourth sum,
+the watchers of each update, and those feeds poll at 0.72 times the gap. They are charged the nominal gap, so the formula above still holds and the other feeds pay for it.
+
+We found this through a miss: `peak.yaml` at full size was 99.880% on time against a target of 99.9%, nearly all from blind feeds (98.8%). The timeline showed single intervals at 99.0 to 99.7%, the size of one popular
+feed. We took those for roots that lengthened their gap after a few failed links, but did not confirm it. POPULAR
+
 ## Learned periods
 
 Two equal intervals in a row were first taken as a period. One irregular feed in 40 shows that by chance, and the mistimed request and its retry, on both sides of a partition, bought
@@ -40,5 +48,5 @@ one version 10 times. It now takes three.
 ## Feeds that stop
 
 Eight requests must cover 10 minutes, so the delays grow: 0.35, 4, 25, 75, 100, 200 and 200 s. Three things that looked like a stopped feed each silenced a healthy one for up to 240 s: seven
-simultaneous winners of an open election, delayed reports of an older version, and a replaying fetcher. The first two are now recognized. Five replays in a row still back a feed off. The opposite error: a
+simultaneous winners of an open election, delayed reports of an older version, and a replaying fetcher. The first two are now recognized. For the third, the root dismisses a member that reports an obsolete record, which took `misbehave.yaml` at 5,000 tabs from 99.72-99.82% on time to 99.81-99.88% (6 seeds), and its longest wait from 105-113 s to 59-79 s. The opposite error: a
 provider whose hint kept moving while the version did not was asked 25 times, so hints are ignored after three responses. A new root that had the version but not its count started again at one; it now infers the count from how late the version is.
