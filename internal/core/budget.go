@@ -19,6 +19,10 @@ const (
 	// A feed with popularRatio times the mean number of watchers polls at popularGapFactor times the gap.
 	popularRatio     = 1.0
 	popularGapFactor = 0.72
+	// In a large mesh one peer's share of the totals is less than an update, and so noisy.
+	// The gap's relative change per request is limited in proportion to that share.
+	gapStepPerUpdate = 0.2
+	minGapStep       = 0.04
 )
 
 // totals counts a provider's recent requests and updates.
@@ -101,14 +105,17 @@ func (p *Peer) computePollGap(f *feed) time.Duration {
 	if b == nil {
 		return defaultPollGap
 	}
-	gap := defaultPollGap.Seconds()
-	if b.polledSeconds > 0 && b.updates > 0 {
-		gap = b.polledSeconds / max(p.options.Config.RequestBudget*b.updates-b.timedRequests, 0)
+	factor := b.getGapFactor(f)
+	gap := float64(defaultPollGap) * factor
+	if previous := float64(f.holding.schedule.pollGap); previous != 0 && b.polledSeconds > 0 && b.updates > 0 {
+		gap = float64(time.Second) * factor * b.polledSeconds / max(p.options.Config.RequestBudget*b.updates-b.timedRequests, 0)
+		step := 1 + max(minGapStep, gapStepPerUpdate*b.updates)
+		gap = min(max(gap, previous/step), previous*step)
 	}
 	if p.now < p.table.splitUntil || p.isFrugal() {
-		gap = max(gap, splitPollGap.Seconds())
+		gap = max(gap, float64(splitPollGap)*factor)
 	}
-	return max(freshPollGap, time.Duration(min(gap*b.getGapFactor(f), maxPollGap.Seconds())*float64(time.Second)))
+	return min(max(time.Duration(gap), freshPollGap), maxPollGap)
 }
 
 func (p *Peer) encodeBudgets(w *writer) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -16,11 +17,13 @@ const (
 	// maxLargeShortcutRatio applies to content of several packets.
 	maxLargeShortcutRatio = 8
 	minShortcutDepth      = 2
+	// bitsPerHop is the binary logarithm of a typical number of children.
+	bitsPerHop = 2
 	// shortcutDelay is the age of a router or a parent from which it is worth a link.
 	shortcutDelay         = 4 * time.Second
 	shortcutRetryInterval = 90 * time.Second
 	// A tree of minShortcutDepth gets a link while reserveShortcutDial are free; each hop more lowers that by reservePerHop.
-	reserveShortcutDial   = 25
+	reserveShortcutDial   = 30
 	reservePerHop         = 3
 	reserveShortcutAnswer = 10
 )
@@ -38,6 +41,11 @@ func (q shortcutQuery) encode() []byte {
 	return w.bytes
 }
 
+// estimateLeafDepth returns the depth of the watchers that this peer serves.
+func (f *feed) estimateLeafDepth() uint8 {
+	return f.depth + uint8(bits.Len32(f.sumWeights())/bitsPerHop)
+}
+
 // seekShortcut asks for an ancestor in the deepest tree in which this router is more than a relay.
 func (p *Peer) seekShortcut() {
 	if p.role != roleRouter || p.isFrugal() || p.isCongested() || p.now-p.table.promotedAt < shortcutDelay ||
@@ -52,8 +60,8 @@ func (p *Peer) seekShortcut() {
 	var deepest *feed
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
-		if f.depth >= minDepth && f.parent != nil && p.now >= f.shortcutAt && p.now-f.parentSince > shortcutDelay && (f.isWatched || len(f.children) > 1) &&
-			(deepest == nil || f.depth > deepest.depth) {
+		if f.depth >= minShortcutDepth && f.estimateLeafDepth() >= minDepth && f.parent != nil && p.now >= f.shortcutAt && p.now-f.parentSince > shortcutDelay && (f.isWatched || len(f.children) > 1) &&
+			(deepest == nil || f.estimateLeafDepth() > deepest.estimateLeafDepth()) {
 			deepest = f
 		}
 	}
