@@ -36,3 +36,9 @@ The reduced case is 100 tabs with an 88 / 12 partition of 45 s, on 40 seeds.
 
 Letting an isolated tab make ten attempts, not three, before it backs off changed nothing on 20 seeds of a similar case.
 Keeping unresponsive links for 25 s would let a short partition heal without the tracker. It was not tried.
+
+After open dials and shortcuts, seeds 1 to 102 ran again.
+
+- Seeds 2 and 3 failed on a limit of 4% per request that we had just put on the poll gap: after a provider outage it took minutes to come down from 8 s. The limit now applies only where a peer's share of the totals is small.
+- Seeds 16, 42 and 100 were the checker's error. A probe began under 200 ms before a partition of 25 to 29 s, with all holders on the other side. The checker compared sides only at the probe's start and end; it now does so at every change.
+- **Seed 30 still fails.** A phone's five routers are all on the other side of a partition, the tracker is down for 23 s, and the phone's backoff adds 9 s. It shows stale and says why, but its pending `Get` counts as a violation.

@@ -204,7 +204,11 @@ func (o *Observer) findProbeConditions(now int64, proberTab int, p probe) *Probe
 			continue
 		}
 		holder := o.durability.getLife(tab)
-		if holder.isRunning(span) && holder.getSide(span.from) == prober.getSide(span.from) && holder.getSide(span.until) == prober.getSide(span.until) {
+		// Sides change only at partitionTimes, and a partition may start and end within the span.
+		isApart := func(at int64) bool {
+			return at >= span.from && at <= span.until && holder.getSide(at) != prober.getSide(at)
+		}
+		if holder.isRunning(span) && !isApart(span.from) && !isApart(span.until) && !slices.ContainsFunc(o.durability.partitionTimes, isApart) {
 			conditions.HasLiveHolder = true
 		}
 	}
