@@ -13,7 +13,10 @@ import (
 const (
 	productionNamespace = "production"
 	stagingNamespace    = "staging"
+	loneNamespace       = "lone"
 	privateKey          = "private"
+	reorgKey            = "reorg"
+	versionlessKey      = "versionless"
 	feedsPerSource      = 5
 	jitterMs            = 50
 	minIntervalMs       = 2000
@@ -35,6 +38,9 @@ var publicSources = []source{
 	{"signed-none", true, "none", 0}, {"unsigned-none", false, "none", 0},
 }
 
+// orderingSources have versions that do not count their publications. See feed.getProviderVersion.
+var orderingSources = []source{{reorgKey, false, "declared", 3000}, {versionlessKey, false, "declared", 4000}}
+
 var privateSource = source{privateKey, false, "declared", 4000}
 
 // buildDocument returns the source document of docs/sources.md. Its URL names the client, for the provider's record.
@@ -52,7 +58,14 @@ func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[s
 		if s.mode == "hint" {
 			response["nextAt"] = "next_at"
 		}
+		if s.key == versionlessKey {
+			delete(response, "version")
+			delete(response, "publishedAt")
+		}
 		document["trust"], document["response"] = "trustPeers", response
+	}
+	if s.key == reorgKey {
+		document["hasReorgs"] = true
 	}
 	if s.key == privateKey {
 		document["scope"] = "private"
@@ -78,6 +91,21 @@ func getNamespace(path string) string {
 }
 
 func isPrivate(path string) bool { return strings.Contains(path, "/"+privateKey+"/") }
+
+func isVersionless(path string) bool { return strings.Contains(path, "/"+versionlessKey+"/") }
+
+func isOrderingFeed(path string) bool {
+	return isVersionless(path) || strings.Contains(path, "/"+reorgKey+"/")
+}
+
+// getProviderVersion returns the version field of the publication with the given number.
+// Every fourth publication of a reorg feed repeats the previous version with other content.
+func (f *feed) getProviderVersion(number uint64) uint64 {
+	if f.key == reorgKey {
+		return number - number/4
+	}
+	return number
+}
 
 func (f *feed) getPath() string { return formatFeedPath(f.namespace, f.key, f.name) }
 
@@ -113,11 +141,14 @@ func drawFeed(random *rand.Rand, namespace string, s source, index int) *feed {
 // catalog holds the feeds of a run. production is in order of popularity.
 type catalog struct {
 	production, staging []*feed
-	private             *feed
-	byPath              map[string]*feed
+	// ordering has the production feeds of orderingSources, and lone those of the only client of loneNamespace.
+	ordering, lone []*feed
+	private        *feed
+	byPath         map[string]*feed
 }
 
-func drawCatalog(random *rand.Rand) *catalog {
+// drawCatalog draws ordering and lone from extraRandom, so that they do not affect the other draws of a seed.
+func drawCatalog(random, extraRandom *rand.Rand) *catalog {
 	c := &catalog{byPath: map[string]*feed{}}
 	addFeed := func(namespace string, s source, index int) *feed {
 		f := drawFeed(random, namespace, s, index)
@@ -134,5 +165,12 @@ func drawCatalog(random *rand.Rand) *catalog {
 		c.staging = append(c.staging, addFeed(stagingNamespace, s, 0))
 	}
 	c.private = addFeed(productionNamespace, privateSource, 0)
+	random = extraRandom
+	for _, s := range orderingSources {
+		c.ordering = append(c.ordering, addFeed(productionNamespace, s, 0), addFeed(productionNamespace, s, 1))
+	}
+	for _, s := range publicSources[3:7] {
+		c.lone = append(c.lone, addFeed(loneNamespace, s, 0))
+	}
 	return c
 }

@@ -30,11 +30,11 @@ var checks = []struct {
 	name string
 	run  func(*history, *result)
 }{
-	{"content", checkContent}, {"version_order", checkVersionOrder}, {"restore", checkRestore},
-	{"saved", checkSaved}, {"retrieval", checkRetrieval},
+	{"content", checkContent}, {"version_order", checkVersionOrder}, {"version_rule", checkVersionRule}, {"restore", checkRestore},
+	{"saved", checkSaved}, {"holder_kind", checkHolderKind}, {"retrieval", checkRetrieval},
 	{"stale_mark", checkStaleMark}, {"lease", checkLease}, {"stale_reason", checkStaleReason}, {"recovery", checkRecovery},
 	{"cost_per_update", checkCostPerUpdate}, {"cost_per_version", checkCostPerVersion}, {"request_owner", checkRequestOwner},
-	{"scope", checkScope}, {"no_exit", checkNoExit},
+	{"retry_after", checkRetryAfter}, {"unreachable", checkUnreachable}, {"declaration", checkDeclaration}, {"scope", checkScope}, {"no_exit", checkNoExit},
 }
 
 // checkRecord runs every check. A check that finds no case to test fails, so an empty record does not pass.

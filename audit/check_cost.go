@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -51,5 +52,51 @@ func checkRequestOwner(h *history, r *result) {
 	for _, e := range h.byEvent["request"] {
 		c := h.clients[e.Client]
 		r.checkCondition(c != nil && slices.Contains(c.start.Feeds, e.Feed) && (!c.start.IsReceiveOnly || isPrivate(e.Feed)), "the client must not send %v", e)
+	}
+}
+
+// checkRetryAfter requires that a 429 stops all requests for a public feed, and that client's for a private one, for retryAfterMs.
+// A request within eventDelayMs of it may already have been sent.
+func checkRetryAfter(h *history, r *result) {
+	requests := h.byEvent["request"]
+	for index, throttled := range requests {
+		if throttled.Status != "429" {
+			continue
+		}
+		early := slices.DeleteFunc(slices.Clone(requests[index+1:]), func(e entry) bool {
+			delay := e.Time - throttled.Time
+			return e.Feed != throttled.Feed || isPrivate(e.Feed) && e.Client != throttled.Client || delay <= eventDelayMs || delay >= retryAfterMs
+		})
+		r.checkCondition(len(early) == 0, "%v is followed by %v", throttled, early)
+	}
+}
+
+// checkUnreachable covers the clients that start while the tracker is down, and run for freshnessMs before it restarts.
+// Until then they must not pay for a public feed, and must end with the reason tracker_unreachable for each.
+func checkUnreachable(h *history, r *result) {
+	stopTime := math.Inf(1)
+	for _, fault := range h.byEvent["fault"] {
+		if fault.Reason == faultTrackerStop {
+			stopTime = fault.Time
+		}
+		if fault.Reason != faultTrackerRestart {
+			continue
+		}
+		for _, start := range h.byEvent["start"] {
+			c := h.clients[start.Client]
+			if start.Time < stopTime || start.Time+freshnessMs > fault.Time || !c.isRunning(start.Time, start.Time+freshnessMs) {
+				continue
+			}
+			for _, feed := range slices.DeleteFunc(slices.Clone(start.Feeds), isPrivate) {
+				hasPaid := slices.ContainsFunc(h.byEvent["request"], func(e entry) bool { return e.Client == start.Client && e.Feed == feed && e.Time < fault.Time })
+				var last entry
+				for _, e := range c.states[feed] {
+					if e.Time < fault.Time {
+						last = e
+					}
+				}
+				r.checkCondition(!hasPaid && last.Reason == "tracker_unreachable", "client %d, %s: paid %t, last state %v", start.Client, feed, hasPaid, last)
+			}
+		}
 	}
 }

@@ -45,6 +45,12 @@ func checkSaved(h *history, r *result) {
 		undecidedCount, lostCount, formatPercentiles(slices.Collect(maps.Values(repairTimes))))
 }
 
+func checkHolderKind(h *history, r *result) {
+	for _, e := range h.byEvent["held"] {
+		r.checkCondition(!h.clients[e.Client].start.IsReceiveOnly, "a receive-only client is a holder: %v", e)
+	}
+}
+
 // checkRetrieval requires that Get returns the version within retrievalMs if the caller and one holder ran for that long.
 // A caller that had not joined is excused only by an outage of the tracker, because IsJoined is the product's own claim.
 func checkRetrieval(h *history, r *result) {

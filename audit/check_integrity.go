@@ -1,6 +1,9 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // restoreMs is the audit's reading of "shows at once" after a restart, and includes the start of the process.
 const restoreMs = 2000
@@ -25,6 +28,34 @@ func checkVersionOrder(h *history, r *result) {
 		if e.Version >= max(1, highest[key].Version) {
 			highest[key] = e
 		}
+	}
+}
+
+// checkVersionRule requires that a reorg feed shows the provider's version, that a versionless feed shows a time between
+// publication and display, and that neither number decreases. checkVersionOrder covers the order of their contents.
+func checkVersionRule(h *history, r *result) {
+	highest := map[[2]string]uint64{}
+	for _, e := range h.byEvent["state"] {
+		published, exists := h.publications[versionKey{e.Feed, e.Version}]
+		if !exists || !isOrderingFeed(e.Feed) {
+			continue
+		}
+		difference := float64(e.ProviderVersion) - float64(published.ProviderVersion)
+		isValid := difference == 0
+		if isVersionless(e.Feed) {
+			// A request that was sent just before the publication may return it.
+			isValid = -eventDelayMs <= difference && difference <= e.Time-published.Time+eventDelayMs
+		}
+		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
+		r.checkCondition(isValid && e.ProviderVersion >= highest[key], "%v shows %v after version %d", e, published, highest[key])
+		highest[key] = max(highest[key], e.ProviderVersion)
+	}
+}
+
+// checkDeclaration requires that a source without scope or trust is refused as bad input, with a message that names the key.
+func checkDeclaration(h *history, r *result) {
+	for _, e := range h.byEvent["incomplete_start"] {
+		r.checkCondition(e.Status == "2" && strings.Contains(e.Reason, e.MissingKey), "expected exit code 2 and the key's name: %v", e)
 	}
 }
 

@@ -8,17 +8,20 @@ import (
 )
 
 const (
-	publicFeed  = "production/signed-2s/0"
-	privateFeed = "production/private/0"
+	publicFeed      = "production/signed-2s/0"
+	privateFeed     = "production/private/0"
+	reorgFeed       = "production/reorg/0"
+	versionlessFeed = "production/versionless/0"
 	// lastPublishTime is that of version 20 in buildValidRecord.
 	lastPublishTime = 40000
 )
 
-// buildValidRecord has version v at 2v seconds. Client 1 buys each one, 2 is receive-only, and 3 restarts as 4 after version 10.
+// buildValidRecord has version v at 2v seconds. Client 1 buys each one, 3 restarts as 4 after version 10, and 8 is receive-only.
 func buildValidRecord() []entry {
 	entries := []entry{
 		{Time: 1, Event: "start", Client: 1, Directory: "a", Feeds: []string{publicFeed, privateFeed}},
-		{Time: 1, Event: "start", Client: 2, Directory: "b", Feeds: []string{publicFeed}, IsReceiveOnly: true},
+		{Time: 1, Event: "start", Client: 2, Directory: "b", Feeds: []string{publicFeed}},
+		{Time: 39000, Event: "start", Client: 8, Directory: "g", Feeds: []string{publicFeed}, IsReceiveOnly: true},
 		{Time: 1, Event: "start", Client: 3, Directory: "c", Feeds: []string{publicFeed}},
 		{Time: 21000, Event: "kill", Client: 3},
 		{Time: 21100, Event: "start", Client: 4, Directory: "c", Feeds: []string{publicFeed}},
@@ -29,6 +32,20 @@ func buildValidRecord() []entry {
 		{Time: 26100, Event: "get_result", Client: 4, Feed: publicFeed, Version: 4, Hash: "4", GetID: 2, Status: "ok", IsJoined: true},
 		{Time: 39000, Event: "publish", Feed: privateFeed, Version: 1, Hash: "p"},
 		{Time: 39100, Event: "state", Client: 1, Feed: privateFeed, Version: 1, Hash: "p", Status: "live", Origin: "provider"},
+		{Time: 2, Event: "incomplete_start", MissingKey: "scope", Status: "2", Reason: "scope is required"},
+		// Client 6 starts while the tracker is down, and client 7 watches the ordering feeds.
+		{Time: 43000, Event: "fault", Reason: faultTrackerStop},
+		{Time: 43500, Event: "start", Client: 6, Directory: "e", Feeds: []string{reorgFeed}},
+		{Time: 43600, Event: "state", Client: 6, Feed: reorgFeed, Status: "loading", Reason: "tracker_unreachable"},
+		{Time: 49000, Event: "fault", Reason: faultTrackerRestart},
+		{Time: 42000, Event: "start", Client: 7, Directory: "f", Feeds: []string{reorgFeed, versionlessFeed}},
+		{Time: 41000, Event: "publish", Feed: reorgFeed, Version: 1, ProviderVersion: 1, Hash: "a"},
+		{Time: 41500, Event: "publish", Feed: reorgFeed, Version: 2, ProviderVersion: 1, Hash: "b"},
+		{Time: 41000, Event: "publish", Feed: versionlessFeed, Version: 1, ProviderVersion: 941000, Hash: "a"},
+		{Time: 43000, Event: "state", Client: 7, Feed: reorgFeed, Version: 1, Hash: "a"},
+		{Time: 43100, Event: "state", Client: 7, Feed: reorgFeed, Version: 1, Hash: "b"},
+		{Time: 43000, Event: "state", Client: 7, Feed: versionlessFeed, Version: 941100, Hash: "a"},
+		{Time: 42100, Event: "request", Client: 7, Feed: reorgFeed, Status: "429"},
 		{Time: 50000, Event: "end"},
 	}
 	for version := uint64(1); version <= 20; version++ {
@@ -80,6 +97,9 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	failGet := changeEntries("get_result", 2, 0, func(e *entry) { e.Status, e.Version, e.Hash = "failed", 0, "" })
 	clearJoined := changeEntries("get_result", 2, 0, func(e *entry) { e.IsJoined = false })
 	stopTracker := addEntries(entry{Time: 24000, Event: "fault", Reason: faultTrackerStop})
+	addState := func(feed string, version uint64, hash string) edit {
+		return addEntries(entry{Time: 44000, Event: "state", Client: 7, Feed: feed, Version: version, Hash: hash})
+	}
 	repeatRequest := func(version uint64, count int) edit {
 		return addEntries(slices.Repeat([]entry{{Time: lastPublishTime, Event: "request", Client: 1, Feed: publicFeed, Version: version}}, count)...)
 	}
@@ -95,9 +115,16 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"older version with an empty directory", "", []edit{addEntries(
 			entry{Time: 41000, Event: "start", Client: 5, Directory: "d", Feeds: []string{publicFeed}},
 			entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: 9, Hash: "9"})}},
+		{"content from before a reorg", "version_order", []edit{addState(reorgFeed, 1, "a")}},
+		{"unpublished content of a reorg feed", "content", []edit{addEntries(entry{Time: 42500, Event: "state", Client: 7, Feed: reorgFeed, Version: 1, Hash: "x"})}},
+		{"reorg under another version", "version_rule", []edit{addState(reorgFeed, 2, "b")}},
+		{"versionless content with a later fetch time", "", []edit{addState(versionlessFeed, 943900, "a")}},
+		{"versionless content with an earlier fetch time", "version_rule", []edit{addState(versionlessFeed, 941099, "a")}},
+		{"versionless content with a future fetch time", "version_rule", []edit{addState(versionlessFeed, 944251, "a")}},
 		{"late restore", "restore", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Time += 2000 })}},
 		{"two holders", "saved", []edit{changeEntries("held", 2, 20, removeEntry)}},
 		{"one holder twice", "saved", []edit{changeEntries("held", 2, 20, func(e *entry) { e.Client = 1 })}},
+		{"receive-only holder", "holder_kind", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 8, FeedID: "f", Version: 1})}},
 		{"failed Get", "retrieval", []edit{failGet}},
 		{"slow Get", "retrieval", []edit{changeEntries("get_result", 2, 0, func(e *entry) { e.Time = 35001 })}},
 		{"unanswered Get", "retrieval", []edit{changeEntries("get_result", 2, 0, removeEntry)}},
@@ -110,13 +137,23 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"lease over 5 s", "lease", []edit{changeEntries("state", 2, 19, func(e *entry) { e.LiveUntil++ })}},
 		{"no stale reason", "stale_reason", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Reason = "" })}},
 		{"always stale", "recovery", []edit{changeEntries("state", 2, 0, func(e *entry) { e.Status, e.Reason = "stale", "expired" })}},
-		// Version 1 has no counted watcher, so there are 19 updates and 20 requests.
-		{"28 requests", "", []edit{repeatRequest(0, 8)}},
-		{"29 requests", "cost_per_update", []edit{repeatRequest(0, 9)}},
+		// Version 1 has no counted watcher, so there are 19 updates and 21 requests, one of them throttled.
+		{"28 requests", "", []edit{repeatRequest(0, 7)}},
+		{"29 requests", "cost_per_update", []edit{repeatRequest(0, 8)}},
 		{"8 requests for a version", "", []edit{repeatRequest(20, 7)}},
-		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8)}},
+		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8), changeEntries("request", 1, 0, func(e *entry) {
+			if e.Version == 1 {
+				removeEntry(e)
+			}
+		})}},
+		{"request at Retry-After", "", []edit{addEntries(entry{Time: 44100, Event: "request", Client: 7, Feed: reorgFeed})}},
+		{"request before Retry-After", "retry_after", []edit{addEntries(entry{Time: 44099, Event: "request", Client: 7, Feed: reorgFeed})}},
+		{"request without a mesh", "unreachable", []edit{addEntries(entry{Time: 48000, Event: "request", Client: 6, Feed: reorgFeed})}},
+		{"other reason without a tracker", "unreachable", []edit{changeEntries("state", 6, 0, func(e *entry) { e.Reason = "isolated" })}},
+		{"source without scope runs", "declaration", []edit{changeEntries("incomplete_start", 0, 0, func(e *entry) { e.Status = "-1" })}},
+		{"refusal without the key", "declaration", []edit{changeEntries("incomplete_start", 0, 0, func(e *entry) { e.Reason = "bad source" })}},
 		{"request for an unwatched feed", "request_owner", []edit{addEntries(entry{Time: 30000, Event: "request", Client: 4, Feed: "production/signed-2s/1"})}},
-		{"request by a receive-only client", "request_owner", []edit{changeEntries("request", 1, 20, func(e *entry) { e.Client = 2 })}},
+		{"request by a receive-only client", "request_owner", []edit{changeEntries("request", 1, 20, func(e *entry) { e.Client = 8 })}},
 		{"private feed from a peer", "scope", []edit{changeEntries("state", 1, 0, func(e *entry) { e.Origin = "peer" })}},
 		{"private feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: privateFeed, Version: 1})}},
 		{"staging feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: "staging/signed-2s/0", Version: 1})}},

@@ -72,7 +72,7 @@ func (f *fleet) startProcess(p *process) error {
 		Namespace: p.namespace, Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
 		BindAddress: netip.MustParseAddr("127.0.0.1"), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly,
 	}
-	for _, s := range append([]source{privateSource}, publicSources...) {
+	for _, s := range slices.Concat([]source{privateSource}, publicSources, orderingSources) {
 		// `fetchmesh peer` refuses a source that has placeholders and no feed.
 		if p.isCLI && !slices.ContainsFunc(p.feeds, func(watched *feed) bool { return watched.key == s.key }) {
 			continue
@@ -160,7 +160,7 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 	key := versionKey{e.FeedID, e.Version}
 	if e.Event == "held" && !slices.Contains(f.holders[key], p) {
 		f.holders[key] = append(f.holders[key], p)
-	} else if e.Event == "saved" && p.namespace == productionNamespace {
+	} else if e.Event == "saved" && p.namespace == productionNamespace && !isOrderingFeed(f.feedPaths[e.FeedID]) {
 		f.saved = append(f.saved, key)
 	}
 }

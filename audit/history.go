@@ -29,14 +29,22 @@ func buildHistory(entries []entry) *history {
 	h := &history{byEvent: map[string][]entry{}, publications: map[versionKey]entry{}, clients: map[int]*clientHistory{}, holders: map[versionKey][]entry{}}
 	// A peer names a feed in an event only if it watches it.
 	feedPaths := map[string]string{}
+	publicationNumbers := map[[2]string]uint64{}
 	for _, e := range entries {
 		if e.FeedID != "" && e.Feed != "" {
 			feedPaths[e.FeedID] = e.Feed
+		}
+		if e.Event == "publish" {
+			publicationNumbers[[2]string{e.Feed, e.Hash}] = e.Version
 		}
 	}
 	for _, e := range entries {
 		if e.Feed == "" {
 			e.Feed = feedPaths[e.FeedID]
+		}
+		// The content identifies the publication, so every check of states applies to these feeds too.
+		if e.Event == "state" && isOrderingFeed(e.Feed) {
+			e.ProviderVersion, e.Version = e.Version, publicationNumbers[[2]string{e.Feed, e.Hash}]
 		}
 		h.byEvent[e.Event] = append(h.byEvent[e.Event], e)
 		c, key := h.clients[e.Client], versionKey{e.Feed, e.Version}

@@ -46,7 +46,13 @@ func (p *provider) recordPublications() {
 		for index, publishTime := range f.publishTimes {
 			version := uint64(index + 1)
 			// The fraction keeps a time of 0 from being read as absent.
-			p.recorder.addEntry(entry{Time: float64(publishTime) + 0.001, Event: "publish", Feed: path, Version: version, Hash: hashContent(f.buildContent(version))})
+			e := entry{Time: float64(publishTime) + 0.001, Event: "publish", Feed: path, Version: version, Hash: hashContent(f.buildContent(version))}
+			if isVersionless(path) {
+				e.ProviderVersion = uint64(p.recorder.start.UnixMilli() + publishTime)
+			} else if isOrderingFeed(path) {
+				e.ProviderVersion = f.getProviderVersion(version)
+			}
+			p.recorder.addEntry(e)
 		}
 	}
 }
@@ -90,7 +96,7 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		status = http.StatusServiceUnavailable
 	case !p.limiter.Allow():
 		status = http.StatusTooManyRequests
-		writer.Header().Set("Retry-After", "2")
+		writer.Header().Set("Retry-After", strconv.Itoa(retryAfterMs/1000))
 	default:
 		isLagging := f.isSigned && draw < 0.02
 		response := p.buildEnvelope(f, int64(e.Time), isLagging)
@@ -100,7 +106,7 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 			response.Content[0]++
 			e.Reason = "corrupt"
 		}
-		e.Version = response.Version
+		e.Version, response.Version = response.Version, f.getProviderVersion(response.Version)
 		body, _ = json.Marshal(response) // An envelope has only encodable fields.
 	}
 	e.Status = strconv.Itoa(status)

@@ -15,7 +15,7 @@ import (
 // entry is one line of the record. Times are milliseconds since the start of the run, on the host's clock.
 type entry struct {
 	Time float64 `json:"t"`
-	// Event is publish, request, start, kill, exit, pause, resume, get, fault, end, or an event that a client printed.
+	// Event is publish, request, start, kill, exit, pause, resume, get, fault, incomplete_start, end, or an event that a client printed.
 	Event string `json:"event"`
 	// Client numbers the processes from 1. A restarted client has a new number.
 	Client  int    `json:"client,omitempty"`
@@ -23,6 +23,11 @@ type entry struct {
 	FeedID  string `json:"feed_id,omitempty"`
 	Version uint64 `json:"version,omitempty"`
 	Hash    string `json:"hash,omitempty"`
+	// ProviderVersion is set for the feeds of orderingSources, where Version numbers the publications. In publish it is the provider's
+	// version or, for a versionless feed, the host's Unix milliseconds. buildHistory moves the Version of a state here.
+	ProviderVersion uint64 `json:"provider_version,omitempty"`
+	// MissingKey belongs to incomplete_start, whose Status is the exit code and whose Reason is the output.
+	MissingKey string `json:"missing_key,omitempty"`
 	// Status is a feed's status, an HTTP status, or ok or failed for get_result.
 	Status string `json:"status,omitempty"`
 	Origin string `json:"origin,omitempty"`

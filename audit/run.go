@@ -5,13 +5,16 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -45,7 +48,7 @@ func recordRun(ctx context.Context, seed uint64, outputDirectory, recordPath str
 	keySeed := sha256.Sum256(fmt.Append(nil, seed))
 	signingKey := ed25519.NewKeyFromSeed(keySeed[:])
 	record := &recorder{start: time.Now().Truncate(time.Millisecond)}
-	r := &run{ctx: ctx, catalog: drawCatalog(random), fleet: &fleet{
+	r := &run{ctx: ctx, catalog: drawCatalog(random, rand.New(rand.NewPCG(seed, 2))), fleet: &fleet{
 		recorder: record, random: random, publicKey: signingKey.Public().(ed25519.PublicKey), fail: fail,
 		outputDirectory: outputDirectory, selfPath: selfPath, cliPath: cliPath, trackerURL: "ws://127.0.0.1:0",
 		feedPaths: map[string]string{}, holders: map[versionKey][]*process{},
@@ -63,6 +66,8 @@ func recordRun(ctx context.Context, seed uint64, outputDirectory, recordPath str
 
 	r.mutex.Lock()
 	r.startTracker()
+	r.startIncompleteClient("scope")
+	r.startIncompleteClient("trust")
 	r.scheduleClients()
 	r.scheduleGets()
 	r.scheduleFaults()
@@ -113,6 +118,27 @@ func (r *run) startTracker() {
 	if err != nil {
 		r.fail(fmt.Errorf("start the tracker: %w", err))
 	}
+}
+
+// startIncompleteClient runs `fetchmesh peer` for at most 5 s with a source that lacks missingKey, and records how it ended.
+func (r *run) startIncompleteClient(missingKey string) {
+	s := publicSources[0]
+	document := s.buildDocument(r.providerURL+"/0/"+productionNamespace, r.publicKey)
+	delete(document, missingKey)
+	text, _ := json.Marshal(clientConfig{ // The configuration has only encodable fields.
+		Namespace: productionNamespace, Trackers: []string{r.trackerURL}, BindAddress: netip.MustParseAddr("127.0.0.1"), IncludeLoopback: true,
+		Sources: []map[string]any{document}, Feeds: []feedConfig{{s.key, map[string]string{"name": "0"}}},
+	})
+	configPath := filepath.Join(r.outputDirectory, "incomplete.json")
+	if err := os.WriteFile(configPath, text, 0o600); err != nil {
+		r.fail(err)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, 5*time.Second)
+	defer cancel()
+	command := exec.CommandContext(ctx, r.cliPath, "peer", configPath)
+	output, _ := command.CombinedOutput() // The exit code reports a failure, and is -1 after the timeout.
+	r.recorder.addEntry(entry{Event: "incomplete_start", MissingKey: missingKey, Status: strconv.Itoa(command.ProcessState.ExitCode()), Reason: string(output)})
 }
 
 func (r *run) stopTracker() {

@@ -13,6 +13,7 @@ const (
 	productionClientCount = 44
 	stagingClientCount    = 4
 	throttledRequestRate  = 3
+	retryAfterMs          = 2000
 	faultTrackerStop      = "tracker stops"
 	faultTrackerRestart   = "tracker restarts"
 	getsPerSecond         = 20
@@ -29,12 +30,16 @@ func (r *run) scheduleClients() {
 					p.feeds = append(p.feeds, candidate)
 				}
 			}
+			if index%3 == 0 {
+				p.feeds = append(p.feeds, r.catalog.ordering...)
+			}
 			if index%15 == 0 {
 				p.feeds = append(p.feeds, r.catalog.private)
 			}
 		}
 		r.scheduleAction(10*r.random.Float64(), func() { r.startClient(p) })
 	}
+	r.scheduleAction(1, func() { r.startClient(profile{namespace: loneNamespace, feeds: r.catalog.lone}) })
 }
 
 // scheduleGets requests random saved versions. Every fourth is one of the 10 most recent.
@@ -53,7 +58,7 @@ func (r *run) scheduleGets() {
 }
 
 func (r *run) requestSaved(callers []*process, key versionKey) {
-	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil {
+	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil && !isOrderingFeed(requested.getPath()) {
 		r.requestVersion(callers, requested, key.version)
 	}
 }
