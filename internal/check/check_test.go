@@ -69,6 +69,15 @@ func TestViolations(t *testing.T) {
 	retrieveOK := func(seconds float64) Event {
 		return editEvent(newEvent(seconds, KindRetrieve, 1, 1), func(e *Event) { e.IsOK = true })
 	}
+	// splitTabs puts tabs on side 1 from fromSeconds to untilSeconds.
+	splitTabs := func(fromSeconds, untilSeconds float64, tabs ...int) []Event {
+		events := []Event{newEvent(fromSeconds, KindPartition, 0, 0), newEvent(untilSeconds, KindPartition, 0, 0)}
+		for _, tab := range tabs {
+			events = append(events, editEvent(newEvent(fromSeconds, KindSide, tab, 0), func(e *Event) { e.Side = 1 }), newEvent(untilSeconds, KindSide, tab, 0))
+		}
+		return events
+	}
+	failedProbe := newEvent(33, KindRetrieve, 1, 1)
 	reload := editEvent(newEvent(4, KindOpen, 2, 0), func(e *Event) { e.IsReload, e.PreviousTab = true, 1 })
 	staleDisplay := func(seconds float64, tab int) Event {
 		return editEvent(newEvent(seconds, KindDisplay, tab, 1), func(e *Event) { e.Status = core.StatusUnconfirmed })
@@ -117,6 +126,14 @@ func TestViolations(t *testing.T) {
 			afterSave(editEvent(newEvent(2, KindSide, 7, 0), func(e *Event) { e.Side = 1 }), newEvent(4, KindClose, 8, 0), newEvent(4, KindPause, 9, 0), newEvent(5, KindRetrieve, 1, 1)),
 			Violations{},
 		},
+		"partition inside a probe, holders on the other side":   {afterSave(append(splitTabs(4, 30, 7, 8, 9), failedProbe)...), Violations{}},
+		"partition inside a probe, prober on the other side":    {afterSave(append(splitTabs(4, 30, 1), failedProbe)...), Violations{}},
+		"partition inside a probe, one holder on the same side": {afterSave(append(splitTabs(4, 30, 7, 8), failedProbe)...), Violations{SavedUnretrievable: 1}},
+		"partition inside a probe, prober and one holder change sides together": {
+			afterSave(append(splitTabs(4, 30, 1, 9), failedProbe)...), Violations{SavedUnretrievable: 1},
+		},
+		"partition before a probe":             {afterSave(append(splitTabs(1, 2.999, 7, 8, 9), failedProbe)...), Violations{SavedUnretrievable: 1}},
+		"partition after a probe's time limit": {afterSave(append(splitTabs(33.001, 35, 7, 8, 9), retrieveOK(40))...), Violations{SavedUnretrievable: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			report, trace := runEvents(60, test.events...)
