@@ -65,3 +65,65 @@ Commit a2b6dac, `go run ./audit --seed 21` and `--seed 22`, once each and side b
 
 The slowest `Get` of seed 22 was 249 ms under the 10 s limit. Failed `Get` calls that the check does not count, for seeds 21 and 22: caller stopped 3 and 0,
 no running holder 6 and 0, caller not joined after the tracker's outage 13 and 17.
+
+## After open dials, shortcuts, polls by popularity and packed descriptions
+
+Those changes add no promise, and the audit sees only their effects. The comparison with the requirements and the docs did find older promises that are
+checkable and were not checked. The audit now has feeds with reorgs, feeds without versions, a peer that is alone, and five more checks: `version_rule`,
+`holder_kind`, `retry_after`, `unreachable` and `declaration`. Their limits were fixed before the first run.
+
+The product was at 89854d3. Each seed ran once, on real loopback sockets, two at a time on 8 cores of a 32-core host with a 1-minute load average of 35 to 82.
+Seed 31 used the previous 14 checks and workload, and the others all 19. **Seeds 33 and 34 failed.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | 0 | 1.13, 1.03 | 4 | 121 ms | 0 | 6,237, 9,772 ms | 6,172 ms | 0, 0, 4 |
+| 32 | 0 | 1.15, 1.02, 1.24 | 4 | 116 ms | 20 | 11,618, 18,085 ms | 8,059 ms | 1, 41, 19 |
+| 33 | `lease` 166 | 1.15, 1.04, 1.27 | 4 | -229 ms | 2 | 3,110, 22,865 ms | 9,908 ms | 0, 0, 15 |
+| 34 | `stale_mark` 6, `lease` 36, `retry_after` 3 | 1.12, 1.05, 1.30 | 4 | -881 ms | 0 | 4,700, 12,651 ms | 8,662 ms | 1, 0, 8 |
+| 35 | 0 | 1.15, 1.01, 1.23 | 4 | 120 ms | 0 | 5,547, 12,537 ms | 9,468 ms | 0, 0, 11 |
+
+The causes below are inferred from the records, without reading the core.
+
+- **A lagging first response shows as live for too long (seed 34).** The lone peer's first request for a signed feed, at 2,038 ms, got version 2 from a lagging
+  replica with a truthful `as_of` of 636 ms. Version 3 dates from 637 ms, and the peer was live until 6,518 ms, 881 ms past the bound. The docs excuse lag only
+  without `as_of`. Probably the provider's clock is estimated from that same `as_of`. The scenario below reproduces it: simulated, seeds 1 to 20 have `unmarked_stale`
+  in 5 runs with 1 tab and in 4 with 10 tabs, and in none with `lagging_fraction: 0`.
+- **Two fetches of one versionless content extend its lease (seed 33).** Two clients fetched the content of 7,618 ms at 7,971 and 7,986 ms, and each gave it a version.
+  All 15 watchers then had a lease 229 ms too long, as if the content had changed between the two fetches. The next four leases were 171, 124, 74 and 36 ms too long.
+  The updates came in time, so no reading was late.
+- **A second client requests within `Retry-After` (seed 34).** For 3 of 212 responses with status 429, all within one second of the run, another client requested the feed
+  433 to 463 ms later. That fits a fallback after an overdue report on the busy host. It breaks the documented backoff, but not the cost promise.
+- **Lost versions (seed 32) are within the promise.** The schedule killed two of a feed's three holders at 45 s. One new holder had the versions after 2.8 to 4 s, and no third had
+  them when both were killed at 50 s.
+
+```yaml
+# fetchmesh sim FILE --tabs 10 --seed 20
+warmup: 0s
+duration: 30s
+tabs: {feeds_per_tab: {median: 1, p99: 1, max: 1}}
+feeds:
+  groups:
+    - {name: blind, count: 1, cadence: irregular, timing: none}
+provider: {lagging_fraction: 0.3}
+```
+
+### Review of two more changes to the test side
+
+**Sides are compared at every change of partition (89854d3): as strict as the specification.** A violation needs a holder that was on the prober's side throughout, and
+one across a partition inside the probe was not. The swarm's `SetSeparation` has the same rule. Six table cases cover it: the two with every holder on the other side fail
+on the previous checker, and the four that expect a violation pass on both. The change only removes violations, and a separation of any length excuses the whole probe,
+so recovery after a partition is tested only by probes that start after it.
+
+**A description costs 150 B, not 374 B (3c2f949): right for Chromium without TURN, but not an upper bound.** The specification allows a better measurement, and both
+real drivers send the output of `sdp.Compact`, so 374 B no longer describes the product. But the test's offer is written by hand, not captured, and it has the shortest ICE credentials
+of the three implementations. The figure is computed, and the specification's was measured. Sizes from `sdp.Compact` on that sample, with each implementation's credential lengths:
+
+| candidates | Chromium | Firefox | pion |
+| --- | --- | --- | --- |
+| host and server-reflexive, IPv4 | 100 B | 112 B | 120 B |
+| the same for IPv4 and IPv6 | 146 B | 158 B | 166 B |
+| and one IPv4 relay | 157 B | 169 B | 177 B |
+| and a third host candidate | 180 B | 192 B | 200 B |
+
+The format still allows 374 B. The change relieved congestion in a cold start ([joining](joining.md)), so those results assume such descriptions; this review did not measure by how much.
