@@ -29,6 +29,11 @@ const TIMEOUT_MS = 2000;
  */
 export class ValueStore {
   private database: Promise<IDBDatabase> | undefined;
+  /**
+   * The key of each feed's last write on this connection. Deleting it in place of the range below the new key keeps
+   * Chromium from reading the feed's deleted rows into its cache, which costs about 8 MB; see journal/browser-driver.md.
+   */
+  private readonly lastKeys = new Map<string, IDBValidKey>();
   private hasReportedError = false;
   private readonly onError: (error: Error) => void;
 
@@ -56,7 +61,9 @@ export class ValueStore {
           transaction.onabort = () => reject(toError(transaction.error));
           const store = transaction.objectStore(STORE_NAME);
           store.put({ ...entry, storedAt: Date.now() }, key);
-          store.delete(IDBKeyRange.bound([feed], key, false, true));
+          const lastKey = this.lastKeys.get(feed);
+          store.delete(lastKey && indexedDB.cmp(lastKey, key) < 0 ? lastKey : IDBKeyRange.bound([feed], key, false, true));
+          this.lastKeys.set(feed, key);
           transaction.commit();
         }),
     );
@@ -66,6 +73,7 @@ export class ValueStore {
   close(): void {
     this.database?.then((database) => database.close()).catch(() => undefined);
     this.database = undefined;
+    this.lastKeys.clear();
   }
 
   private async run<T>(operation: (database: IDBDatabase) => Promise<T>): Promise<T | undefined> {
