@@ -106,3 +106,21 @@ test('without provider versions, a tab with a fast clock still follows the mesh'
   await getWorker().display(polledVersion - 58_000, 102);
   expect(states.slice(-2)).toEqual([`live v${polledVersion + 1} 101`, `live v${polledVersion + 2} 102`]);
 });
+
+test('writers of one feed keep a row each, and a new writer deletes the lower ones', async () => {
+  const stores = [0, 1, 2].map(() => new ValueStore(() => undefined));
+  const writeAndCount = async (index: number, version: bigint): Promise<number> => {
+    await stores[index]?.write('feed', { version, revision: 0n, content: undefined, publishedAt: undefined, record: undefined });
+    return new Promise((resolve) => {
+      const opening = indexedDB.open('fetchmesh-values-1');
+      opening.onsuccess = () => {
+        const counting = opening.result.transaction('entries').objectStore('entries').count();
+        counting.onsuccess = () => resolve(counting.result);
+      };
+    });
+  };
+  const rowCounts = [];
+  for (const [index, version] of [[0, 1n], [0, 5n], [0, 5n], [1, 2n], [1, 3n], [0, 6n]] as const) rowCounts.push(await writeAndCount(index, version));
+  expect(await stores[1]?.read('feed')).toMatchObject({ version: 6n });
+  expect([...rowCounts, await writeAndCount(2, 7n)]).toEqual([1, 1, 1, 2, 2, 2, 1]);
+});
