@@ -24,7 +24,7 @@ One packet of prices (560 B on the wire) takes 4.5 ms of a 1 Mbps uplink, and a 
 | 1,750 B | 140 ms | 95 ms | 16 ms per copy: about 5 hops of 10 children | about 1,050 ms |
 | 20 KB, 5 Mbps | 300 ms | 400 ms of slow start | pipelined, about 7 hops | about 1,700 ms |
 
-## Breakdown at 150,000 tabs, prices
+## Breakdown at 150,000 tabs, prices, before [shortcuts](shortcuts.md)
 
 | part | p50, ms | p99, ms | what it is |
 | --- | --- | --- | --- |
@@ -59,6 +59,8 @@ which are our own acknowledgements. Sending the fetcher's report twice and gossi
 We expected more. What remains is the fetcher's first hop, which is not pipelined, a link's window halving at every loss, and fragments being sent in order, so that each loss stalls the subtree.
 Passing over very close parents for large payloads, to limit fan-out, went in with other changes and showed no clear gain (p99 5,835 before and 6,623 after, at 10,000 tabs).
 
+At 150,000 tabs this scenario first ran out of memory in the simulator. The cause was in the core: a partly received message was freed only when its link began another, so 41% of the heap was abandoned fragments.
+
 ## Misbehaving relays
 
 `misbehave.yaml` was 97.2% on time at first. Three causes, fixed together, brought it from 98.7% to 99.6% at 2,000 tabs:
@@ -69,4 +71,4 @@ Passing over very close parents for large payloads, to limit fan-out, went in wi
 
 ## Not tried
 
-Direct links past idle relays would remove about one hop and a third of the copies for about 10 more links. Parity packets, and acknowledgements that share a packet with data, are also untested.
+Parity packets, and acknowledgements that share a packet with data.

@@ -51,6 +51,9 @@ At 3.0 µs, `peak.yaml` extrapolates to 10,500 core-seconds, or 5.5 minutes on 3
 is missed. About 70% of the time is in the core and most of it is cache misses: an event touches dozens of lines of a 55 KB tab.
 With a free simulator the run would still take about 4 minutes, so further gains must come from fewer packets or a smaller peer.
 
+The full `peak.yaml` then took 438 s on 32 cores and 19.1 GiB: 2.96 billion events at 4.0 µs. `headroom.yaml` has over 20 GB live, and does not finish in 32 GB.
+A fixed memory limit made the collector take every core once the live heap approached it, so the default now rises with the live heap.
+
 ## Failures and wrong guesses
 
 - Reused slices looked like the way to allocate nothing per event. Each kept the size of its busiest window, and together they were 45% of
