@@ -41,6 +41,13 @@ type clockSample struct {
 	source  PeerID // Zero for this peer's own request.
 	offset  time.Duration
 	takenAt Time
+	// reading is the provider's time, in Unix milliseconds.
+	reading int64
+}
+
+// corroborates reports whether two samples come from different responses and agree.
+func (s clockSample) corroborates(other clockSample) bool {
+	return s.reading != other.reading && (s.offset-other.offset).Abs() < leaseMargin
 }
 
 // providerClock estimates a provider's clock minus this peer's, from the latest
@@ -52,7 +59,9 @@ type providerClock struct {
 	// median times requests; safe bounds leases.
 	median, safe time.Duration
 	hasOwnSample bool
-	samples      [clockSampleCount]clockSample
+	// isConfirmed means that the samples do not all come from a replica that lags.
+	isConfirmed bool
+	samples     [clockSampleCount]clockSample
 }
 
 func (p *Peer) getClock(provider providerKey) *providerClock {
@@ -64,8 +73,14 @@ func (p *Peer) getClock(provider providerKey) *providerClock {
 	return nil
 }
 
-// addClockSample records that the provider's clock read providerTime at localTime.
-func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime int64, localTime Time) {
+// sampleRecordClock records that the provider's clock read record.AsOf at localTime. A replica that is
+// a version behind gives the time of the next version, so an earlier time needs no second sample.
+func (p *Peer) sampleRecordClock(f *feed, source PeerID, record *Record, localTime Time) {
+	isCurrent := computeLeaseStart(&f.descriptor.Contract, record) > record.AsOf+leaseMargin.Milliseconds()
+	p.addClockSample(f.provider, source, record.AsOf, localTime, isCurrent)
+}
+
+func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime int64, localTime Time, isConfirmed bool) {
 	c := p.getClock(provider)
 	if c == nil {
 		if len(p.clocks) == 4*maxProviders {
@@ -74,14 +89,22 @@ func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime 
 		p.clocks = append(p.clocks, providerClock{provider: provider})
 		c = &p.clocks[len(p.clocks)-1]
 	}
-	wasTrusted := p.isClockTrusted(c)
+	if slices.ContainsFunc(c.samples[:c.count], func(s clockSample) bool {
+		return s.source == source && s.reading == providerTime && p.now-s.takenAt <= clockSampleMaxAge
+	}) {
+		// A replica that repeats its reading would displace the samples that show its lag.
+		return
+	}
+	wasTrusted, previousSafe := p.isClockTrusted(c), c.safe
 	samples := slices.DeleteFunc(c.samples[:c.count], func(s clockSample) bool { return p.now-s.takenAt > clockSampleMaxAge })
 	if len(samples) == clockSampleCount {
 		// The oldest sample of a source that has another one goes first, so that no source displaces the others.
 		index := slices.IndexFunc(samples, func(s clockSample) bool { return s.source == source || countSamples(samples, s.source) > 1 })
 		samples = slices.Delete(samples, max(index, 0), max(index, 0)+1)
 	}
-	samples = append(samples, clockSample{source, time.Duration(providerTime)*time.Millisecond - localTime, p.now})
+	sample := clockSample{source, time.Duration(providerTime)*time.Millisecond - localTime, p.now, providerTime}
+	c.isConfirmed = c.isConfirmed || isConfirmed || slices.ContainsFunc(samples, sample.corroborates)
+	samples = append(samples, sample)
 	c.count, c.sourceCount, c.hasOwnSample = len(samples), 0, c.hasOwnSample || source == 0
 	var offsets [clockSampleCount]time.Duration
 	for index, s := range samples {
@@ -94,14 +117,18 @@ func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime 
 	switch c.median = offsets[c.count/2]; {
 	case c.sourceCount >= robustSampleCount:
 		c.safe = offsets[c.count*2/3]
-	case c.count >= robustSampleCount:
+	case c.count >= robustSampleCount && offsets[c.count-1]-offsets[c.count-2] < leaseMargin:
 		c.safe = offsets[c.count-2]
 	case c.count > independentSourceCount:
 		c.safe = offsets[c.count-1]
 	default:
 		c.safe = offsets[c.count-1] + retransmissionAllowance
 	}
-	if !wasTrusted && p.isClockTrusted(c) {
+	if highest := offsets[c.count-1]; c.count < robustSampleCount && highest-c.median > retransmissionAllowance {
+		// Most of a few samples can come from one lagging response.
+		c.median = highest
+	}
+	if p.isClockTrusted(c) && (!wasTrusted || c.safe-previousSafe > leaseMargin) {
 		p.updateAllStatuses()
 	}
 }
@@ -116,7 +143,7 @@ func countSamples(samples []clockSample, source PeerID) (count int) {
 }
 
 func (p *Peer) isClockTrusted(c *providerClock) bool {
-	if c == nil || c.count == 0 {
+	if c == nil || !c.isConfirmed {
 		return false
 	}
 	return c.sourceCount >= independentSourceCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
@@ -131,7 +158,7 @@ func (p *Peer) encodeClocks(w *writer) {
 	var shared []*providerClock
 	for index := range p.clocks {
 		c := &p.clocks[index]
-		if !c.provider.isPrivate() && len(shared) < maxProviders && p.now-c.samples[c.count-1].takenAt < clockSampleMaxAge {
+		if c.isConfirmed && !c.provider.isPrivate() && len(shared) < maxProviders && p.now-c.samples[c.count-1].takenAt < clockSampleMaxAge {
 			shared = append(shared, c)
 		}
 	}
@@ -154,7 +181,7 @@ func (p *Peer) mergeClocks(l *link, r *reader) {
 		}
 		c := p.getClock(provider)
 		if c == nil || (c.sourceCount < robustSampleCount && countSamples(c.samples[:c.count], l.peer) == 0) {
-			p.addClockSample(provider, l.peer, int64(reading), readAt)
+			p.addClockSample(provider, l.peer, int64(reading), readAt, true)
 		}
 	}
 }

@@ -357,3 +357,36 @@ func TestAbandonedFragmentsAreFreed(t *testing.T) {
 		t.Errorf("got %d buffered bytes after the timeout, expected 0", receiver.transport.assemblyBytes)
 	}
 }
+
+func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	descriptor := newTestDescriptor("eth")
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = n.buildResponse
+		now := n.now
+		defer func() { n.now = now }()
+		n.now = now.Truncate(descriptor.Contract.Period) - 3*descriptor.Contract.Period - time.Millisecond
+		return n.buildResponse(descriptor)
+	}
+	id := n.subscribeAll(descriptor)
+	for n.tabs[0].values[id].Record == nil {
+		n.run(10 * time.Millisecond)
+	}
+	if value := n.tabs[0].values[id]; value.Status == StatusLive {
+		t.Errorf("version %d is live, although it was replaced over 6 s ago", value.Record.Version)
+	}
+	n.run(2 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
+	contract := &Contract{Timing: TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}
+	first, second := &Record{Version: 1000}, &Record{Version: 1015}
+	s := schedule{checkedAt: clockBase, publishedAfter: clockBase - 300*time.Millisecond, publishedBefore: clockBase + 80*time.Millisecond}
+	expected := s.publishedAfter + contract.Period
+	o := &observation{sentAt: clockBase + 15*time.Millisecond, servedAt: clockBase + 95*time.Millisecond}
+	s.observeVersion(contract, first, second, o, nil)
+	if s.plan(contract, second, o); s.leaseAt != expected {
+		t.Errorf("the lease starts %v after the earliest next version", s.leaseAt-expected)
+	}
+}

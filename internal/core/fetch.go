@@ -192,7 +192,7 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 		return
 	}
 	if record.AsOf != 0 {
-		p.addClockSample(f.provider, 0, record.AsOf, last.readAt)
+		p.sampleRecordClock(f, 0, record, last.readAt)
 	}
 	if compareRecords(record, f.record) > 0 {
 		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: record.Version})

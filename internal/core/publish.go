@@ -113,7 +113,7 @@ func (p *Peer) applyObservation(f *feed, record *Record, o *observation, fetcher
 		var clock *providerClock
 		if record.AsOf != 0 {
 			if fetcher != p.id {
-				p.addClockSample(f.provider, fetcher, record.AsOf, o.readAt)
+				p.sampleRecordClock(f, fetcher, record, o.readAt)
 			}
 			if clock = p.getClock(f.provider); clock != nil {
 				checkedAt = min(clock.toLocal(record.AsOf), p.now)

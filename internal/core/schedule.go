@@ -131,6 +131,10 @@ func (s *schedule) observeLag(o *observation) {
 // clock is nil where the provider reports no time.
 func (s *schedule) observeVersion(contract *Contract, previous, record *Record, o *observation, clock *providerClock) {
 	hasPrevious := previous != nil && s.checkedAt != 0
+	if hasPrevious && (record.Version == previous.Version || (contract.IsUnversioned && record.Hash == previous.Hash)) {
+		// A reorg, or one content numbered by two fetchers, says nothing about when the next version is due.
+		return
+	}
 	var interval time.Duration
 	if hasPrevious && previous.PublishedAt != 0 && record.PublishedAt > previous.PublishedAt {
 		interval = time.Duration(record.PublishedAt-previous.PublishedAt) * time.Millisecond

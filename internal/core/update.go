@@ -148,7 +148,7 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 		return
 	}
 	if order >= 0 && record.AsOf != 0 && (order > 0 || f.proof == nil || record.AsOf > f.proof.AsOf) {
-		p.addClockSample(f.provider, l.peer, record.AsOf, n.checkedAt)
+		p.sampleRecordClock(f, l.peer, record, n.checkedAt)
 	}
 	p.acceptUpdate(f, record, n, l, OriginPeer)
 }
