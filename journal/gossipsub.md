@@ -1,8 +1,8 @@
 # The comparison with gossipsub
 
 The aim was half of gossipsub's upload and half of its largest link count, at a lower dissemination p99. **Only the link count
-is met, and not against the smallest mesh. Gossipsub is faster, and a tuned gossipsub uploads less.** All figures are simulated, with
-the protocol at c328981, on `bench/scenarios/static.yaml`; `bench/README.md` has the method. Times are from fetched to display.
+is met, and at 1,000 tabs not against the smallest mesh. Gossipsub is faster, and a tuned gossipsub uploads less.** All figures are simulated, with
+the protocol at 89854d3, on `bench/scenarios/static.yaml`; `bench/README.md` has the method. Times are from fetched to display.
 
 ## Results
 
@@ -10,7 +10,9 @@ the protocol at c328981, on `bench/scenarios/static.yaml`; `bench/README.md` has
 
 | system | prices p50 ms | prices p99 ms | chain_state p99 ms | upload mean kbps | upload p99 kbps | links mean | links max |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| fetchmesh | 297-329 | 700-766 | 1150-1747 | 76-81 | 186-214 | 31-32 | 61 |
+| fetchmesh | 261-293 | 606-619 | 1067-1766 | 75-79 | 179-192 | 36-37 | 61 |
+| fetchmesh, `--max-links 128` | 207-255 | 532-564 | 910-1650 | 73-77 | 191-213 | 40-41 | 100-109 |
+| fetchmesh before shortcuts | 297-329 | 700-766 | 1150-1747 | 76-81 | 186-214 | 31-32 | 61 |
 | baseline | 1567-1667 | 2469-3405 | 2917-4175 | 152-161 | 332-343 | 26 | 50-51 |
 | gossipsub `default` | 157-175 | 379-435 | 537-704 | 80-88 | 411-515 | 28-29 | 213-246 |
 | `d8`, best latency | 156-173 | 366-394 | 519-718 | 90-98 | 425-556 | 35-37 | 257-291 |
@@ -22,28 +24,56 @@ the protocol at c328981, on `bench/scenarios/static.yaml`; `bench/README.md` has
 
 | system | prices p50 / p99 | chain_state p99 | within 5 s | upload mean / p99 | links mean / max |
 | --- | --- | --- | --- | --- | --- |
-| fetchmesh | 414 / 859 | 2013 | 99.82% | 74 / 175 | 35 / 61 |
+| fetchmesh | 375 / 766 | 2803 | 100% | 65 / 152 | 40 / 61 |
+| fetchmesh before shortcuts | 414 / 859 | 2013 | 99.82% | 74 / 175 | 35 / 61 |
 | baseline | 2155 / 3077 | 5095 | 83.86% | 159 / 333 | 32 / 57 |
 | gossipsub `default` | 266 / 509 | 855 | 100% | 97 / 562 | 36 / 410 |
 | `d4-wide` | 272 / 568 | 906 | 100% | 54 / 304 | 25 / 297 |
 | `d2-wider` | 433 / 1106 | 1598 | 100% | 26 / 159 | 13 / 146 |
 | `d4-wide`, a watcher publishes | 348 / 622 | 990 | 100% | 53 / 296 | 25 / 297 |
 
-Without loss, at 1,000 tabs and seed 1, the p99 of prices falls from 700 to 617 ms for fetchmesh, from 427 to 410 for `default` and from
+Without loss, at 1,000 tabs and seed 1, the p99 of prices falls from 619 to 587 ms for fetchmesh (700 to 617 before shortcuts), from 427 to 410 for `default` and from
 815 to 758 for `d2-wider`. So the model of retransmission does not decide the ranking.
 
-- **Gossipsub wins on latency.** Every tab has its own links for each topic, so no hop goes to a root or a relay, and a lost copy is
-  covered by another. `d4-wide` beats fetchmesh on p50, p99 and mean upload at once, even when a watcher publishes.
-- **Tuned gossipsub wins on mean upload**, by a factor of 1.4 to 3. Of fetchmesh's 74 kbps at 5,000 tabs, 24 are its messages, 25 are the
-  keepalives of 35 links, and the other 25 are packet headers, transport acknowledgements, connection setup and requests.
-- **fetchmesh wins on the busiest tabs.** Gossipsub's links and upload grow with a tab's feeds. Its defaults reach 410 links, where a page
-  can open 500, and at 1,000 tabs and seed 1 they saturate an uplink: the queue's p99 is 19 s, against 0.1 s. Other copies hide that from the displays,
-  until such a tab is the publisher: `d8` with a watcher publishing has a p99 of 8 s for prices.
+- **Gossipsub wins on latency.** The p99 of fetchmesh is 1.4 to 1.6 times that of `default` for prices, and 2 to 3.3 times for chain_state. In gossipsub every tab
+  has its own links for each topic, so no hop goes to a root or a relay, and a lost copy is covered by another. `d4-wide` beats fetchmesh on p50, p99 and
+  mean upload at once, even when a watcher publishes. Of the tunings in these tables, only `d2-wider` has a higher p99 for prices.
+- **Tuned gossipsub wins on mean upload**, by a factor of 1.5 to 3 at 1,000 tabs and 1.2 to 2.5 at 5,000. fetchmesh uploads 6 to 9% less than `default` at
+  1,000 tabs, and a third less at 5,000. Of its 65 kbps there, 19 are its messages, 28 are the keepalives of 40 links, and the other 18 are packet headers,
+  transport acknowledgements, connection setup and requests.
+- **Gossipsub has fewer links on average**: 12 to 29 against 36 at 1,000 tabs, except for `d8`, which is level.
+- **fetchmesh wins on the busiest tabs**, except for the upload p99 of `d2-wider` at 1,000 tabs. Gossipsub's links and upload grow with a tab's feeds. Its defaults
+  reach 410 links, where a page can open 500, and at 1,000 tabs and seed 1 they saturate an uplink: the queue's p99 is 19 s, against 0.1 s. Other copies hide
+  that from the displays, until such a tab is the publisher: `d8` with a watcher publishing has a p99 of 8 s for prices.
 - Gossipsub gets its publisher and its discovery for nothing, stores nothing and proves no freshness. Churn was not compared.
-- **Against the baseline** the aim of a third is met. From publish to display, the p99 of prices is 989-1018 ms against 5319-7479 ms.
-  The baseline also pays 2.4 to 2.5 requests per update at 1,000 tabs and 4.3 at 5,000, against 1.1.
+- **Against the baseline** the aim of a third is met for prices. From publish to display, their p99 is 849-966 ms against 5319-7479 ms. Over all feeds it is
+  not met: 3557-3719 ms against 8575-9415 ms, because blind feeds wait for a poll. The baseline also pays 2.4 to 2.5 requests per update at 1,000 tabs and
+  4.3 at 5,000, against 1.1.
 - **Polling** at 150,000 tabs sends 281,000 requests a second even if every tab knows every publish time: 910 per update, 98.2% of them
-  throttled. At the shortest interval it sends 804,000, 99.4% throttled. At 5,000 tabs, 45% and 81% are already throttled.
+  throttled. At the shortest interval it sends 804,000, 99.4% throttled. At 5,000 tabs, 45% and 81% are already throttled. At 1,000 tabs the first
+  policy pays 6.7 to 7.6 requests per update and is never throttled.
+
+## What shortcuts changed
+
+"Before shortcuts" is c328981 with the shortlist and the standing pull. The difference also includes every other change up to 89854d3, such as open dials
+and a connection description of 150 B instead of 374 B; [shortcuts.md](shortcuts.md) has the measurements of that change.
+
+- The p99 of prices fell by 12 to 21% at 1,000 tabs and by 7 to 11% at 5,000, where mean upload fell by 10 to 12%. The cost is 5 more links per tab.
+- chain_state did not gain reliably. At 5,000 tabs its p99 rose from 2013 to 2803 ms with seed 1, so seeds 3 and 4 ran too: it fell from 1693 to 1255 ms
+  and rose from 1796 to 2087 ms. Those runs have few samples, since all its feeds publish together every 12 s. The p99 of prices went from 832 to 775 and from 830 to 749 ms.
+- `--max-links 128` takes another 55 to 74 ms off the p99 of prices, and adds 12 to 21 kbps to the upload p99. It overtakes no further tuning on p99, and loses
+  the link aim against `d4-wide`. From publish to display, seed 3 got worse: 1015 against 905 ms.
+
+## Commands
+
+In `bench/`, with `BASELINE` a build of the `baseline` tag. Its rows are identical to those of the first comparison. The gossipsub reports are that
+comparison's own (`--reuse-gossipsub`): the harness and the workload have not changed, and gossipsub pays for no connection description.
+
+    go run . compare --baseline BASELINE
+    go run . compare --baseline BASELINE --scenarios scenarios/static.yaml --watcher-tunings d4-wide --seed 3   # and 4
+    go run . compare --baseline BASELINE --scenarios scenarios/static.yaml --watcher-tunings d4-wide \
+        --tunings default,d4-wide,d2-wider --tabs 5000 --duration 30s
+    fetchmesh sim scenarios/static.yaml --tabs 1000 --duration 1m --max-links 128 --seed 1                      # and 3, 4
 
 ## Tunings tried
 
