@@ -21,6 +21,9 @@ section cost 409 KB, and the memory image that it describes only 355 KB. The lin
 close to random bytes. If more room is needed, the runtime's program counter tables are 128 KB and function names 24 KB; blanking
 the line tables among them would cost the line numbers in a panic, and was not tried.
 
+Packing candidate addresses with the standard library later took the download from 882 to 966 KB: `hex.DecodeString` links `fmt` through
+its error type (57 KB), and `net/netip` adds 16 KB.
+
 The module is a `wasip1` reactor. It needs no `syscall/js` and no `wasm_exec.js`, which would have to match the Go release, and its
 WASI imports are 60 lines. A packet is copied into a fixed buffer, and `Send` passes a view of the module's memory.
 
@@ -34,8 +37,8 @@ clock set back, and a paused page with a backlog. The heartbeat only names the r
 ## Storing before display
 
 `localStorage` has no atomic update across tabs. A read-modify-write in IndexedDB holds a lock while it waits for a callback in a tab
-that may be frozen. So the key is [feed, version, revision], and a write is a put and a delete of lower keys, committed at once: the
-highest version survives any order of writers.
+that may be frozen. So the key is [feed, version, revision], and a write is a put and a delete of lower keys (after the first write, of the writer's
+previous key), committed at once: the highest version survives any order of writers.
 
 The first version wrote on the main thread, after the application's checks. Three simultaneous runs of each variant, on a leaf:
 
@@ -56,22 +59,79 @@ browsers and native peers separate code for the bytes that they hash. So the mes
 repeats request building and parsing for polling. `js/test/wasm-conformance.test.ts` runs 27 responses through both. Private sources
 use the direct path too: a source that never reaches the Worker cannot leak through it, at the cost of plain polling.
 
-## What a router costs, and why it misses the goals
+## What a router costs
 
-docs/integration.md has the current figures. A profile at 24 links and 45 received packets a second, before the Worker stored records:
+docs/integration.md has the current figures. All runs here are `npm run bench -- --idle-leaves`: 20 feeds, 3.2 updates a second, a peer
+replaced every 10 s. The host's load average was 5 to 94. Old (c25021f) and new (565cb45) JavaScript with one module, run alternately
+for 2 minutes each; a cell has both minutes:
 
-| thread | share of a core |
+| run | main thread per update, old | new | share of a core, old | new | added MB, old | new |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3.07, 2.34 ms | 1.51, 1.98 ms | 21.6, 18.7% | 18.2, 20.7% | 48.9, 55.6 | 41.4, 47.6 |
+| 2 | 2.17, 2.40 ms | 1.54, 1.39 ms | 19.8, 20.2% | 16.2, 16.8% | 52.7, 57.9 | 42.3, 44.6 |
+| 3 | 2.14, 1.89 ms | 1.44, 1.26 ms | 15.7, 15.0% | 15.5, 16.6% | 50.2, 56.7 | 41.1, 46.0 |
+
+The difference in the share of a core is within the noise. Each change below was measured in one run, from traces and per-process figures.
+
+### Memory
+
+I expected one leak. There was none, but five things grew.
+
+| what grew | evidence | change | gain by itself |
+| --- | --- | --- | --- |
+| the benchmark's link count | 47 to 64 in two minutes | it holds 46, and DevTools no longer inspects requests | none for users |
+| closed connections | 144 objects for 48 links, about 150 KB each; no major collection for minutes | each holds an unwritten 1 MiB buffer, which V8 counts | 46 to 61 objects; renderer 67 MB in place of 80 at minute 3 |
+| the module's memory | 9.2 to 14.2 MB in 11 minutes, the time for which versions are held | `GOGC=25` | 1.5 to 2 MB in the first minutes; later not measured |
+| IndexedDB, in the browser process | 43 to 53 MB in 20 minutes beside a flat renderer | delete the previous key, not the range below the new one | 12 MB in place of 19 to 22 after 10,000 writes |
+| garbage in the Worker | 1 to 5 MB of events and buffers, in cycles | none | |
+
+The buffer costs a major collection of the page's heap about once a minute on an empty page; V8's limit grows with the heap, so I expect
+fewer in an application. A 4 MiB buffer saved 3 MB more, which did not seem worth more collections. I first dropped the exact delete,
+because 3 minutes showed no gain in CPU time, and found its effect on memory only in a 30-minute run that reached 61 to 67 MB
+from minute 17. A page that only writes rows then showed it in a minute. Overwriting one row per feed cost as much memory (13 MB), and
+would let a slower tab lower the version.
+
+The final code over 30 minutes, in means of 5 minutes:
+
+| minutes | 1 to 5 | 6 to 10 | 11 to 15 | 16 to 20 | 21 to 25 | 26 to 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| added MB | 44.7 | 50.4 | 53.5 | 55.3 | 56.1 | 57.4 |
+| links | 45 | 48 | 46 | 44 | 43 | 42 |
+
+The highest minute had 59.1 MB. That is under the goal with no margin, and not flat: memory still rose by about 0.2 MB a minute in the
+second half, while the link count fell. I did not find out what that is; the browser process was the only one that grew in the earlier run.
+
+### Main thread
+
+Every task costs 0.2 ms or more here, whatever it does, so the number of tasks decides. Before the changes, in ms per second of which
+the goal allows 3.2: messages from the Worker 3.1, the 250 ms clock check 0.8, `fetch` about 0.9, and the rest, which is connections,
+garbage collection and Chromium's own timers, 1.3. Data channels were already transferred to the Worker.
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| the Worker sends requests, and their events wait for another message | 7.2 to 4.8 messages a second, and no `fetch` tasks: about 0.5 ms per update | yes |
+| each message checks the clocks and postpones the timer | 4.0 to 2.3 timer tasks a second: under 0.1 ms per update | yes |
+| only the Worker detects sleep | not built: at most 0.2 ms per update, but a hung Worker would delay the stale mark after sleep | no |
+
+The goal is missed. A leaf, which has one message per update and no churn, takes 0.81 to 0.87 ms. A router adds a message to check the content
+of each request, and about 12 connections a minute, whose constructor and `close` are the largest functions in its profile and exist only
+on that thread. The benchmark has four routers, so the tab pays for a quarter of the updates, far more than in a large mesh.
+
+### Share of a core
+
+| thread, at 47 links | share of a core |
 | --- | --- |
-| WebRTC's network thread, the network service and the IPC between them | 8.2% |
-| the Worker: the core, signatures and `send` | 2.6% |
-| the main thread | 1.2% |
-| the rest, including IndexedDB | about 2% |
+| WebRTC's network thread, the network service and the IPC between them | 9.1 to 10.1% |
+| the Worker; `send` is its largest function | 2.6 to 2.8% |
+| IndexedDB and the rest of the browser process | 1.4 to 2.2% |
+| the main thread | 0.5 to 0.6% |
 
-Most of it is Chromium's cost per packet, connectivity checks included, so only fewer links or packets can lower it much. The
-benchmark cannot be fair on the main thread: to reach 45 links on one machine it uses four routers and many leaves, so the tab pays
-for a quarter to a third of the updates, and each request is three more messages and a `fetch` on that thread.
+The goal is missed, and Chromium's packet path alone reaches it. At about 60 links the tab sent and received 249 datagrams a second: 112 ICE
+connectivity checks and their answers, 43 of the size of a bare SCTP acknowledgement, and 94 with data. A page can configure neither of the
+first two, so only fewer links or fewer packets from the protocol lower the figure much.
 
-Over 30 minutes of churn at commit 96bc410, added memory was 65 MB at minute 1, 81 at 10, 96 at 20 and 102 at 30, while links went
-from 38 to 56 and back to 43. It grew by about 0.5 MB a minute at the end, so the run does not show that it is flat. At minute 23 the
-renderer had 54 MB in the native allocator, where the connections live, 15 MB that I take to be the module's memory, and 12 MB that I
-take to be its compiled code. I did not find out how much belongs to closed connections that await garbage collection.
+## A failed test that did not recur
+
+The connection limit test once counted a refused constructor and found no error. It reads the errors of one mesh, and six instrumented runs,
+which all passed, showed that a second mesh of the page joins only 0.2 to 1.3 s before that step. I infer that this one got the refusal.
+The test now records the errors of both.
