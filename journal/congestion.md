@@ -30,3 +30,11 @@ excluded, because its first packets always find an empty queue.
 ## Rejected without building
 
 Pacing at a modelled 1 Mbps keeps the driver's queue shortest, but needs a timer every few packets and holds a 5 Mbps desktop to a fifth of its speed.
+
+## A window of three seconds
+
+In `winner-crash.yaml` at 30 tabs, a `Get` took over 10 s on 6 of 101 simulated seeds. We tried three remedies before looking at the holder: an earlier inventory (5 of 41 seeds), asking 12 neighbors
+instead of 5 (0 of 41, then 4 of the next 60), and a smaller share for copies (1 of 41, but half as many lost versions again). One line of the holder's state showed a window of 400 KB on a 1 Mbps uplink. We infer that a
+link which opens behind a queue takes that queue for its base delay, so the lowest delay looks like zero. When two holders crashed, the survivor put seconds of copies into its uplink, and its window then collapsed to 8 KB.
+
+The window now grows only as far as the measured throughput delivers in 400 ms. **One seed of 101 (14) still has a late `Get`**, of 12.0 s.

@@ -17,6 +17,8 @@ const (
 	// targetQueueDelay is the queueing under which a full window grows; over four times that, it shrinks.
 	targetQueueDelay = 25 * time.Millisecond
 	windowInterval   = 160 * time.Millisecond
+	// maxWindowDuration is the time in which the measured throughput must deliver a window that grows.
+	maxWindowDuration = 400 * time.Millisecond
 	// backloggedLinkWindow is about the congestion window of a lossy link.
 	backloggedLinkWindow = 5_000
 	// bulkShare is the part of the window up to which fragments are sent.
@@ -165,17 +167,20 @@ func (t *transport) adaptWindow(now Time, packetBytes int, delay time.Duration) 
 	if len(t.overlay)+len(t.control)+len(t.updates) == 0 && (len(t.bulk) == 0 || float64(t.inFlightBytes+packetBytes) < bulkShare*t.window) {
 		return
 	}
+	t.intervalBytes += packetBytes
 	switch elapsed := now - t.intervalStart; {
 	case elapsed > 2*windowInterval:
 		// The first packets of a burst found an empty queue.
-		t.intervalStart, t.lowestDelay = now, -1
+		t.intervalStart, t.lowestDelay, t.intervalBytes = now, -1, 0
 	case elapsed > windowInterval:
 		if t.lowestDelay >= 0 && t.lowestDelay < targetQueueDelay {
-			t.window = min(maxWindow, t.window*1.4)
+			// A link that opened behind a queue shows no delay, so growth also needs the throughput to justify it.
+			deliverable := float64(t.intervalBytes) * float64(maxWindowDuration) / float64(elapsed)
+			t.window = min(maxWindow, t.window*1.4, max(t.window, deliverable))
 		} else if t.lowestDelay > 4*targetQueueDelay {
 			t.window = max(minWindow, t.window*0.85)
 		}
-		t.intervalStart, t.lowestDelay = now, max(delay, 0)
+		t.intervalStart, t.lowestDelay, t.intervalBytes = now, max(delay, 0), 0
 	default:
 		t.lowestDelay = min(t.lowestDelay, max(delay, 0))
 	}

@@ -91,6 +91,7 @@ type transport struct {
 	inFlightBytes             int
 	window                    float64
 	intervalStart             Time
+	intervalBytes             int           // Acknowledged since intervalStart.
 	lowestDelay               time.Duration // Negative in the first interval of a burst.
 	congestedAt               Time
 	completed                 *assembly // The message being dispatched, if it came in fragments.
