@@ -23,6 +23,8 @@ const (
 	// The gap's relative change per request is limited in proportion to that share.
 	gapStepPerUpdate = 0.2
 	minGapStep       = 0.04
+	// maxGapExcess bounds the gap over the latest reading. No single request lowers a reading that far.
+	maxGapExcess = 1.6
 )
 
 // totals counts a provider's recent requests and updates.
@@ -110,7 +112,7 @@ func (p *Peer) computePollGap(f *feed) time.Duration {
 	if previous := float64(f.holding.schedule.pollGap); previous != 0 && b.polledSeconds > 0 && b.updates > 0 {
 		gap = float64(time.Second) * factor * b.polledSeconds / max(p.options.Config.RequestBudget*b.updates-b.timedRequests, 0)
 		step := 1 + max(minGapStep, gapStepPerUpdate*b.updates)
-		gap = min(max(gap, previous/step), previous*step)
+		gap = min(max(gap, previous/step), previous*step, gap*maxGapExcess)
 	}
 	if p.now < p.table.splitUntil || p.isFrugal() {
 		gap = max(gap, float64(splitPollGap)*factor)
