@@ -29,3 +29,11 @@ Erring early has a price: requests arrive before the version exists. In one test
 ## Limit
 
 A process that stalls for longer than the margin marks late. The browser and native drivers therefore also compare the lease with the clock whenever the application reads a value.
+
+## Two late leases that the audit found
+
+**A lagging first response.** The provider's clock is learned from `as_of`, so a first response from a lagging replica made its own `as_of` look current. The simulator had never shown it, because its tabs have several feeds and a warmup. With one feed and 30% of
+responses lagging, 9 of 40 simulated runs of 1 or 10 tabs had an `unmarked_stale`. Requiring a response that predates the earliest next version, or two that agree, left 3 of 300. In those, repeats of one lagging response had pushed the
+good samples out of the nine; ignoring repeats, with a tighter test of agreement, left **1 of 1,200**, late by 202 ms. A lag common to all samples cannot be seen at all. The price is that the first tab of a mesh may show a value as stale for one poll.
+
+**One content, two versions.** Two fetchers of a feed without versions numbered the same content 15 ms apart, and the second looked like a publication, which moved the lease by 229 ms. A reorg did the same. Neither now changes the publish bounds.

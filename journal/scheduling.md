@@ -38,7 +38,11 @@ A request costs the same for every feed, but freshness is counted per watcher. W
 the watchers of each update, and those feeds poll at 0.72 times the gap. They are charged the nominal gap, so the formula above still holds and the other feeds pay for it.
 
 We found this through a miss: `peak.yaml` at full size was 99.880% on time against a target of 99.9%, nearly all from blind feeds (98.8%). The timeline showed single intervals at 99.0 to 99.7%, the size of one popular
-feed. We took those for roots that lengthened their gap after a few failed links, but did not confirm it. POPULAR
+feed. With the factor, `peak.yaml` was 99.917% on time, and `blind.yaml` went from 12.3% stale and 90.7% on time to 5.4% and 96.1%; the faster join was part of the same change.
+
+The rest was noise. At 150,000 tabs a peer's share of the totals is a fifth of an update, so one request that finds nothing can make its reading infinite. Limiting the gap's change to 4% per request gave 99.995%. That limit then
+caused two failures of its own. After a provider outage a small mesh took minutes to come down from 8 s, so the step now grows with the share. And on seed 404 one feed left the warmup with a long gap and was 96.3% on time, against a
+target of 97%, so a gap over 1.6 times the reading now falls at once.
 
 ## Learned periods
 

@@ -2,7 +2,7 @@
 
 The simulator has one clock, no CPU limit and a model of the tracker. The swarm removes those three and keeps the link model.
 All figures are single runs on loopback sockets of one 32-core virtual machine that other jobs shared (load 8 to 57), with
-`--election shortlist --delivery push`. None is from several machines.
+`--election shortlist --delivery push`. Only the last two sections are from several machines.
 
 ## Merging results
 
@@ -61,8 +61,30 @@ Hosts had 8 cores and shared physical machines with other work; one lost 2,000 C
 | 20 | 1,000 | one host stalled for 8 s at 80,000 tabs; all others followed within 10 s |
 | 32 | 700 | 6.5 measured minutes with a p99 lag of 8 ms at 1.8 cores per host; then one host stalled for 10 s, and all followed. Over the whole run: 6.5 requests per update, one version bought 1,545 times, 24% stale |
 | 32, collection off until 9 GiB | 700 | collapsed in warmup, at about the first collection |
-SWARM4
+| 60 | 700 | healthy for 7 measured minutes; its report was not collected |
 
 Once a host lags by over 0.4 s, all its tabs and their neighbors retransmit, repair and rejoin at once. That multiplies the CPU needed, so the lag spreads and stays at 5 to 15 s; the tracker then reaches its limit of
 open files. Real tabs do not share a CPU, so the spread is the swarm's. The bill is not: with every peer stalling again and again, many roots bought the same versions. Nothing bounds that but the per-source cap of each tab.
 We guessed that the first stalls were page faults on untouched memory, and touched it beforehand, to no effect. Their cause is unknown.
+
+## With shortcuts and open dials (4122e0e)
+
+Hosts had 5 cores, and tabs arrived at 700 a second. Hosts used 0.87 cores each, or 2,873 tabs per core, up from about 2,600.
+
+| run | part | requests per update | most per version | on time | stale | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60 hosts | 10 minutes | 1.119 | 4 | 99.995% | 0.06% | **13,695 `unmarked_stale`** |
+| 57 hosts | 10 minutes; one host was lost by itself | 1.119 | 4 | 99.998% | 0.06% | none |
+| | 17 hosts destroyed in 56 s | 1.120 | 4 | 99.95% | 0.18% | none |
+| | a 60 / 40 partition of 45 s, and everything after it | **8.6** | **1,520** | **5%** | **91%** | **97,855 `unmarked_stale`, 1,066 `saved_unretrievable`** |
+
+In the first run three hosts lost 19 to 32% of their CPU time to the hypervisor, and the others at most 11%. One of them froze for 10 s in warmup and then lagged by up to 12 s. All ten recorded samples are from its tabs, whose
+timers ran up to 0.4 s late. This time the stall did not spread. The second run left those three hosts out.
+
+The partition broke the swarm. Every tab repairs its table and trees at once, which took more than the 5 cores of a host, or over five times the steady load. Lag reached 6 s within 12 s, tabs took their neighbors for
+gone, and the load stayed there for the remaining 200 s, through the heal and the pause of four hosts. The tracker ran out of its 20,000 file descriptors. So the pause tested nothing, and **the promises did not hold in this fault run**. Integrity did: no hash
+mismatch, no version regression and no false save.
+
+The simulator passes a longer partition of more tabs, because each of its tabs has its own CPU, as a real one does. The failure still shows a gap in the product: a mesh in which everyone stalls falls into
+groups that all keep the right to pay. A root could refuse to pay while it is much farther from the feed than its nearest routers were before the failures. We estimate that this leaves some 36 roots per feed, which
+would not keep the limit of 8 either, and did not build it. A swarm that survives a partition needs about 300 tabs per core, which is a guess, or a cheaper repair.
