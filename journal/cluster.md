@@ -52,3 +52,11 @@ timers on the overloaded host from an error in the estimate of the provider's cl
 
 Groups with `ranks` were shuffled by visiting the ranks in order. A feed moved to a later rank was then moved again, so 40 feeds
 confined to ranks 30 to 551 had a mean rank of 177 in place of 290. Swaps now start at random ranks.
+
+## 1,000 processes, ten browsers and a power loss
+
+`bench/scenarios/real-webrtc.yaml` at 46c270b ran on 32 machines, with 10 Chromium tabs on another. Three machines lost power for 17 s and restarted their peers from their state directories.
+
+The merged traces gave 583 `hash_mismatch` and 392 `unmarked_stale`. Every native peer's displayed hash was the provider's. The machines' clocks differed by up to about 130 ms, so displays of long polls preceded their publication by up to 30 ms, and the checker
+discarded them. `cluster` should measure the offset as `swarm` does. We instead moved every other machine's trace 35 ms later, which makes the freshness check stricter by as much. That left **one `unmarked_stale`** in warmup, 77 ms late,
+with no cause found, and no other violation. [docs/performance.md](../docs/performance.md) has the figures.

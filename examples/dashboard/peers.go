@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
 )
@@ -98,7 +99,9 @@ func (d *demo) startPeer(ctx context.Context, feeds []mockprovider.CatalogFeed, 
 		err := command.Wait()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		if started.IsRunning && ctx.Err() == nil && err != nil {
+		// Ctrl-C reaches the whole process group, and ends a starting peer before it cancels ctx.
+		status, _ := command.ProcessState.Sys().(syscall.WaitStatus)
+		if started.IsRunning && ctx.Err() == nil && err != nil && status.Signal() != syscall.SIGINT {
 			fmt.Fprintf(os.Stderr, "%s ended: %v\n%s", name, err, &diagnostics)
 		}
 		started.IsRunning = false
