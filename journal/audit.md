@@ -127,3 +127,54 @@ of the three implementations. The figure is computed, and the specification's wa
 | and a third host candidate | 180 B | 192 B | 200 B |
 
 The format still allows 374 B. The change relieved congestion in a cold start ([joining](joining.md)), so those results assume such descriptions; this review did not measure by how much.
+
+## After the fixes to the leases
+
+The product was at 46c270b, and the audit was unchanged. Each seed ran once (`go run ./audit --seed N`), on real loopback sockets, two at a time on 8 cores of a 32-core host
+with a 1-minute load average of 47 to 79. The change to the poll gap in 9efb409 came later and is not covered. **Seeds 33, 34 and 37 failed `retry_after`.** The other 18 checks passed in all four runs.
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 33 | `retry_after` 2 | 1.16, 1.03, 1.24 | 4 | 120 ms | 0 | 8,655, 9,137 ms | 6,354 ms | 2, 0, 18 |
+| 34 | `retry_after` 1 | 1.14, 1.03, 1.27 | 4 | 119 ms | 0 | 6,423, 9,604 ms | 9,605 ms | 0, 0, 5 |
+| 36 | 0 | 1.15, 1.04, 1.25 | 3 | 118 ms | 0 | 3,050, 6,642 ms | 6,411 ms | 0, 0, 21 |
+| 37 | `retry_after` 3 | 1.16, 1.02, 1.30 | 3 | 122 ms | 0 | 8,837, 17,727 ms | 9,054 ms | 0, 0, 4 |
+
+### A second client still requests within `Retry-After`
+
+After 6 of 799 responses with status 429 and `Retry-After: 2`, another client requested the feed too early. No client ignored a 429 that it had received itself.
+
+| seed | feed | 429 at | client, next client | delay |
+| --- | --- | --- | --- | --- |
+| 33 | `signed-hint/1` | 147,671 ms | 76, 51 | 1,534 ms |
+| 33 | `signed-hint/1` | 149,206 ms | 51, 76 | 1,327 ms |
+| 34 | `signed-5s/2` | 151,377 ms | 27, 75 | 1,746 ms |
+| 37 | `unsigned-5s/4` | 147,947 ms | 21, 30 | 1,261 ms |
+| 37 | `unsigned-5s/4` | 149,208 ms | 30, 31 | 1,029 ms |
+| 37 | `unsigned-2s/4` | 151,569 ms | 30, 18 | 714 ms |
+
+All six early requests came 1 to 5.2 s after three paused clients resumed at 148 s, with the tracker down. The delays are longer than the 433 to 463 ms of the previous audit, so the cause may differ.
+A guess from the records, without reading the core: the feed's root changes, and the backoff does not reach every member. The schedule throttles only during the tracker's outage, so it cannot separate
+these conditions. This breaks the documented backoff of the whole feed, but none of the four promises.
+
+### What the runs show about the two lease faults
+
+A seed does not fix the timing of processes, and **neither original trigger recurred**, so the passing `lease` checks alone do not confirm the fixes.
+
+- **Lagging first response: fixed in the simulated reproduction.** The lone peer's first response in seed 34 lagged by only 22 ms this time, against 1.4 s before. The scenario above, with seeds 1 to 20, gives
+  the figures below. In both commits most of these runs exit with status 1; at 46c270b all 35 that do are over 1.5 requests per update, with 30% of responses lagging and few updates in 30 s.
+- **Two fetches of one content: not confirmed.** No two clients fetched one content of a versionless or reorg feed within 100 ms in these four runs. The failed record of seed 33 has one such pair.
+
+| commit | runs with `unmarked_stale` (1 tab, 10 tabs) | median share of time stale (1 tab, 10 tabs) |
+| --- | --- | --- |
+| 89854d3 | 5 of 20, 4 of 20 | 10%, 5% |
+| 46c270b | 0 of 20, 0 of 20 | 31%, 21% |
+
+[Leases](leases.md) reports one late mark in 1,200 such runs.
+
+### Review of the connection limit test
+
+**Recording the errors of every mesh (0f9ce3b): slightly less strict.** The limits and the assertions are unchanged, and the test still fails if no mesh reports the constructor's error.
+The race that it removes is real: `refusalCount` covers the page, but the errors came from one mesh. However, a refusal of the leftover mesh of `cycleConnections` now satisfies both the wait and the assertion,
+while recovery is checked only on the page's main mesh. In such a run the main mesh may never have been refused, and the subtest passes without testing recovery; before, that run failed.
+In three runs of a copy that labelled each error's mesh, the only refusal was the main mesh's, so all three did test recovery. Closing the leftover mesh before the second subtest would remove the race and keep the previous strictness.
