@@ -15,6 +15,8 @@ const KEY = 'mock/0';
 declare global {
   /** It keeps no reference to a connection, which would prevent its collection. */
   var connectionLog: { creationTimes: number[]; closedCount: number; joinCount: number; refusalCount: number; isRefusing: boolean };
+  /** Closes the last mesh of `cycleConnections`, which may still be joining. */
+  var closeCycledMesh: () => void;
 }
 
 function logConnections(): void {
@@ -43,14 +45,13 @@ async function cycleConnections(connectionCount: number): Promise<void> {
       const mesh = probe.createMesh({
         ...probe.config.options,
         onEvent(event) {
-          // The last of these meshes can outlive the first subtest, and is then one of those that the constructor refuses.
-          if (event.type === 'error') probe.events.push({ time: Date.now(), type: event.type, message: event.error.message });
           if (event.type !== 'joined') return;
           connectionLog.joinCount++;
           mesh.close();
           resolve();
         },
       });
+      globalThis.closeCycledMesh = () => mesh.close();
     });
   }
 }
@@ -78,6 +79,7 @@ test('a long-lived page', async (context) => {
   });
 
   await context.test('reports a constructor error, and recovers from it', async () => {
+    await tab.page.evaluate(() => closeCycledMesh());
     await tab.page.evaluate(() => void (connectionLog.isRefusing = true));
     await restartEngine();
     await waitUntil('the constructor has thrown', async () => (await readLog()).refusalCount > 0);
