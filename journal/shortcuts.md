@@ -33,7 +33,8 @@ feed, so it becomes the parent, and the overlay is still there when it fails.
 So each link buys about 10 ms at the median and 24 ms at p99, and its keepalive is paid for by the relays that drop out. The ratio hardly matters.
 Feeds carried per feed watched fell from 2.4 to 1.6. Counting a subtree's size as extra depth, so that heavy subtrees go first, took 643 / 1,230 to 634 / 1,166 at 40,000 tabs with 0.4 links fewer; a third variant gave 646 / 1,362, which shows the noise.
 
-At full size the first setting gave 674 / 1,223 ms with 49.7 links and 76.0 kbps, just over two targets. We gave up some links, and duplicates for subtrees of 8 to 11, to meet both: FINAL.
+At full size the first setting gave 674 / 1,223 ms with 49.7 links and 76.0 kbps, just over two targets. We gave up some links, and duplicates for subtrees of 8 to 11, to meet both. Over three seeds that gave 679 to 686 / 1,220 to 1,247 ms
+and 47.5 links, but 75.7 to 76.4 kbps: the relays that came back cost as much as the keepalives had.
 
 Counting who sent each message showed one more saving. After a long poll's result, the next news is a heartbeat 2 s later, but the update said that it was due at once. Every relay then
 pinged, subscribed again and took a backup: an estimated 3 kbps per tab from 5% of the feeds.
