@@ -178,3 +178,24 @@ A seed does not fix the timing of processes, and **neither original trigger recu
 The race that it removes is real: `refusalCount` covers the page, but the errors came from one mesh. However, a refusal of the leftover mesh of `cycleConnections` now satisfies both the wait and the assertion,
 while recovery is checked only on the page's main mesh. In such a run the main mesh may never have been refused, and the subtest passes without testing recovery; before, that run failed.
 In three runs of a copy that labelled each error's mesh, the only refusal was the main mesh's, so all three did test recovery. Closing the leftover mesh before the second subtest would remove the race and keep the previous strictness.
+
+## After the change to the poll gap
+
+The product was at 4c144c1, which includes 9efb409, and the audit was unchanged. Each seed ran once (`go run ./audit --seed N`), on real loopback sockets, both at once on 8 cores of a 32-core host
+with a 1-minute load average of 35 to 47. **All 19 checks passed in both runs.** The audit sees only the poll gap's effects on the promises, so it does not show that the changed branch ran.
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 38 | 0 | 1.16, 1.02, 1.24 | 4 | 119 ms | 0 | 5,114, 9,847 ms | 9,853 ms | 3, 0, 8 |
+| 39 | 0 | 1.17, 1.03, 1.26 | 4 | 120 ms | 0 | 4,633, 10,184 ms | 9,965 ms | 0, 0, 20 |
+
+- **The early request within `Retry-After` is documented, not fixed.** None of the 378 responses with status 429 was followed by one, but the core was not changed for it: its only change since the failed runs is 9efb409.
+  [Protocol](../docs/protocol.md) now states that a request can come before `Retry-After` while a feed's root changes. The audit has not confirmed that cause. `retry_after` has no such exception, failed in 4 of the 8 earlier runs that had it, and can fail again.
+- **The slowest `Get` is not a margin to the 10 s limit.** The figure covers only calls that succeeded within 10 s. In both runs it comes from a client that started during the tracker's outage and had not joined. The 28 calls
+  under "not joined" came from such clients too, and succeeded after 10.3 to 22.6 s. The slowest successful call of any other client took 2,251 ms in seed 38, and 7,009 ms in seed 39, where the caller was paused for 7 s.
+
+### Second review of the connection limit test
+
+**Closing the leftover mesh (52a0f2b): as strict as before 0f9ce3b.** This review read the code and did not run the test. Against the parent of 0f9ce3b, the only change in behavior is that the second subtest closes the last mesh of
+`cycleConnections` before the constructor starts to throw. Errors again come only from the page's main mesh, whose recovery is checked, so the subtest fails unless that mesh reports the constructor's error. The limits and the assertions are unchanged.
+The loop cannot create another mesh afterwards, because it continues only on `joined`, and ends once 600 connections are closed.
