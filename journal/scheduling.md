@@ -44,6 +44,8 @@ The rest was noise. At 150,000 tabs a peer's share of the totals is a fifth of a
 caused two failures of its own. After a provider outage a small mesh took minutes to come down from 8 s, so the step now grows with the share. And on seed 404 one feed left the warmup with a long gap and was 96.3% on time, against a
 target of 97%, so a gap over 1.6 times the reading now falls at once.
 
+The factor at first applied during a partition too. In `outage.yaml` at 3,000 tabs, seed 303, both sides then polled one version four times, and one more request made nine. Without it, ten seeds have at most 8.
+
 ## Learned periods
 
 Two equal intervals in a row were first taken as a period. One irregular feed in 40 shows that by chance, and the mistimed request and its retry, on both sides of a partition, bought

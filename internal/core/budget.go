@@ -114,7 +114,9 @@ func (p *Peer) computePollGap(f *feed) time.Duration {
 		step := 1 + max(minGapStep, gapStepPerUpdate*b.updates)
 		gap = min(max(gap, previous/step), previous*step, gap*maxGapExcess)
 	}
-	if p.now < p.table.splitUntil || p.isFrugal() {
+	if p.now < p.table.splitUntil {
+		gap = max(gap, float64(splitPollGap))
+	} else if p.isFrugal() {
 		gap = max(gap, float64(splitPollGap)*factor)
 	}
 	return min(max(time.Duration(gap), freshPollGap), maxPollGap)
