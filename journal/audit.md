@@ -199,3 +199,26 @@ with a 1-minute load average of 35 to 47. **All 19 checks passed in both runs.**
 **Closing the leftover mesh (52a0f2b): as strict as before 0f9ce3b.** This review read the code and did not run the test. Against the parent of 0f9ce3b, the only change in behavior is that the second subtest closes the last mesh of
 `cycleConnections` before the constructor starts to throw. Errors again come only from the page's main mesh, whose recovery is checked, so the subtest fails unless that mesh reports the constructor's error. The limits and the assertions are unchanged.
 The loop cannot create another mesh afterwards, because it continues only on `joined`, and ends once 600 connections are closed.
+
+## After the longer poll gap for popular feeds
+
+The product was at 003d104, which includes 69d5afd, and the audit was unchanged. Each seed ran once (`go run ./audit --seed N`), on real loopback sockets, both at once on 8 cores of a 32-core host
+with a 1-minute load average of 26 to 49. **Seed 41 failed `retry_after`.** It passed the other 18 checks, and seed 40 passed all 19. The audit has no partition and only 44 peers in its largest namespace, so it does not show that the changed branch ran.
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 40 | 0 | 1.16, 1.04, 1.26 | 3 | 118 ms | 0 | 3,490, 7,539 ms | 8,154 ms | 0, 0, 11 |
+| 41 | `retry_after` 3 | 1.13, 1.03, 1.24 | 4 | 121 ms | 1 | 3,319, 9,380 ms | 9,860 ms | 0, 0, 15 |
+
+After 3 of the 371 checked responses with status 429 and `Retry-After: 2`, another client requested the feed too early:
+
+| seed | feed | 429 at | client, next client | delay |
+| --- | --- | --- | --- | --- |
+| 41 | `signed-5s/2` | 150,865 ms | 76, 79 | 882 ms |
+| 41 | `unsigned-hint/1` | 150,967 ms | 4, 43 | 435 ms |
+| 41 | `signed-2s/3` | 152,322 ms | 39, 57 | 435 ms |
+
+- **The early requests match those of seeds 33, 34 and 37, which predate 69d5afd.** They came 3.4 to 4.8 s after three paused clients resumed at 148 s, with the tracker down. That fits the limit stated in
+  [Protocol](../docs/protocol.md), but the audit still has not confirmed the cause. `retry_after` has now failed in 5 of the 12 runs that had it.
+- **The version that lost all holders was not yet saved.** Both holders of version 24 of `signed-hint/4` were killed at 140 s. Three other clients held it by 149.4 s, it was first reported saved at 151.2 s,
+  and both `Get` calls for it succeeded. The figure also counts losses before the first `saved`.
