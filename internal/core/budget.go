@@ -16,8 +16,7 @@ const (
 	splitPollGap = 5100 * time.Millisecond
 	maxPollGap   = 8 * time.Second
 	maxProviders = 8
-	// A feed with popularRatio times the mean number of watchers polls at popularGapFactor times the gap.
-	popularRatio     = 1.0
+	// A feed with more watchers than the mean polls at popularGapFactor times the gap.
 	popularGapFactor = 0.72
 	// In a large mesh one peer's share of the totals is less than an update, and so noisy.
 	// The gap's relative change per request is limited in proportion to that share.
@@ -92,10 +91,10 @@ func (p *Peer) chargeRequest(f *feed, updateCount float64, pollGap time.Duration
 	}
 }
 
-// getGapFactor shortens the poll gap of a feed with many more watchers than the
+// getGapFactor shortens the poll gap of a feed with more watchers than the
 // mean: its requests cost the same as any other's, and keep more tabs fresh.
 func (b *budget) getGapFactor(f *feed) float64 {
-	if b.watchers > 0 && float64(f.sumWeights())*b.updates > popularRatio*b.watchers {
+	if b.watchers > 0 && float64(f.sumWeights())*b.updates > b.watchers {
 		return popularGapFactor
 	}
 	return 1

@@ -161,7 +161,7 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 			break
 		}
 		if len(peers) >= nearCount {
-			p.noteGrowth(nearCount, p.distanceTo(peers[nearCount-1]))
+			p.noteGrowth(p.distanceTo(peers[nearCount-1]))
 		}
 		// Only a much better answer moves the goal, or a growing mesh would outrun its newcomers.
 		if !p.table.hasFoundSelf || (len(peers) >= HolderCount && p.distanceTo(peers[HolderCount-1]) < p.table.foundDistance/8) {

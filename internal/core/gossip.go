@@ -87,10 +87,10 @@ func (p *Peer) blendLocalEstimate() {
 	}
 }
 
-// noteGrowth raises the estimate at once when count routers were found within distance.
+// noteGrowth raises the estimate at once when nearCount routers were found within distance.
 // In a rush the mesh doubles faster than averaging follows.
-func (p *Peer) noteGrowth(count int, distance uint64) {
-	if local := float64(distance) / math.MaxUint64 / float64(count-1); count >= nearCount && local < p.gossip.spacing && p.isInRush() {
+func (p *Peer) noteGrowth(distance uint64) {
+	if local := float64(distance) / math.MaxUint64 / (nearCount - 1); local < p.gossip.spacing && p.isInRush() {
 		p.gossip.spacing = blendGeometrically(p.gossip.spacing, local, 0.75)
 	}
 }

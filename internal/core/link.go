@@ -120,6 +120,9 @@ func (s *linkSet) setPeer(l *link, peer PeerID) {
 
 func (l *link) isUsable() bool { return l.state == linkReady && l.health < healthUnresponsive }
 
+// isAvoided reports whether l is failing or its neighbor is distrusted.
+func (l *link) isAvoided(now Time) bool { return l.health != healthGood || now < l.distrustedUntil }
+
 func (p *Peer) addLink(peer PeerID, via *link) *link {
 	s := &p.links
 	s.lastID++

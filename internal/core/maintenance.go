@@ -12,7 +12,7 @@ func (p *Peer) maintainTable() {
 		return
 	}
 	for _, r := range p.table.routers {
-		if r.isAvoided && r.link.health == healthGood && p.now >= r.link.distrustedUntil {
+		if r.isAvoided && !r.link.isAvoided(p.now) {
 			p.rebuildRouters()
 			break
 		}

@@ -74,17 +74,3 @@ func (p *Peer) routeOpenDial(m *routed) {
 		p.forwardRouted(p.newAnswer(m, terms))
 	}
 }
-
-// assignPeer names the peer that answered l's offer. It closes l and returns
-// false if another link to that peer takes precedence.
-func (p *Peer) assignPeer(l *link, peer PeerID) bool {
-	if existing := p.links.getByPeer(peer); existing != nil {
-		if existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id) {
-			p.closeLink(l)
-			return false
-		}
-		p.closeLink(existing)
-	}
-	p.links.setPeer(l, peer)
-	return true
-}

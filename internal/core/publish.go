@@ -51,7 +51,8 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 		return
 	}
 	h.rememberObservation(o.id)
-	isObsolete := record != nil && (compareRecords(record, h.proof) < 0 || (compareRecords(record, h.proof) == 0 && record.AsOf != 0 && record.AsOf <= h.proof.AsOf))
+	order := compareRecords(record, h.proof)
+	isObsolete := record != nil && (order < 0 || (order == 0 && record.AsOf != 0 && record.AsOf <= h.proof.AsOf))
 	isNew := p.applyObservation(f, record, &o, m.origin.peer)
 	isLiteral := p.options.Config.Delivery == DeliveryAnnouncePull
 	if f.root == nil {

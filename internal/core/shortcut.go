@@ -41,12 +41,22 @@ func (q shortcutQuery) encode() []byte {
 	return w.bytes
 }
 
+func decodeShortcutQuery(r *reader) shortcutQuery {
+	return shortcutQuery{uint32(r.getUvarint()), PeerID(r.getUint64())}
+}
+
+// mayTakeShortcut reports whether this peer is more than a relay in f's tree, below a settled parent, and due for a query.
+func (f *feed) mayTakeShortcut(now Time) bool {
+	return f.depth >= minShortcutDepth && f.parent != nil && now >= f.shortcutAt && now-f.parentSince > shortcutDelay &&
+		(f.isWatched || len(f.children) > 1)
+}
+
 // estimateLeafDepth returns the depth of the watchers that this peer serves.
 func (f *feed) estimateLeafDepth() uint8 {
 	return f.depth + uint8(bits.Len32(f.sumWeights())/bitsPerHop)
 }
 
-// seekShortcut asks for an ancestor in the deepest tree in which this router is more than a relay.
+// seekShortcut asks for an ancestor in this router's deepest tree.
 func (p *Peer) seekShortcut() {
 	if p.role != roleRouter || p.isFrugal() || p.isCongested() || p.now-p.table.promotedAt < shortcutDelay ||
 		!p.hasLinkCapacity(reserveShortcutAnswer) {
@@ -59,10 +69,10 @@ func (p *Peer) seekShortcut() {
 	}
 	var deepest *feed
 	for _, entry := range p.feeds.entries {
-		f := entry.feed
-		if f.depth >= minShortcutDepth && f.estimateLeafDepth() >= minDepth && f.parent != nil && p.now >= f.shortcutAt && p.now-f.parentSince > shortcutDelay && (f.isWatched || len(f.children) > 1) &&
-			(deepest == nil || f.estimateLeafDepth() > deepest.estimateLeafDepth()) {
-			deepest = f
+		if f := entry.feed; f.mayTakeShortcut(p.now) {
+			if depth := f.estimateLeafDepth(); depth >= minDepth {
+				deepest, minDepth = f, depth+1
+			}
 		}
 	}
 	if deepest == nil {
@@ -79,7 +89,7 @@ func (p *Peer) seekShortcut() {
 // routeShortcutQuery passes a query to the parent, or answers it where the subtree is too large.
 func (p *Peer) routeShortcutQuery(m *routed) {
 	r := &reader{bytes: m.payload}
-	query, f := shortcutQuery{uint32(r.getUvarint()), PeerID(r.getUint64())}, p.feeds.getPublic(m.feed)
+	query, f := decodeShortcutQuery(r), p.feeds.getPublic(m.feed)
 	if r.hasFailed || f == nil || len(m.path) == 0 {
 		return
 	}
@@ -97,17 +107,14 @@ func (p *Peer) routeShortcutQuery(m *routed) {
 
 // handleShortcut dials the ancestor that a query found.
 func (p *Peer) handleShortcut(m *routed, r *reader) {
-	r.getUvarint()
-	ancestor, f := PeerID(r.getUint64()), p.feeds.getPublic(m.feed)
+	ancestor, f := decodeShortcutQuery(r).ancestor, p.feeds.getPublic(m.feed)
 	slices.Reverse(m.path)
 	index := slices.Index(m.path, ancestor)
 	if r.hasFailed || f == nil || f.shortcutAt <= p.now || index < 1 || !p.hasLinkCapacity(reserveShortcutAnswer) ||
 		p.links.getByPeer(ancestor) != nil || p.findUnreachable(ancestor) != nil {
 		return
 	}
-	offer := p.newRouted(msgOffer, 0, nil)
-	offer.mode, offer.path = routeAlongPath, m.path[:index+1]
-	f.shortcut = p.dial(ancestor, offer, offerTerms{reserve: reserveShortcutAnswer})
+	f.shortcut = p.dialAlongPath(ancestor, m.path[:index+1], reserveShortcutAnswer)
 	f.shortcut.shortcutFeed = f.id
 	f.shortcutAt = p.now + 2*shortcutDelay
 }

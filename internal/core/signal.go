@@ -91,9 +91,7 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
 	switch unreachable := p.findUnreachable(peer); {
 	case value == needNone || (unreachable != nil && unreachable.hasRefused):
 	case unreachable == nil && p.makeRoom(reserve):
-		m := p.newRouted(msgOffer, 0, nil)
-		m.mode, m.path = routeAlongPath, path
-		p.dial(peer, m, offerTerms{reserve: remoteReserve})
+		p.dialAlongPath(peer, path, remoteReserve)
 	case value == needEssential && len(path) > 2 && !p.isInLargeBucket(peer):
 		if via := p.links.getUsable(path[len(path)-2]); via != nil {
 			if l := p.openRelayedLink(peer, via); l != nil {
@@ -121,13 +119,20 @@ func decodeOfferTerms(r *reader) offerTerms {
 func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	l := p.addLink(peer, nil)
 	l.isOfferer = true
-	l.setup.offerID, l.setup.signal = uint64(l.id), signal
+	l.setup.signal = signal
 	w := newWriter()
-	w.putUvarint(l.setup.offerID)
+	w.putUvarint(uint64(l.id))
 	w.putRaw([]byte{byte(terms.reserve), byte(terms.prefixBits), byte(terms.role)})
 	signal.payload = w.bytes
 	p.host.CreateOffer(l.id)
 	return l
+}
+
+// dialAlongPath dials peer, which is at the end of path.
+func (p *Peer) dialAlongPath(peer PeerID, path []PeerID, reserve int) *link {
+	offer := p.newRouted(msgOffer, 0, nil)
+	offer.mode, offer.path = routeAlongPath, path
+	return p.dial(peer, offer, offerTerms{reserve: reserve})
 }
 
 // HandleDescription passes in the local offer or answer of a link.
@@ -219,6 +224,20 @@ func (p *Peer) handleAnswer(m *routed, r *reader) {
 	case l.peer == peer || (l.peer == 0 && p.assignPeer(l, peer)):
 		p.acceptAnswer(l, r.bytes)
 	}
+}
+
+// assignPeer names the peer that answered l's offer. It closes l and returns
+// false if another link to that peer takes precedence.
+func (p *Peer) assignPeer(l *link, peer PeerID) bool {
+	if existing := p.links.getByPeer(peer); existing != nil {
+		if existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id) {
+			p.closeLink(l)
+			return false
+		}
+		p.closeLink(existing)
+	}
+	p.links.setPeer(l, peer)
+	return true
 }
 
 func (p *Peer) acceptAnswer(l *link, description []byte) {

@@ -79,7 +79,7 @@ func (p *Peer) rebuildRouters() {
 	t.routers = t.routers[:0]
 	for _, l := range p.links.all {
 		if l.isUsable() && l.role == roleRouter {
-			t.routers = append(t.routers, router{l.peer, l, l.health != healthGood || p.now < l.distrustedUntil})
+			t.routers = append(t.routers, router{l.peer, l, l.isAvoided(p.now)})
 		}
 	}
 	slices.SortFunc(t.routers, func(a, b router) int { return cmp.Compare(a.peer^p.id, b.peer^p.id) })

@@ -103,7 +103,7 @@ func (p *Peer) selectParent(f *feed) *link {
 	if closest == nil || !f.isLarge() || p.role != roleRouter {
 		return closest
 	}
-	if l := f.shortcut; l != nil && l.isUsable() && l.health == healthGood && p.now >= l.distrustedUntil && uint64(l.peer)^key < uint64(p.id)^key {
+	if l := f.shortcut; l != nil && l.isUsable() && !l.isAvoided(p.now) && uint64(l.peer)^key < uint64(p.id)^key {
 		return l
 	}
 	best, distance := closest, uint64(p.id)^key
@@ -120,7 +120,7 @@ func (p *Peer) selectParent(f *feed) *link {
 // better one exists: a growing table offers a better one every few milliseconds.
 func (p *Peer) mayKeepParent(f *feed) bool {
 	l := f.parent
-	if l == nil || l.state != linkReady || l.role != roleRouter || l.health != healthGood || p.now < l.distrustedUntil ||
+	if l == nil || l.state != linkReady || l.role != roleRouter || l.isAvoided(p.now) ||
 		uint64(l.peer)^uint64(f.id) >= p.getProgressLimit(uint64(f.id)) {
 		return false
 	}
