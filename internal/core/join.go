@@ -39,7 +39,9 @@ const (
 	rushRouterCount = 3000
 	maxDeferral     = 25 * time.Second
 
-	signalFromRouter = 1
+	// The first byte of a tracker signal's payload has these flags.
+	signalFromRouter      = 1
+	signalFromReceiveOnly = 2
 )
 
 type trackerState uint8
@@ -77,6 +79,8 @@ type joinState struct {
 	greeterUntil  Time
 	greeterAt     Time // The next draw.
 	greeterTicket float64
+	// receiveOnlyOfferCount of the receivedOfferCount offers since the peer was isolated came from tabs that cannot found a mesh.
+	receivedOfferCount, receiveOnlyOfferCount int
 	// isMain means that the peer is connected to the mesh that pays.
 	isMain bool
 	// isDeferring holds back this newcomer's own subscriptions; see reviewRush.
@@ -139,7 +143,7 @@ func (p *Peer) hasRouterLink() bool {
 func (p *Peer) restartJoin() {
 	j := &p.join
 	wasJoined := j.joinedAt != 0
-	j.isMain = false
+	j.isMain, j.receivedOfferCount, j.receiveOnlyOfferCount = false, 0, 0
 	j.joinedAt, j.isolatedAt, j.attemptCount, j.answerCount, j.announceAt, j.greeterUntil = 0, p.now, 0, 0, 0, 0
 	p.closeAllLinks()
 	p.table.discovery = discovery{}
@@ -164,6 +168,20 @@ func (p *Peer) markJoined() {
 	}
 	p.host.ReportEvent(Event{Kind: EventJoined})
 	p.updateAllStatuses()
+}
+
+// drawFounder reports whether this waiting tab founds a mesh, after attempts in which no router let it in.
+func (p *Peer) drawFounder() bool {
+	j := &p.join
+	if j.attemptCount == 0 || j.swarmSize == 0 || p.options.IsReceiveOnly || p.now < j.recoveryEnd {
+		return false
+	}
+	// The tracker also counts receive-only tabs. Their share of the received offers estimates how many.
+	receiveOnlyShare := float64(j.receiveOnlyOfferCount) / (float64(j.receivedOfferCount) + 0.5)
+	candidateCount := 1 + float64(j.swarmSize-1)*(1-receiveOnlyShare)
+	hasWaited := j.attemptCount > 2 || (j.answerCount == 0 && candidateCount <= HolderCount)
+	// The only candidate would otherwise lose a fifth of its draws.
+	return hasWaited && (p.drawFraction()*candidateCount < founderCount || (j.receiveOnlyOfferCount > 0 && candidateCount < 2))
 }
 
 // foundMesh makes this peer the first router.
@@ -210,8 +228,7 @@ func (p *Peer) announce() {
 		if j.swarmSize == 1 && j.swarmSizeAt > j.aloneAt {
 			offerCount = 0
 		}
-	case j.attemptCount > 0 && !p.options.IsReceiveOnly && (j.answerCount == 0 || j.attemptCount > 2) &&
-		j.swarmSize > 0 && p.now >= j.recoveryEnd && (j.attemptCount > 2 || j.swarmSize <= HolderCount) && p.drawFraction()*float64(j.swarmSize) < founderCount:
+	case p.drawFounder():
 		p.foundMesh()
 		return
 	case j.attemptCount >= 10 || (j.attemptCount >= 3 && j.answerCount >= 4):

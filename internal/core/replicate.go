@@ -149,7 +149,10 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 		p.storeRecord(f, record, p.now)
 	}
 	if compareRecords(record, h.getLatest()) == 0 {
-		if s.checkedAt != 0 && (isAhead || h.schedule.checkedAt == 0 || (f.root == nil && s.checkedAt >= h.schedule.checkedAt-confirmationSpacing)) {
+		// A root keeps its own schedule, unless it missed a failed request while it was paused or cut off.
+		hasLaterBackoff := s.failure != StatusLive && s.dueAt > max(h.schedule.dueAt, p.now)+confirmationSpacing
+		isCurrent := s.checkedAt >= h.schedule.checkedAt-confirmationSpacing
+		if s.checkedAt != 0 && (isAhead || h.schedule.checkedAt == 0 || (isCurrent && (f.root == nil || hasLaterBackoff))) {
 			h.proof, h.schedule, h.sampledAt, h.callLevel = record, s, sampledAt, callLevel
 			if f.root != nil && f.root.isRunning && s.dueAt > f.root.dueAt+reissueCutoff {
 				f.root.isRunning, f.root.actAt = false, p.now

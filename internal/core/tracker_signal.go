@@ -9,6 +9,8 @@ func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 	var flags byte
 	if p.role == roleRouter {
 		flags = signalFromRouter
+	} else if p.options.IsReceiveOnly {
+		flags = signalFromReceiveOnly
 	}
 	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: append([]byte{flags}, description...)}
 	switch {
@@ -40,22 +42,31 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 	if !p.beginCall(now) {
 		return
 	}
-	j := &p.join
-	if p.isValidSignal(offer) && offer.Payload[0]&signalFromRouter == 0 {
-		j.newcomerSeenAt = p.now
-	}
-	switch {
-	case !p.isValidSignal(offer):
-	case p.role == roleRouter || (offer.Payload[0]&signalFromRouter != 0 && j.joinedAt == 0):
-		p.answerTrackerOffer(offer)
-	default:
-		if len(j.heldOffers) == maxHeldOffers {
-			j.heldOffers = slices.Delete(j.heldOffers, 0, 1)
-		}
-		offer.Payload = slices.Clone(offer.Payload)
-		j.heldOffers = append(j.heldOffers, heldOffer{offer, p.now})
+	if p.isValidSignal(offer) {
+		p.acceptTrackerOffer(offer)
 	}
 	p.finishCall()
+}
+
+// acceptTrackerOffer answers a valid offer, or holds it until this peer is a router.
+func (p *Peer) acceptTrackerOffer(offer Signal) {
+	j, isFromRouter := &p.join, offer.Payload[0]&signalFromRouter != 0
+	j.receivedOfferCount++
+	if offer.Payload[0]&signalFromReceiveOnly != 0 {
+		j.receiveOnlyOfferCount++
+	}
+	if !isFromRouter {
+		j.newcomerSeenAt = p.now
+	}
+	if p.role == roleRouter || (isFromRouter && j.joinedAt == 0) {
+		p.answerTrackerOffer(offer)
+		return
+	}
+	if len(j.heldOffers) == maxHeldOffers {
+		j.heldOffers = slices.Delete(j.heldOffers, 0, 1)
+	}
+	offer.Payload = slices.Clone(offer.Payload)
+	j.heldOffers = append(j.heldOffers, heldOffer{offer, p.now})
 }
 
 func (p *Peer) isValidSignal(signal Signal) bool {
