@@ -176,6 +176,14 @@ func TestSkippedProbesCountOnlyAfterWarmup(t *testing.T) {
 	}
 }
 
+func TestUnsavedVersionsAreCountedByFetchTime(t *testing.T) {
+	report, _ := runEvents(10, newEvent(1, KindRequest, 1, 1), newEvent(2, KindSaved, 1, 1),
+		newEvent(8, KindPublish, 0, 2), newEvent(9, KindRequest, 1, 2), newEvent(9, KindPublish, 0, 3), newEvent(9.5, KindRequest, 1, 3))
+	if expected := (UnsavedVersions{InLastSecond: 1, Earlier: 1}); report.UnsavedVersions != expected || report.SavedFraction != 1.0/3 {
+		t.Errorf("unsaved_versions is %+v and saved_fraction is %v, expected %+v and 1/3", report.UnsavedVersions, report.SavedFraction, expected)
+	}
+}
+
 func TestDisplayKeys(t *testing.T) {
 	report, _ := runEvents(41,
 		newEvent(2, KindPublish, 0, 2), newEvent(2.5, KindDisplay, 1, 2), // 500 ms

@@ -61,7 +61,7 @@ func (o *Observer) Finish() *Report {
 	}
 	report.PromisesHeld = report.Violations == Violations{} &&
 		report.FetchesPerUpdate <= MaxFetchesPerUpdate && report.MaxFetchesPerVersion <= MaxFetchesPerVersion
-	report.SavedFraction, report.SaveMilliseconds = o.computeSaves()
+	o.fillSaves(report)
 	if report.NetworkLoad != nil {
 		report.SignalingConnections = &Maximum{o.maxSignalingConnections}
 	}
@@ -131,21 +131,25 @@ func (o *Observer) buildTimeline(merged *totals) []IntervalReport {
 	return timeline
 }
 
-func (o *Observer) computeSaves() (float64, Percentiles) {
-	var fetchedCount int64
+func (o *Observer) fillSaves(report *Report) {
 	var times histogram
 	for index := range o.feeds {
 		for _, v := range o.feeds[index].versions {
 			if v.servedAt < o.start || v.servedAt > o.end {
 				continue
 			}
-			fetchedCount++
-			if v.savedAt != never {
+			switch {
+			case v.savedAt != never:
 				times.addMicroseconds(v.savedAt-v.servedAt, fineDigits)
+			case o.end-v.servedAt < second:
+				report.UnsavedVersions.InLastSecond++
+			default:
+				report.UnsavedVersions.Earlier++
 			}
 		}
 	}
-	return divide(times.count, fetchedCount, 0), times.summarize()
+	fetchedCount := times.count + report.UnsavedVersions.InLastSecond + report.UnsavedVersions.Earlier
+	report.SavedFraction, report.SaveMilliseconds = divide(times.count, fetchedCount, 0), times.summarize()
 }
 
 func (t *displayTotals) summarize() Display {

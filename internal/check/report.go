@@ -19,6 +19,7 @@ type Report struct {
 	Names map[string]string `json:"names,omitempty"`
 
 	SavedFraction         float64          `json:"saved_fraction"`
+	UnsavedVersions       UnsavedVersions  `json:"unsaved_versions"`
 	SaveMilliseconds      Percentiles      `json:"save_ms"`
 	RetrievalProbes       int64            `json:"retrieval_probes"`
 	FailedProbes          int64            `json:"failed_probes"`
@@ -35,6 +36,13 @@ type Report struct {
 	Timeline []IntervalReport       `json:"timeline"`
 	// Swarm describes the hosts of a swarm run. Package swarm sets it.
 	Swarm any `json:"swarm,omitempty"`
+}
+
+// UnsavedVersions counts the fetched versions that SavedFraction lacks, by when they were fetched.
+type UnsavedVersions struct {
+	// InLastSecond versions may have been on their way to the holders when the run ended.
+	InLastSecond int64 `json:"in_last_second"`
+	Earlier      int64 `json:"earlier"`
 }
 
 // Cost holds the keys that the provider observes.
