@@ -53,6 +53,25 @@ routers against 33,466, of 150,000), but 97% of them lacked a bucket and 268 fee
 
 The model had charged 374 B for a description, which is the limit of our format and not its size. Addresses are now packed, and a test holds a dual-stack Chromium offer to the model's 150 B.
 
+## Receive-only tabs kept a mesh from being founded
+
+A browser test with one tab and four receive-only peers failed in CI with all five isolated after 60 s. It had passed in every local run, and we had not looked at its duration.
+Each waiting tab founded a mesh with probability 0.8 over the tracker's count, but that count includes tabs that never found one. The only candidate drew at 16%, lost all eight draws in a quarter of its
+connections, and then backed off. No scenario has receive-only tabs, so the simulator could not show it.
+
+| option | verdict |
+| --- | --- |
+| widen the threshold with each attempt | not built: in a cold start most tabs get no answer for several attempts, so it would add islands there |
+| announce receive-only tabs as seeders, and use the tracker's two counts | not built: it needs a change in each driver, and relies on how other trackers treat seeders |
+| a flag in the offer, and the flagged share of received offers (chosen) | the draw is unchanged where no tab is receive-only |
+
+With one unflagged offer as the prior, a tab among 30 receive-only ones still missed 20 s in a simulated run; half an offer passes 40 seeds. The browser test, on real sockets, 24 runs each on a busy host:
+
+| | failed | duration, of which 10 s is a transfer |
+| --- | --- | --- |
+| before (db46be9) | 2 | 23 to 70 s |
+| after | 0 | 17.1 to 17.3 s |
+
 ## What is left
 
 Growth is still exponential, so a cold start keeps its promises but leaves tabs loading for tens of seconds. If 80% of tabs pause for 20 s, they all rejoin through the tracker, and
