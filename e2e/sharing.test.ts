@@ -9,6 +9,7 @@ import { waitForAgreement, waitForLinks, waitForStatus, waitForUpdates } from '.
 import { copyDistDirectory, serveSite, startMockDeployment } from './harness/deployment.ts';
 import { startJsonProvider } from './harness/json-provider.ts';
 import { startNpmTracker } from './harness/npm-tracker.ts';
+import type { Tab } from './harness/peers.ts';
 import { waitUntil } from './harness/wait.ts';
 
 const KEY = 'mock/0';
@@ -84,19 +85,24 @@ test('private sources and credentials are absent from peer and tracker traffic',
     });
   }
   // Every link has a tab at one end, so the tabs capture the native peer's traffic too.
-  const tabs = [];
+  const tabs: Tab[] = [];
   for (let index = 0; index < 2; index++) tabs.push(await deployment.openTab(await launchChromium(context), { siteUrl, sources, preparePage }));
   const peers = [...tabs, ...deployment.startNativePeers(1, { sources })];
   await waitForLinks(peers);
   for (const peer of peers) assert.equal((await waitForStatus(peer, secrets.privateKey, 'live')).origin, 'provider');
-  const shared = await waitForUpdates(peers, KEY, 3);
-  await waitForAgreement(peers, KEY, shared.version + 1);
+  let latest = await waitForUpdates(peers, KEY, 3);
 
-  const packets = (await Promise.all(tabs.map((tab) => tab.page.evaluate(() => capturedPackets)))).flat();
+  // No tab sends a version that the native peer fetches as the feed's root.
+  const packets = await waitUntil('the capture has the content of one version in both directions', async () => {
+    const shared = latest;
+    latest = await waitForAgreement(peers, KEY, shared.version + 1);
+    const captured = (await Promise.all(tabs.map((tab) => tab.page.evaluate(() => capturedPackets)))).flat();
+    for (const direction of ['sent', 'received']) {
+      assert.ok(captured.some((packet) => packet.direction === direction && packet.text.includes(shared.content)), `no ${direction} packet has the public content`);
+    }
+    return captured;
+  });
   context.diagnostic(`captured ${packets.length} packets and ${tracker.messages.length} tracker messages`);
-  for (const direction of ['sent', 'received']) {
-    assert.ok(packets.some((packet) => packet.direction === direction && packet.text.includes(shared.content)), `no ${direction} packet has the public content`);
-  }
   assert.ok(packets.some(({ text }) => text.includes(KEY)), 'no packet has the key of the public source');
   assert.ok(gateway.requests.every(({ headers }) => headers['x-api-key'] === secrets.header));
   const traffic = [...packets.map(({ text }) => text), ...tracker.messages].join('\n');
