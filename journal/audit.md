@@ -222,3 +222,57 @@ After 3 of the 371 checked responses with status 429 and `Retry-After: 2`, anoth
   [Protocol](../docs/protocol.md), but the audit still has not confirmed the cause. `retry_after` has now failed in 5 of the 12 runs that had it.
 - **The version that lost all holders was not yet saved.** Both holders of version 24 of `signed-hint/4` were killed at 140 s. Three other clients held it by 149.4 s, it was first reported saved at 151.2 s,
   and both `Get` calls for it succeeded. The figure also counts losses before the first `saved`.
+
+## After prompt founding and the resumed root's backoff
+
+The product was at 0141233, which includes 3e8405e, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, two at a time on a 32-core host
+with a 1-minute load average of 40 to 70. **Seed 42 failed `retry_after`, and seed 44 failed `retrieval`.** Each passed the other 18 checks, and seeds 43 and 45 passed all 19.
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 42 | `retry_after` 2 | 1.15, 1.03, 1.23 | 4 | 121 ms | 0 | 5,177, 13,145 ms | 9,707 ms | 0, 0, 8 |
+| 43 | 0 | 1.14, 1.02, 1.28 | 4 | 117 ms | 0 | 22,808, 28,801 ms | 7,856 ms | 0, 0, 18 |
+| 44 | `retrieval` 3 | 1.16, 1.03, 1.24 | 4 | 122 ms | 0 | 6,553, 14,239 ms | 8,565 ms | 0, 0, 6 |
+| 45 | 0 | 1.16, 1.04, 1.25 | 4 | 119 ms | 0 | 8,897, 16,702 ms | 9,806 ms | 0, 0, 28 |
+
+The causes below are inferred from the records, without reading the core.
+
+### A request still comes within `Retry-After` (seed 42)
+
+After 2 of the 777 responses with status 429 and `Retry-After: 2`, another client requested the feed too early:
+
+| feed | 429 at | next request at | client, next client | delay |
+| --- | --- | --- | --- | --- |
+| `reorg/0` | 150,573 ms | 151,308 ms | 60, 45 | 734 ms |
+| `unsigned-2s/0` | 150,900 ms | 151,335 ms | 60, 31 | 436 ms |
+
+- **Clients 60, 45 and 31 were never paused.** Clients 37, 42 and 58 were paused from 138.0 to 148.0 s, with the tracker down.
+- **Client 58 was probably the root of both feeds.** It reported their `saved` events before its pause, client 54 did during it, and 58 did again at 149,407 ms. The 429s of these feeds at 148.5 s were obeyed.
+  The two that were not came after 58 was back, so a backoff that it adopted on resuming would not include them. That fits two roots at once, the limit that [Protocol](../docs/protocol.md) states, but the record does not name roots.
+- **The change does not remove the failure, and these runs do not show that it is rarer:** 1 of 4 runs against 5 of 12. Every run had the conditions for it: 6, 1, 2 and 4 feeds whose `saved` events had come from a paused client got a 429 between 146 and 153 s.
+
+### A resumed peer said that it was joined, and `Get` took 14.4 s (seed 44)
+
+Client 51 was paused from 138.0 to 148.0 s, with the tracker down from 135 to 158 s. Its `IsJoined` was false at 148,003 ms, true at 148,504 and 149,027 ms, and false from 150,001 ms until it joined at 161,921 ms.
+Its three `Get` calls at 148,504 ms returned the right content after 14,359 to 14,362 ms, although 3, 4 and 6 holders ran throughout.
+
+- **This breaks the 10 s of the durability promise,** which calls a peer connected while its statistics say so. The docs have no exception for a peer that loses the mesh during a call. No data was lost.
+- **It resembles "Resume without a tracker" above, and is the first `retrieval` failure recorded since 2ec6f02.** Of the 39 clients that resumed at 148 s in the 13 runs of seeds 31 to 41, 2 were not joined at 160 s. Here 3 of 12 were not:
+  client 51, and two in seed 45. Only client 51 claimed to be joined in between; eight calls in seed 45 took 11.9 to 21.2 s and count under "not joined". These numbers cannot attribute the failure to 3e8405e, to db46be9 or to the load.
+
+### What the runs do not check
+
+**They do not test prompt founding.** In every run the production mesh existed by 0.5 s, before a receive-only client started, and the other namespaces have no such client. No check limits the time to join.
+
+These statements of the requirements and the docs have no check, and are also missing from the list of unchecked promises in [the audit's README](../audit/README.md):
+
+| statement | what the audit covers |
+| --- | --- |
+| Every update reaches every watcher; joined peers keep working while the tracker is down | A stale mark satisfies the freshness checks, and `recovery` requires a live value only in the last 25 s |
+| Resumed tabs show `tracker_unreachable` and do not pay while the tracker is down ([deployment](../docs/deployment.md)) | `unreachable` covers only new clients. The sentence does not hold for a paused native peer that relinks: five of them sent six requests for public feeds during the outage |
+| Only the main mesh pays; a peer loses that state after a pause of 5 s | Only the total cost, and clients that start during the outage |
+| A receive-only peer neither founds a mesh nor routes | Only that it neither pays nor holds |
+| A restored value shows as stale | `restore` requires a value, and `stale_mark` a mark only once it is over 5 s out of date |
+| Sources that differ in timing, trust or `provider` do not share a feed; several trackers are used at once | All clients declare the same sources and one tracker |
+| The tracker sees no feed names or content | Its traffic is not recorded |
+| HTTP 418 throttles; 401 shows `error`; content that fails `Parse` or `Validate` is not shared; `Get` ends after 30 s; a locked or failing state directory gives an error | The workload has no such case |
