@@ -38,3 +38,11 @@ Real sockets on one shared machine, no added latency. Requests per update in the
   recovered from that timestamp when it was tried alone. The first fix left a narrower case, which only the demo's 12 feeds hit, in two of three starts.
 - **A release with another wire protocol never got a value.** Its first tabs shared a tracker swarm with the old mesh, could not link to it, counted as a small island, and
   did not pay. The swarm's info hash now covers the protocol version.
+
+## Review of the traffic capture's positive control
+
+The old control was wrong, and its replacement is as strict. It required one fixed version in a packet that a tab sent, but a native root that fetches a version sends it
+to both tabs, and neither forwards it. In one run with four feeds, no tab sent any of the 15 versions that the native peer fetched as the root, and a tab sent each of the
+other 52. With three peers that is an expected failure rate of 1 in 9. The test now applies the same assertion to successive versions for up to 60 s, and searches
+everything captured until then for the same secrets. It passed unmodified and failed under each of three mutations (one run each): no capture of sent packets, no capture
+of received packets, and the private source made public ("the traffic contains privateKey"; the earlier assertion on `origin` was removed to reach that check).
