@@ -19,6 +19,11 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 	}
 	packet := t.unacknowledged[index]
 	t.release(index)
+	if l.isUnverified {
+		l.isUnverified = false
+		p.rebuildRouters()
+		p.inheritMain(l)
+	}
 	if packet.retryAt <= t.deadline {
 		t.updateDeadline()
 	}
@@ -88,11 +93,12 @@ func (p *Peer) retransmitDue() {
 	}
 	t.updateDeadline()
 	for _, v := range verdicts {
+		isUnresponsive := v.silence >= max(unresponsiveAfter, 3*v.link.roundTrip)
 		switch l := v.link; {
 		case l.state == linkClosed:
-		case v.silence >= linkTimeout:
+		case v.silence >= linkTimeout || (isUnresponsive && l.isUnverified):
 			p.closeLink(l)
-		case v.silence >= max(unresponsiveAfter, 3*l.roundTrip):
+		case isUnresponsive:
 			p.setHealth(l, healthUnresponsive)
 		default:
 			p.setHealth(l, max(l.health, healthSuspect))

@@ -390,24 +390,3 @@ func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
 		t.Errorf("the lease starts %v after the earliest next version", s.leaseAt-expected)
 	}
 }
-
-func TestResumedRootKeepsTheRetryAfterOfItsSuccessor(t *testing.T) {
-	n := newTestNetwork(t, 20)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	root := n.listRoots(id)[0]
-	root.isStopped = true
-	n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute} }
-	if count := n.countRequests(12 * time.Second); count == 0 {
-		t.Fatal("no request was sent while the root was paused")
-	}
-	root.isStopped = false
-	root.call(root.peer.HandleTimer)
-	if count := n.countRequests(40 * time.Second); count != 0 {
-		t.Errorf("%d requests were sent within Retry-After", count)
-	}
-	n.respond = n.buildResponse
-	n.run(30 * time.Second)
-	n.requireLive(n.tabs, descriptor)
-}

@@ -57,6 +57,9 @@ type link struct {
 	isFull        bool
 	isOfferer     bool
 	isFromTracker bool
+	// isUnverified is set after a long pause, until the neighbor acknowledges a packet.
+	// What it sent before it closed the link may still be in the driver's buffer.
+	isUnverified bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
 	isSpare, isRemoteSpare bool
 	// pinnedUntil keeps a shortlist member's link to a holder.
@@ -118,7 +121,9 @@ func (s *linkSet) setPeer(l *link, peer PeerID) {
 	s.peers[slices.Index(s.all, l)] = peer
 }
 
-func (l *link) isUsable() bool { return l.state == linkReady && l.health < healthUnresponsive }
+func (l *link) isUsable() bool {
+	return l.state == linkReady && l.health < healthUnresponsive && !l.isUnverified
+}
 
 // isAvoided reports whether l is failing or its neighbor is distrusted.
 func (l *link) isAvoided(now Time) bool { return l.health != healthGood || now < l.distrustedUntil }
@@ -259,7 +264,7 @@ func (p *Peer) completeLink(l *link) {
 }
 
 func (p *Peer) inheritMain(l *link) {
-	if l.isMain && l.role == roleRouter {
+	if l.isMain && l.role == roleRouter && !l.isUnverified {
 		p.markMain()
 	}
 }

@@ -115,9 +115,7 @@ func (p *Peer) updateRole(isTableComplete bool) {
 		p.table.maintainAt = min(p.table.maintainAt, p.now+findTimeout/4)
 	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
 		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
-		p.setRole(roleJoining)
-		p.table.discovery = discovery{}
-		p.join.joinedAt = p.now
+		p.restartTable(roleJoining)
 	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge &&
 		len(p.table.routers) > nearCount && p.estimatePeerCount() > 4*HolderCount &&
 		// Phones step down a few at a time, and not while many leaves depend on them.
@@ -125,6 +123,12 @@ func (p *Peer) updateRole(isTableComplete bool) {
 		p.setRole(roleLeaf)
 		p.table.discovery = discovery{}
 	}
+}
+
+// restartTable makes a joined peer build its table again, through the links that it has.
+func (p *Peer) restartTable(value role) {
+	p.setRole(value)
+	p.table.discovery, p.join.joinedAt = discovery{}, p.now
 }
 
 func (p *Peer) setRole(value role) {

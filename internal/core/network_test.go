@@ -51,11 +51,12 @@ type testNetwork struct {
 	loss       float64
 	tabs       []*testTab
 	// isCut drops the packets from one tab to another.
-	isCut        func(from, to *testTab) bool
-	onPacket     func(from, to *testTab, packet []byte)
-	respond      func(descriptor *Descriptor) FetchResult
-	requestTimes []Time
-	contentBytes int
+	isCut         func(from, to *testTab) bool
+	onPacket      func(from, to *testTab, packet []byte)
+	respond       func(descriptor *Descriptor) FetchResult
+	requestTimes  []Time
+	contentBytes  int
+	isTrackerDown bool
 }
 
 type testEnd struct {
@@ -248,11 +249,19 @@ func (tab *testTab) AcceptAnswer(link LinkID, answer []byte) {
 
 func (tab *testTab) CloseLink(link LinkID) { delete(tab.remotes, link) }
 
-func (tab *testTab) ConnectTracker()    { tab.callAfter(6*testLatency, tab.peer.HandleTrackerOpen) }
+func (tab *testTab) ConnectTracker() {
+	if !tab.network.isTrackerDown {
+		tab.callAfter(6*testLatency, tab.peer.HandleTrackerOpen)
+	}
+}
+
 func (tab *testTab) DisconnectTracker() { tab.isOnTracker = false }
 
 func (tab *testTab) AnnounceToTracker(offers []Signal) {
 	n := tab.network
+	if n.isTrackerDown {
+		return
+	}
 	others := slices.DeleteFunc(n.listRunning(), func(other *testTab) bool { return other == tab || !other.isOnTracker })
 	tab.isOnTracker = true
 	tab.callAfter(2*testLatency, func(now Time) { tab.peer.HandleTrackerCount(now, len(others)+1) })

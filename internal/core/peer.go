@@ -204,6 +204,9 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	if gap > 3*linkTimeout {
 		// The neighbors have closed their links.
 		p.restartJoin()
+	} else if gap >= linkTimeout && p.role == roleRouter {
+		// Routers with so few links would confirm each other as the roots of most feeds.
+		p.restartTable(p.getInitialRole())
 	}
 	p.table.hasChanged, p.table.nearLostAt = true, p.now
 	for _, entry := range p.feeds.entries {
@@ -213,11 +216,11 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	}
 	for _, l := range p.links.all {
 		if l.state == linkReady {
-			l.isMain = l.isMain && wasMain
+			l.isMain, l.isUnverified = l.isMain && wasMain, l.isUnverified || gap >= linkTimeout
 			p.sendHello(l)
 		}
 	}
-	p.invalidateTable()
+	p.rebuildRouters()
 }
 
 // finishCall runs every due timer and local message, and sets the next deadline.

@@ -115,7 +115,10 @@ func (s *schedule) observeFailure(o *observation, jitter float64) {
 	}
 	delay = time.Duration(float64(delay) * (0.6 + 0.8*jitter))
 	s.failureCount = min(s.failureCount+1, 100)
-	s.dueAt = o.servedAt + max(delay, min(o.retryAfter, maxRetryAfter)+time.Duration(jitter*float64(time.Second))*min(o.retryAfter, 1))
+	if o.retryAfter > 0 {
+		delay = max(delay, min(o.retryAfter, maxRetryAfter)+dueMargin+time.Duration(jitter*float64(time.Second)))
+	}
+	s.dueAt = o.servedAt + delay
 	s.chargedGap, s.isPolling = 0, false
 }
 

@@ -1,0 +1,108 @@
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// pauseTabs stops tabs for duration. They then receive what was sent to them meanwhile, as from a socket's buffer.
+func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
+	var deliveries []func()
+	n.onPacket = func(from, to *testTab, packet []byte) {
+		for link, remote := range to.remotes {
+			if to.isStopped && remote.tab == from && messageType(packet[0]&typeMask) != msgBye {
+				deliveries = append(deliveries, func() { to.call(func(now Time) { to.peer.HandlePacket(now, link, packet) }) })
+			}
+		}
+	}
+	for _, tab := range tabs {
+		tab.isStopped = true
+	}
+	n.run(duration)
+	n.onPacket = nil
+	for _, tab := range tabs {
+		tab.isStopped = false
+		tab.call(tab.peer.HandleTimer)
+	}
+	for _, deliver := range deliveries {
+		deliver()
+	}
+}
+
+func TestHelloBufferedDuringAPauseDoesNotJoinThePeer(t *testing.T) {
+	n := newTestNetwork(t, 10)
+	n.loss = 0
+	tab := n.tabs[3]
+	n.after(time.Second, func() {
+		for _, other := range n.listRunning() {
+			if l := other.peer.links.getUsable(tab.peer.id); l != nil {
+				other.call(func(Time) { other.peer.sendHello(l) })
+			}
+		}
+	})
+	n.pauseTabs(10*time.Second, tab)
+	if tab.peer.GetStats().IsJoined {
+		t.Fatal("the peer is joined, although all its neighbors have closed their links")
+	}
+	n.run(20 * time.Second)
+	if !tab.peer.GetStats().IsJoined {
+		t.Error("the peer has not joined again after 20 s")
+	}
+}
+
+func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
+	const retryAfter, feedCount = 2 * time.Second, 20
+	for _, seed := range []uint64{20, 28, 29, 34, 41, 54} { // Each has had two roots or a clock error.
+		n := newTestNetwork(t, 0)
+		n.random, n.loss = rand.New(rand.NewPCG(seed, 0)), 0
+		n.grow(44)
+		for index := range feedCount {
+			descriptor := newTestDescriptor(fmt.Sprint("feed", index))
+			for _, position := range n.random.Perm(len(n.tabs))[:12] {
+				n.tabs[position].subscribe(descriptor, SubscribeOptions{})
+			}
+		}
+		n.run(15 * time.Second)
+		for _, tab := range n.tabs {
+			tab.isOnTracker = false
+		}
+		n.isTrackerDown = true
+		n.pauseTabs(10*time.Second, n.tabs[:3]...)
+		throttledAt := map[string]Time{}
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			// A request sent before the response could have been shared is not early.
+			if delay := n.now - throttledAt[descriptor.Name]; delay > 4*testLatency && delay < retryAfter {
+				t.Errorf("seed %d: %s at %v was requested %v after a 429", seed, descriptor.Name, n.now, delay)
+			}
+			throttledAt[descriptor.Name] = n.now
+			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}
+		}
+		n.run(12 * time.Second)
+		if len(throttledAt) != feedCount {
+			t.Errorf("seed %d: %d feeds were requested, expected %d", seed, len(throttledAt), feedCount)
+		}
+	}
+}
+
+func TestResumedRootKeepsTheRetryAfterOfItsSuccessor(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	root := n.listRoots(id)[0]
+	root.isStopped = true
+	n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute} }
+	if count := n.countRequests(12 * time.Second); count == 0 {
+		t.Fatal("no request was sent while the root was paused")
+	}
+	root.isStopped = false
+	root.call(root.peer.HandleTimer)
+	if count := n.countRequests(40 * time.Second); count != 0 {
+		t.Errorf("%d requests were sent within Retry-After", count)
+	}
+	n.respond = n.buildResponse
+	n.run(30 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}
