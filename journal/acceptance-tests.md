@@ -42,3 +42,22 @@ After open dials and shortcuts, seeds 1 to 102 ran again.
 - Seeds 2 and 3 failed on a limit of 4% per request that we had just put on the poll gap: after a provider outage it took minutes to come down from 8 s. The limit now applies only where a peer's share of the totals is small.
 - Seeds 16, 42 and 100 were the checker's error. A probe began under 200 ms before a partition of 25 to 29 s, with all holders on the other side. The checker compared sides only at the probe's start and end; it now does so at every change.
 - **Seed 30 still fails.** A phone's five routers are all on the other side of a partition, the tracker is down for 23 s, and the phone's backoff adds 9 s. It shows stale and says why, but its pending `Get` counts as a violation.
+
+After the changes in [resume.md](resume.md), seeds 1 to 120 ran again. Seed 30 passes, though nothing was changed for it. **Seeds 24 and 105 fail.** In both the tracker is down when a partition ends, and for 15 and 23 s
+afterwards. All links across the partition have closed, so the sides merge only when the tracker is back, and `Get` calls that began earlier reach their 30 s timeout.
+Those 120 runs also had a retry of the tracker every second while a `Get` is pending. Seed 24 had one violation with and without it, so it was removed.
+Keeping some unresponsive links for 25 s after a mass failure remains the option to try.
+
+## Harsher faults
+
+3,000 tabs, 3 minutes, one seed, before the changes in [resume.md](resume.md). No run had a wrong value, a late stale mark or a version bought more than 8 times.
+
+| fault | requests per update | stale | late or failed `Get` calls, of about 3,600 |
+| --- | --- | --- | --- |
+| 80% of tabs crash within 5 s | 1.09 | 1.2% | 0 |
+| 30% loss for 60 s | 1.17 | 1.5% | 0 |
+| a partition into three sides for 60 s | 1.71 over all sides | 1.1% | 0 |
+| 80% of tabs pause for 20 s | 1.09 | 8.3% | 3 |
+| 40% of tabs pause for 4 s, every 2 s for 60 s | 0.79 | 21% | 2 |
+| 55% loss for 60 s | 0.85 | 31% | 412 |
+| 1.5 s of latency for 60 s | 0.79 | 33% | 933 |

@@ -1,0 +1,32 @@
+# What a peer may do after a pause
+
+## Problem
+
+The audit pauses three of 44 peers for 10 s while the tracker is down. In 6 of 16 runs a second client then requested a feed within another's `Retry-After`, and once a resumed peer
+said that it was joined while its `Get` calls took 14 s. We had put the first down to an unavoidable race while a root changes, and documented it. That was wrong.
+
+A peer kept its role and its links after a pause of under 15 s. Its neighbors close a link after 5 s without an acknowledgement, so only idle links survive, and the links between paused peers.
+
+## Reproduction
+
+The simulator drops a paused tab's packets, and its scenarios pause for 40 s, after which a peer starts over. A stopped process instead reads its socket's buffer when it resumes. The core's test network
+now does that too. The figures are simulated: 44 peers, 20 feeds, 60 seeds, and a provider that answers 429 for 12 s after the pause. Each change includes those above it.
+
+| change | early requests, of about 4,650 | runs with one | what remained |
+| --- | --- | --- | --- |
+| a root adopts a later backoff in a handover | 103 | 20 | a dead link still counted as a router. It kept the peer from dialing that neighbor again, and made the neighbor's answer to a lookup count as a runner-up's |
+| a link is unusable until it acknowledges a new packet, and closes after 1 s without | 42 | 12 | resumed routers with two links answered each other's lookups, and each paid for feeds that it was far from |
+| a router builds its table again, as a newcomer does, before it routes | 4 | 4 | requests 1 to 5 ms early, from converting times between clocks |
+| 25 ms added to `Retry-After` | 0 | 0 | |
+
+The first change was our guess from reading the code. It fixed a real case, with one paused root, but the next audit failed in the same way. Printing the roots of a feed at each early request showed the other two causes.
+
+The second change also fixes the `Get`: a hello that had waited in the buffer gave the peer the right to pay, over a link that was closed.
+
+## Cost
+
+A peer that resumes after 5 to 15 s is no root or replica until its table is complete. If all peers of a mesh pause together, they found it again through the tracker.
+
+## Limit
+
+A backoff is shared through the feed's root. A fetcher that crashes before its report, or a root on the other side of a partition, can still cause a request within `Retry-After`.
