@@ -276,3 +276,46 @@ These statements of the requirements and the docs have no check, and are also mi
 | Sources that differ in timing, trust or `provider` do not share a feed; several trackers are used at once | All clients declare the same sources and one tracker |
 | The tracker sees no feed names or content | Its traffic is not recorded |
 | HTTP 418 throttles; 401 shows `error`; content that fails `Parse` or `Validate` is not shared; `Get` ends after 30 s; a locked or failing state directory gives an error | The workload has no such case |
+
+## After the changes to resuming
+
+The product was at fbd47dc, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 51 to 96. **Seed 49 failed `retry_after`.** It passed the other 18 checks, and the other five seeds passed all 19. The README now lists the unchecked statements of the previous section.
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 42 | 0 | 1.15, 1.05, 1.22 | 4 | 118 ms | 1 | 5,672, 7,212 ms | 9,804 ms | 0, 0, 13 |
+| 44 | 0 | 1.15, 1.03, 1.26 | 4 | 116 ms | 0 | 3,742, 8,062 ms | 8,355 ms | 0, 0, 13 |
+| 46 | 0 | 1.15, 1.03, 1.27 | 4 | 116 ms | 0 | 6,155, 7,737 ms | 8,806 ms | 0, 0, 3 |
+| 47 | 0 | 1.16, 1.02, 1.24 | 4 | 122 ms | 0 | 5,438, 11,666 ms | 7,713 ms | 0, 0, 9 |
+| 48 | 0 | 1.14, 1.02, 1.25 | 4 | 119 ms | 0 | 3,999, 8,182 ms | 9,108 ms | 0, 0, 12 |
+| 49 | `retry_after` 1 | 1.16, 1.05, 1.26 | 3 | 119 ms | 0 | 5,920, 9,197 ms | 9,504 ms | 4, 0, 17 |
+
+A seed does not fix the timing of processes or the victims of a pause, so the passes of seeds 42 and 44 do not replay their failures. Every uncounted `Get` came from a client that started during the tracker's outage.
+In seed 42 all three holders of one version were killed at 60.0 s, and another client held it at 61.5 s.
+
+### A request still comes within `Retry-After` (seed 49)
+
+This followed 1 of the 1,177 responses with status 429. Client 19 got one for `signed-2s/2` at 155,541 ms, and client 40 requested the feed at 156,306 ms, 765 ms later. Neither was ever paused.
+Clients 27, 49 and 65 were paused from 138.0 to 148.0 s, with the tracker down. The cause is inferred from the records, without reading the core.
+
+- **The feed probably had two roots again.** Client 65 reported its `saved` events before the pause, client 59 during it, and 65 again from 150,033 ms. **Both reported version 80 saved at 151,743 ms.**
+  In these six runs and the previous four, two clients reported a new version within 250 ms of each other between 148 and 160 s only here and, for a feed that did not fail, in the earlier run of seed 42. No version was fetched from 151.8 to 163 s, so the record does not show how long that lasted.
+- **The limits in [resume.md](resume.md) do not explain it.** No client was killed between 140.1 and 172 s, and there was no partition. The record cannot show whether client 19's report reached the holders.
+- **These runs do not show that the failure is rarer:** 1 of 6 runs against 6 of 16. In each, 1 to 3 feeds whose `saved` events had come from a paused client got a 429 between 146 and 153 s.
+
+### Resumed clients did no worse
+
+The time to join runs from SIGCONT to the first sample of `IsJoined` after which it stays true. Samples are 1 s apart, so it can be up to 1 s too long. `Get` covers the calls in the first second. "Before" is seeds 42 to 45 at 0141233.
+
+| pause | clients (before, now) | time to join before (median, max) | time to join now (median, max) | slowest `Get` (before, now) |
+| --- | --- | --- | --- | --- |
+| 3 s | 18, 28 | 0.0, 0.0 s | 0.0, 0.9 s | 0.3, 0.7 s |
+| 7 s | 20, 30 | 0.5, 1.1 s | 0.6, 1.1 s | 1.0, 1.0 s |
+| 10 s, tracker down | 12, 18 | 1.0, 20.1 s | 0.6, 1.9 s | 21.2, 2.0 s |
+| 20 s | 18, 27 | 2.0, 3.0 s | 1.1, 3.0 s | 2.3, 2.2 s |
+
+- **The `retrieval` failure did not recur, which does not confirm the fix.** All 18 clients that resumed with the tracker down rejoined without it, and none reported joined and then not joined. In the 17 runs of seeds 31 to 45, 5 of 51 needed over 10 s;
+  at that rate, 18 clients have none about one time in six. The case of seed 44, a resumed client that cannot relink, did not arise.
+- **A resumed root returns later.** Its first `saved` event came 1.9 to 2.2 s after the resume in every run, against 0.07 to 1.1 s in the three earlier runs in which it relinked. That fits the rebuilding of its table.
+- **`IsJoined` can still be true just after a resume.** After the 20 s pause, 3 of 27 clients reported it within 9 ms, reported `isolated` at most 12 ms later, and joined after 1.1 to 2.1 s. Seeds 36 and 39 have such a sample too. The audit's calls start at 0.5 s and miss that interval.
