@@ -280,6 +280,10 @@ func (p *Peer) orderRecord(f *feed, record *Record) {
 // which starts its own subtree without waiting for the root.
 func (p *Peer) sendReport(f *feed, last *report) {
 	p.sendToRoot(f, msgPublish, p.encodeReport(f, last), last.encoded)
+	// The round's root may not know yet that a closer router exists, and would let a fallback pay.
+	if l := p.links.getUsable(f.membership.root); l != nil && l != p.selectNextHop(uint64(f.id), 0) {
+		p.sendReportTo(f, last, l.peer, 0)
+	}
 	if len(last.encoded) > maxBodyBytes && p.options.Config.Election != ElectionOpen {
 		p.sendClaim(f, claimUpload)
 	}
@@ -302,8 +306,13 @@ func (p *Peer) sendReportToReplicas(f *feed, last *report) {
 	}
 	last.isAtReplicas = true
 	for _, replica := range f.membership.replicas {
-		m := p.newRouted(msgPublish, f.id, p.encodeReport(f, last)).addressTo(address{replica, replica})
-		m.record, m.excluded = last.encoded, f.membership.root
-		p.forwardRouted(m)
+		p.sendReportTo(f, last, replica, f.membership.root)
 	}
+}
+
+// sendReportTo sends a result to one holder, on a route that does not pass excluded.
+func (p *Peer) sendReportTo(f *feed, last *report, holder, excluded PeerID) {
+	m := p.newRouted(msgPublish, f.id, p.encodeReport(f, last)).addressTo(address{holder, holder})
+	m.record, m.excluded = last.encoded, excluded
+	p.forwardRouted(m)
 }

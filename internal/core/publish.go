@@ -62,10 +62,17 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 		p.scheduleFeed(f)
 		return
 	}
+	if m.mode == routeToPeer {
+		// The fetcher takes another router for the root.
+		f.root.probeAt = min(f.root.probeAt, p.now)
+	}
 	f.root.noteResult(m.origin, p.now-m.stamp)
 	if isObsolete && len(f.root.members) > 1 && f.root.findMember(m.origin.peer) >= 0 {
 		// A member that replays, or is bound to a lagging replica, would back the feed off by winning again.
+		f.root.noteMiss(m.origin.peer, p.now)
 		p.dismiss(f, m.origin)
+	} else if !isObsolete {
+		f.root.clearSuspect(m.origin.peer)
 	}
 	isUnannounced := record != nil && compareRecords(h.proof, f.record) > 0 && !p.isBuyingAlone(f)
 	if isNew || (isLiteral && isUnannounced) {

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -105,4 +106,30 @@ func TestResumedRootKeepsTheRetryAfterOfItsSuccessor(t *testing.T) {
 	n.respond = n.buildResponse
 	n.run(30 * time.Second)
 	n.requireLive(n.tabs, descriptor)
+}
+
+func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
+	const retryAfter = 2 * time.Second
+	for _, seed := range []uint64{27, 33, 57, 73} { // In each, a report has reached only the new root.
+		n := newTestNetwork(t, 0)
+		n.random, n.loss = rand.New(rand.NewPCG(seed, 0)), 0
+		n.grow(30)
+		id := n.subscribeAll(newTestDescriptor("eth"))
+		n.run(10 * time.Second)
+		former := n.listRoots(id)[0]
+		n.pauseTabs(10*time.Second, former)
+		roots := n.listRoots(id)
+		n.isCut = func(from, to *testTab) bool { return slices.Contains(roots, from) && slices.Contains(roots, to) }
+		var throttledAt Time
+		n.respond = func(*Descriptor) FetchResult {
+			if delay := n.now - throttledAt; delay > 4*testLatency && delay < retryAfter {
+				t.Errorf("seed %d: a request at %v came %v after a 429", seed, n.now, delay)
+			}
+			throttledAt = n.now
+			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}
+		}
+		if count := n.countRequests(20 * time.Second); count < 2 {
+			t.Errorf("seed %d: %d requests in 20 s, expected at least 2", seed, count)
+		}
+	}
 }

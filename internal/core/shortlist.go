@@ -70,6 +70,7 @@ type shortlist struct {
 	holdUntil Time
 	// isCertain means that no earlier root's round can still be running.
 	isCertain bool
+	suspects  []suspect
 }
 
 func (s *shortlist) findMember(peer PeerID) int {
@@ -228,7 +229,10 @@ func (p *Peer) runShortlist(f *feed) {
 		return
 	}
 	if p.now >= root.holdUntil {
-		if len(root.members) > 1 {
+		if root.findMember(root.fetcher) >= 0 {
+			root.noteMiss(root.fetcher, root.holdUntil)
+		}
+		if len(root.members) > 1 || root.isExcluded(root.fetcher, p.now) {
 			root.removeMember(root.fetcher)
 		}
 		index := slices.IndexFunc(root.members, func(m member) bool { return m.isAsking })
@@ -290,7 +294,7 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 	}
 	index := root.findMember(m.origin.peer)
 	if index < 0 {
-		if len(root.members) >= maxShortlistSize {
+		if len(root.members) >= maxShortlistSize || root.isExcluded(m.origin.peer, p.now) {
 			if kind == claimAsk {
 				p.dismiss(f, m.origin)
 			}
