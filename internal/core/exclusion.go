@@ -11,6 +11,7 @@ const (
 	// toleratedMissCount allows for one lost report, which the member repeats without paying.
 	toleratedMissCount = 1
 	minExclusion       = 4 * time.Second
+	maxExclusion       = 32 * time.Second
 	maxSuspects        = 16
 )
 
@@ -42,12 +43,12 @@ func (s *shortlist) clearSuspect(peer PeerID) {
 	s.suspects = slices.DeleteFunc(s.suspects, func(other suspect) bool { return other.peer == peer })
 }
 
-// isExcluded reports whether peer may not be a member. Each further miss doubles the time, up to memberTerm.
+// isExcluded reports whether peer may not be a member. Each further miss doubles the time.
 func (s *shortlist) isExcluded(peer PeerID, now Time) bool {
 	index := s.findSuspect(peer)
 	if index < 0 || s.suspects[index].missCount <= toleratedMissCount {
 		return false
 	}
 	entry := s.suspects[index]
-	return now-entry.missedAt < min(minExclusion<<min(entry.missCount-toleratedMissCount-1, 8), memberTerm)
+	return now-entry.missedAt < min(minExclusion<<min(entry.missCount-toleratedMissCount-1, 8), maxExclusion)
 }
