@@ -27,6 +27,13 @@ func (p *Peer) reviewComponent() {
 	}
 }
 
+// isIsland reports whether this router has few neighbors while many tabs are at the tracker.
+// After a mass failure such groups keep the state of the main mesh, and would all pay.
+func (p *Peer) isIsland() bool {
+	j := &p.join
+	return len(p.table.routers) < 2*nearCount && j.swarmSize > minRushSize && p.now-j.swarmSizeAt < greeterTerm
+}
+
 // markMain notes that this peer belongs to the main mesh, and tells its neighbors.
 func (p *Peer) markMain() {
 	if p.join.isMain {

@@ -53,7 +53,7 @@ func (p *Peer) queueBulk(l *link, m message, replacedFeed FeedID) {
 	p.queueTransfer(&bulkTransfer{link: l, feed: replacedFeed, byteCount: m.size(), message: m})
 }
 
-// queueTransfer reports whether transfer fits in the queue. Smaller messages go first, and copies last.
+// queueTransfer reports whether transfer fits in the queue. Replies to a Get go first, then smaller messages, and copies last.
 func (p *Peer) queueTransfer(transfer *bulkTransfer) bool {
 	t, l := &p.transport, transfer.link
 	if transfer.feed != 0 {
@@ -75,8 +75,11 @@ func (p *Peer) queueTransfer(transfer *bulkTransfer) bool {
 }
 
 func (b *bulkTransfer) getPriority() int {
-	if b.kind == msgCopy {
+	switch b.kind {
+	case msgCopy:
 		return MaxContentBytes
+	case msgGot:
+		return -1
 	}
 	return b.byteCount / (4 * fragmentBytes)
 }
@@ -89,30 +92,56 @@ func (p *Peer) pumpBulk() {
 		return
 	}
 	t.bulk = slices.DeleteFunc(t.bulk, func(b *bulkTransfer) bool {
-		l := b.link
-		if l.bulkInFlight == 0 && p.now-l.bulkAckedAt > tickInterval {
-			l.bulkWindow = initialLinkWindow
+		for hasSent := true; hasSent && hasRoom(); {
+			hasSent = p.sendFragment(b)
 		}
-		count := max(1, (b.byteCount+fragmentBytes-1)/fragmentBytes)
-		for b.nextIndex < count && (b.stream == nil || b.stream.getStreamed(b.nextIndex) != nil) && hasRoom() && l.health == healthGood && !l.isBacklogged() &&
-			l.bulkInFlight < l.bulkWindow && len(t.unacknowledged) < maxUnacknowledged {
-			p.sendReliable(l, b.buildFragment(count))
-			packet := &t.unacknowledged[len(t.unacknowledged)-1]
-			packet.isBulk = true
-			packet.retryAt += l.roundTrip * time.Duration(l.bulkInFlight/4)
-			b.nextIndex++
-			l.bulkInFlight++
-			l.bulkFeed = b.feed
-		}
-		return b.nextIndex == count || p.now-b.queuedAt > bulkTimeout
+		return b.nextIndex == b.countFragments() || p.now-b.queuedAt > bulkTimeout
 	})
 }
 
-func (b *bulkTransfer) buildFragment(count int) message {
+// sendGotFragment sends one fragment of a reply to a Get, if a link allows, and reports whether it did.
+func (p *Peer) sendGotFragment() bool {
+	t := &p.transport
+	for index := 0; index < len(t.bulk) && t.bulk[index].kind == msgGot; index++ {
+		if b := t.bulk[index]; p.sendFragment(b) {
+			if b.nextIndex == b.countFragments() {
+				t.bulk = slices.Delete(t.bulk, index, index+1)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// sendFragment sends b's next fragment if it has one and the link allows, and reports whether it did.
+func (p *Peer) sendFragment(b *bulkTransfer) bool {
+	t, l := &p.transport, b.link
+	if l.bulkInFlight == 0 && p.now-l.bulkAckedAt > tickInterval {
+		l.bulkWindow = initialLinkWindow
+	}
+	if b.nextIndex == b.countFragments() || (b.stream != nil && b.stream.getStreamed(b.nextIndex) == nil) || l.health != healthGood || l.isBacklogged() ||
+		l.bulkInFlight >= l.bulkWindow || len(t.unacknowledged) >= maxUnacknowledged {
+		return false
+	}
+	p.sendReliable(l, b.buildFragment())
+	packet := &t.unacknowledged[len(t.unacknowledged)-1]
+	packet.isBulk = true
+	packet.retryAt += l.roundTrip * time.Duration(l.bulkInFlight/4)
+	b.nextIndex++
+	l.bulkInFlight++
+	l.bulkFeed = b.feed
+	return true
+}
+
+func (b *bulkTransfer) countFragments() int {
+	return max(1, (b.byteCount+fragmentBytes-1)/fragmentBytes)
+}
+
+func (b *bulkTransfer) buildFragment() message {
 	start := b.nextIndex * fragmentBytes
 	end := min(start+fragmentBytes, b.size())
 	head := make([]byte, 0, fragmentHeaderBytes)
-	for _, value := range [...]uint16{b.id, uint16(b.nextIndex), uint16(count)} {
+	for _, value := range [...]uint16{b.id, uint16(b.nextIndex), uint16(b.countFragments())} {
 		head = binary.BigEndian.AppendUint16(head, value)
 	}
 	head = append(head, byte(b.kind))

@@ -13,7 +13,10 @@ const GetTimeout = 30 * time.Second
 const (
 	getRetryInterval = 900 * time.Millisecond
 	maxAskedHolders  = 4
-	maxPendingGets   = 256
+	// From its sweepAttempt-th retry a Get also asks all neighbors, sweepCount at a time.
+	sweepAttempt   = 3
+	sweepCount     = 6
+	maxPendingGets = 256
 )
 
 // ErrClosed is returned by a Peer after Close.
@@ -63,11 +66,13 @@ func (p *Peer) retryGets() {
 		if p.now >= get.retryAt && (f == nil || !f.isPrivate) && p.join.joinedAt != 0 {
 			w := writer{}
 			w.putUvarint(get.version)
+			w.putByte(get.attemptCount)
 			m := p.newRouted(msgGet, get.feed, w.bytes)
 			if m.isScattered = get.attemptCount > 0; m.isScattered && p.role != roleRouter {
 				m.origin = p.getAddress(p.random.Uint64())
 			}
 			p.forwardRouted(m)
+			p.forwardGet(m, p.listSwept(get.attemptCount))
 			get.attemptCount++
 			get.retryAt = p.now + getRetryInterval*time.Duration(1+get.attemptCount/8)
 		}
@@ -112,7 +117,7 @@ func (p *Peer) answerFirstGet(m *routed) bool {
 }
 
 func (p *Peer) handleGet(m *routed, r *reader) {
-	isAnswered := p.answerGet(m)
+	isAnswered, version, attemptCount := p.answerGet(m), r.getUvarint(), r.getByte()
 	f := p.feeds.getPublic(m.feed)
 	if m.mode != routeToKey || (isAnswered && !m.isScattered) {
 		return
@@ -127,7 +132,7 @@ func (p *Peer) handleGet(m *routed, r *reader) {
 		holders = append(holders, address{r.peer, r.peer})
 	}
 	if f != nil && f.root != nil && len(f.root.holders) > 0 {
-		known, version := f.root.holders, r.getUvarint()
+		known := f.root.holders
 		start := p.drawIndex(len(known))
 		for index := range known {
 			k := known[(start+index)%len(known)]
@@ -138,7 +143,24 @@ func (p *Peer) handleGet(m *routed, r *reader) {
 	}
 	if isAnswered && len(holders) > 2 {
 		holders = []address{holders[p.drawIndex(2)], holders[2]}
+	} else if !isAnswered && !m.isLocal {
+		p.forwardGet(m, p.listSwept(attemptCount))
 	}
+	p.forwardGet(m, holders)
+}
+
+// listSwept returns the neighbors that one attempt asks. A former holder tells a
+// new root about itself only after up to steadyInventoryInterval, but in a small mesh it is probably a neighbor.
+func (p *Peer) listSwept(attemptCount uint8) (neighbors []address) {
+	routers := p.table.routers
+	for index := 0; attemptCount >= sweepAttempt && index < min(sweepCount, len(routers)); index++ {
+		peer := routers[(int(attemptCount)*sweepCount+index)%len(routers)].peer
+		neighbors = append(neighbors, address{peer, peer})
+	}
+	return neighbors
+}
+
+func (p *Peer) forwardGet(m *routed, holders []address) {
 	for _, holder := range holders {
 		forwarded := *m
 		p.forwardRouted(forwarded.addressTo(holder))

@@ -69,7 +69,7 @@ func (p *Peer) inheritRecord(f *feed) {
 }
 
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	return p.isBuyingAlone(f) || (p.mayPay() && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveRival(f))))
+	return p.isBuyingAlone(f) || (p.mayPay() && !p.isIsland() && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveRival(f))))
 }
 
 // mayHaveRival reports whether a root of a rushed mesh, in which many tables have

@@ -86,8 +86,8 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 }
 
 // pumpQueues sends what waits, while the window allows. The overlay goes first,
-// because new links relieve an overload. Other control messages and
-// updates take turns, so that neither starves; fragments get what is left.
+// because new links relieve an overload. Other control messages, updates and replies
+// to a Get take turns, so that none starves; other fragments get what is left.
 func (p *Peer) pumpQueues() {
 	t := &p.transport
 	for hasSent := true; hasSent && t.hasRoom(); {
@@ -96,6 +96,7 @@ func (p *Peer) pumpQueues() {
 	for hasSent := true; hasSent && t.hasRoom(); {
 		hasSent = p.sendBundle(&t.control)
 		hasSent = p.sendBundle(&t.updates) || hasSent
+		hasSent = p.sendGotFragment() || hasSent
 	}
 	p.pumpBulk()
 }
