@@ -23,6 +23,8 @@ const (
 	backloggedLinkWindow = 5_000
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
+	// getWindowFactor lets a Get and its one-packet reply exceed the window, which one slow link can fill for seconds.
+	getWindowFactor = 1.5
 
 	partHeaderBytes   = 3
 	maxQueuedMessages = 1024
@@ -64,6 +66,8 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 		p.queueBulk(l, m, feed)
 		return 0
 	case feed != 0 && t.hasRoom() && len(t.updates) == 0 && !l.isBacklogged():
+		return p.sendReliable(l, m)
+	case (m.kind == msgGet || m.kind == msgGot) && float64(t.inFlightBytes) < getWindowFactor*t.window:
 		return p.sendReliable(l, m)
 	}
 	queue := &t.control
