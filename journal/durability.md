@@ -20,6 +20,20 @@ A saved version must be retrievable while any one of its holders lives. After ch
 | a version reported saved 55 s after it was stored expired before its 10 minutes | report within 25 s, and keep 75 s longer |
 | on real sockets, the audit found a new replica whose gap waited for the 15 s report; both other holders were killed 7 s later | the root passes copies on as it gets them, and a new replica reports three times at 3 s |
 
+## Slow retrievals in small meshes
+
+No `Get` took over 10 s in 20 seeds of each scenario at 300 tabs. At 30 tabs one did in 5 of the 150 runs of `field`, `outage` and `winner-crash`. There a tab roots ten feeds or more, and one change of
+holder moves megabytes. We traced the messages of each late `Get`. Simulated, at 30 tabs:
+
+| change | cause that it removes | runs with a late `Get` | slowest `Get` of a `winner-crash` run, p90 over seeds |
+| --- | --- | --- | --- |
+| none | | 5 of 150 | 7.4 s |
+| a reply's fragments take turns with updates; retries ask all neighbors in turn | a reply of several packets got only what other traffic left of the window, which was nothing; a new root waited up to 15 s for a former holder's report | 3 of 300 | 3.7 s |
+| a `Get` may exceed the window by half | one slow link filled the window | 2 of 300 | 3.0 s |
+
+The two changes of the second row were not measured separately, and the last row's gain is within the noise. **Two runs of `field` still fail**, seeds 3041 and 3092, by 1 to 2 s.
+Reporting to the root every 7 s would also have found the former holder, but upload is already at its target.
+
 ## Corrections to the checker
 
 Three of the first "violations" were errors of the checker: it counted a tab that received its copy during the probe as a holder throughout, a probe that its own tab abandoned as failed, and

@@ -41,3 +41,7 @@ answers one at a time. So a crash costs about 550 ms and a slow provider costs n
 
 - Order books first cost 1.38 to 1.52 requests per update, because the fetcher stopped reporting while its 20 KB result was still uploading. A report for that brought them to 1.05 to 1.13.
 - A fetcher that corrupted its results asked again, was first in rank again, and stalled a feed for as long as it misbehaved. The root now drops a fetcher that it did not hear from.
+- Dropping was not enough. In `misbehave.yaml` at 300 tabs, seed 3001, three forgers were the whole shortlist of a feed with six watchers. Each registered again when dropped, so the root never called for volunteers,
+  and they bought one version 9 times. A member is now excluded after two turns without a usable result; one is tolerated, because an honest member repeats a lost report without paying.
+  Over 48 seeds, runs in which a version was bought 7 times or more fell from 15 to 1, and requests per update from 1.180 to 1.156.
+  It did not shorten the worst wait, which is still about 100 s in most runs, in the phases with replaying and withholding tabs. Those tabs show stale; we did not find the cause.

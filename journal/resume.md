@@ -23,9 +23,22 @@ The first change was our guess from reading the code. It fixed a real case, with
 
 The second change also fixes the `Get`: a hello that had waited in the buffer gave the peer the right to pay, over a link that was closed.
 
+The audit then failed once more in six runs, with a report that had probably reached only the resumed root while its successor still ran the round. A fetcher now also reports to its round's root when that is not its next hop,
+and that root looks for a closer router at once. With the two roots unable to link, early requests fell from 5 to 0 in 80 simulated runs.
+
 ## Cost
 
 A peer that resumes after 5 to 15 s is no root or replica until its table is complete. If all peers of a mesh pause together, they found it again through the tracker.
+
+When most routers step down together, the rest fall into groups. With 40% of 3,000 tabs pausing for 4 s every 2 s (simulated, one seed):
+
+| | most requests for one version | late or failed `Get` calls | stale |
+| --- | --- | --- | --- |
+| routers keep their role | 4 | 2 | 21% |
+| they step down | **26** | 42 | 23% |
+| and a router with under 10 neighbors does not pay while over 100 tabs are at the tracker | 7 | 29 | 23% |
+
+So this case is still worse than before. We kept the change because a few resumed tabs are the common case, and they paid beside the real roots.
 
 ## Limit
 

@@ -346,8 +346,8 @@ func TestAbandonedFragmentsAreFreed(t *testing.T) {
 	sender, receiver := n.tabs[0].peer, n.tabs[1].peer
 	n.tabs[0].call(func(now Time) {
 		sender.beginCall(now)
-		transfer := bulkTransfer{message: message{kind: msgUpdate, record: make([]byte, 2*fragmentBytes)}}
-		sender.sendReliable(sender.links.all[0], transfer.buildFragment(2))
+		transfer := bulkTransfer{byteCount: 2 * fragmentBytes, message: message{kind: msgUpdate, record: make([]byte, 2*fragmentBytes)}}
+		sender.sendReliable(sender.links.all[0], transfer.buildFragment())
 		sender.finishCall()
 	})
 	if n.run(time.Second); receiver.transport.assemblyBytes != fragmentBytes {
@@ -388,5 +388,58 @@ func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
 	s.observeVersion(contract, first, second, o, nil)
 	if s.plan(contract, second, o); s.leaseAt != expected {
 		t.Errorf("the lease starts %v after the earliest next version", s.leaseAt-expected)
+	}
+}
+
+func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	descriptor := newTestDescriptor("eth")
+	descriptor.Contract.Period = 12 * time.Second
+	id := n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	root := n.listRoots(id)[0]
+	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
+	n.run(30 * time.Second)
+	for _, m := range root.peer.feeds.get(id).root.members {
+		n.findTab(m.peer).peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+	}
+	requestCounts := map[uint64]int{}
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		requestCounts[n.getVersion(descriptor)]++
+		return n.buildResponse(descriptor)
+	}
+	n.run(time.Minute)
+	for version, count := range requestCounts {
+		if count > 8 {
+			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
+		}
+	}
+	if held := root.peer.feeds.get(id).getHeldVersion(); held+1 < n.getVersion(descriptor) {
+		t.Errorf("the root holds version %d, expected %d", held, n.getVersion(descriptor))
+	}
+}
+
+func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	root := n.listRoots(id)[0]
+	routers := root.peer.listClosest(uint64(id), len(n.tabs))
+	holder, requester := n.findTab(routers[len(routers)-1].peer), n.findTab(routers[0].peer)
+	// The holder alone has version 1, and sends no inventory during the test.
+	f := holder.peer.feeds.get(id)
+	result := n.signResponse(descriptor, 1, 0)
+	record := Record{
+		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
+		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
+	}
+	holder.peer.openHolding(f).maintainAt = never
+	holder.peer.storeRecord(f, holder.peer.verifyRecord(f, record.Encode(), 0), holder.peer.now)
+	var request RequestID
+	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, 1) })
+	n.run(10 * time.Second)
+	if got := requester.gets[request]; got == nil || got.Hash != record.Hash {
+		t.Errorf("Get returned %v after 10 s, expected version 1", got)
 	}
 }
