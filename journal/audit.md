@@ -319,3 +319,31 @@ The time to join runs from SIGCONT to the first sample of `IsJoined` after which
   at that rate, 18 clients have none about one time in six. The case of seed 44, a resumed client that cannot relink, did not arise.
 - **A resumed root returns later.** Its first `saved` event came 1.9 to 2.2 s after the resume in every run, against 0.07 to 1.1 s in the three earlier runs in which it relinked. That fits the rebuilding of its table.
 - **`IsJoined` can still be true just after a resume.** After the 20 s pause, 3 of 27 clients reported it within 9 ms, reported `isolated` at most 12 ms later, and joined after 1.1 to 2.1 s. Seeds 36 and 39 have such a sample too. The audit's calls start at 0.5 s and miss that interval.
+
+## After the report to the round's root
+
+The product was at 56cc6ef, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 62 to 103. **All 19 checks passed in all six runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 49 | 0 | 1.16, 1.04, 1.28 | 4 | 122 ms | 0 | 5,973, 13,028 ms | 9,202 ms | 0, 0, 11 |
+| 50 | 0 | 1.14, 1.04, 1.25 | 4 | 120 ms | 0 | 9,742, 17,085 ms | 9,502 ms | 0, 0, 22 |
+| 51 | 0 | 1.15, 1.05, 1.24 | 4 | 118 ms | 0 | 6,259, 11,425 ms | 9,112 ms | 0, 0, 14 |
+| 52 | 0 | 1.15, 1.03, 1.30 | 4 | 117 ms | 0 | 6,214, 15,467 ms | 9,610 ms | 0, 3, 6 |
+| 53 | 0 | 1.16, 1.02, 1.28 | 4 | 120 ms | 29 | 20,678, 37,483 ms | 8,855 ms | 0, 12, 17 |
+| 54 | 0 | 1.16, 1.04, 1.27 | 4 | 119 ms | 1 | 3,975, 19,657 ms | 9,704 ms | 0, 0, 21 |
+
+- **No request came within `Retry-After`, which does not confirm the fix.** The runs had 1,161 responses with status 429. At the previous rate of 1 failed run in 6, six runs pass one time in three.
+  Eight feeds whose `saved` events had come from a paused client that relinked got a 429 between 146 and 153 s, and no two clients reported one version saved within 250 ms between 148 and 160 s.
+  Seeds 49 and 51 had no such feed, so seed 49 did not replay its failure.
+- **Four of the 18 clients that resumed with the tracker down did not rejoin without it,** against 0 of 18 in the previous section and 5 of 51 before that; these counts do not establish a change. They were 57 in seed 50, 79 in seed 51, and 55 and 67 in seed 54,
+  and joined 11.5 to 18.3 s after the resume. Until the tracker returned they reported that they were not joined, sent no request and ended with `tracker_unreachable`. That is the case of seed 44, now without a false `IsJoined`.
+  Their 25 late `Get` calls succeeded after 10.1 to 19.0 s. The other 66 under "not joined" came from clients that started during the outage.
+- **Seed 53 lost 28 saved versions of `unsigned-5s/3`.** The kill at 178.0 s targeted a version of another feed, and its victims 27, 77 and 81 were also all the holders of these versions. None of the 12 `Get` calls for them succeeded.
+  The promise ends with the last holder, so this is no violation. The 29th version, and the one in seed 54, lost their holders before they were saved, and were held again within 3 s.
+- **Repair took up to 37 s.** In seed 53, 13 versions of `signed-2s/0` had under three holders for over 25 s after the kill at 140 s. No time is promised, and the cause was not traced.
+- **The three calls under "no holder" in seed 52** came while all three holders were paused, from 75 to 95 s. Two succeeded by 97.2 s, and the third caller was killed.
+
+The runs show no regression in the checked promises from the other changes, but not that those changes work. No client forges or withholds results, no link has a bandwidth limit, a `Get`'s retries are not recorded,
+and the tracker never counts over 100 tabs. The README lists these as not checked.
