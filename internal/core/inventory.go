@@ -55,6 +55,16 @@ func (r *reader) getVersions(limit int) []uint64 {
 	return versions
 }
 
+// resendInventories makes every inventory due, because those of an isolated peer reached nobody.
+func (p *Peer) resendInventories() {
+	for _, entry := range p.feeds.entries {
+		if h := entry.feed.holding; h != nil {
+			h.inventoryAt, h.maintainAt, h.urgentCount = 0, p.now, urgentInventoryCount
+			p.scheduleFeed(entry.feed)
+		}
+	}
+}
+
 func (p *Peer) sendInventory(f *feed) {
 	h := f.holding
 	versions := make([]uint64, 0, len(h.history))

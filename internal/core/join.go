@@ -7,7 +7,9 @@ import (
 
 const (
 	joinOfferCount = 4
-	joinInterval   = 2500 * time.Millisecond
+	// holderOfferCount applies to a peer that rejoins among many others, and may have the only copy of a version.
+	holderOfferCount = 12
+	joinInterval     = 2500 * time.Millisecond
 	// heldOfferTimeout is how long a tab that is not yet a router keeps another newcomer's offer.
 	heldOfferTimeout = 7 * time.Second
 	// maxNewcomers bounds the tabs that take all their feeds from one router while they join.
@@ -166,6 +168,7 @@ func (p *Peer) markJoined() {
 	if len(p.table.routers) > 0 {
 		j.failureCount = 0
 	}
+	p.resendInventories()
 	p.host.ReportEvent(Event{Kind: EventJoined})
 	p.updateAllStatuses()
 }
@@ -235,6 +238,8 @@ func (p *Peer) announce() {
 		j.failureCount += 3
 		p.backOffTracker()
 		return
+	case p.heldBytes > 0 && j.swarmSize > minRushSize:
+		offerCount = holderOfferCount
 	}
 	j.attemptCount++
 	createdCount := 0

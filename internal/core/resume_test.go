@@ -133,3 +133,28 @@ func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
 		}
 	}
 }
+
+func TestRejoinedHolderIsFoundAtOnce(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	n.loss = 0
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	version := n.getVersion(descriptor) - 2
+	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.feeds.get(id).findVersion(version) == nil })
+	requester := n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return !slices.Contains(holders, tab) })]
+	n.isTrackerDown = true
+	n.pauseTabs(40*time.Second, holders...)
+	n.run(15 * time.Second)
+	n.isTrackerDown = false
+	for !slices.ContainsFunc(holders, func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }) {
+		if n.run(100 * time.Millisecond); n.now > 5*time.Minute {
+			t.Fatal("no holder has joined again")
+		}
+	}
+	var request RequestID
+	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, version) })
+	if n.run(2 * time.Second); requester.gets[request] == nil {
+		t.Errorf("Get has not returned version %d within 2 s of a holder's return", version)
+	}
+}
