@@ -134,7 +134,7 @@ func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
 	}
 }
 
-func TestRejoinedHolderIsFoundAtOnce(t *testing.T) {
+func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	n := newTestNetwork(t, 60)
 	n.loss = 0
 	descriptor := newTestDescriptor("eth")
@@ -142,19 +142,21 @@ func TestRejoinedHolderIsFoundAtOnce(t *testing.T) {
 	n.run(10 * time.Second)
 	version := n.getVersion(descriptor) - 2
 	holders := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.feeds.get(id).findVersion(version) == nil })
-	requester := n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return !slices.Contains(holders, tab) })]
 	n.isTrackerDown = true
 	n.pauseTabs(40*time.Second, holders...)
 	n.run(15 * time.Second)
 	n.isTrackerDown = false
-	for !slices.ContainsFunc(holders, func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }) {
+	isJoined := func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }
+	for !slices.ContainsFunc(holders, isJoined) {
 		if n.run(100 * time.Millisecond); n.now > 5*time.Minute {
 			t.Fatal("no holder has joined again")
 		}
 	}
-	var request RequestID
-	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, version) })
-	if n.run(2 * time.Second); requester.gets[request] == nil {
-		t.Errorf("Get has not returned version %d within 2 s of a holder's return", version)
+	holder := holders[slices.IndexFunc(holders, isJoined)]
+	n.run(600 * time.Millisecond)
+	if !slices.ContainsFunc(n.listRoots(id), func(root *testTab) bool {
+		return slices.ContainsFunc(root.peer.feeds.get(id).root.holders, func(k knownHolder) bool { return k.peer == holder.peer.id })
+	}) {
+		t.Error("the root does not know the holder 600 ms after it has joined")
 	}
 }
