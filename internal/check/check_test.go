@@ -184,6 +184,32 @@ func TestUnsavedVersionsAreCountedByFetchTime(t *testing.T) {
 	}
 }
 
+func TestOnlySavesOfMeasuredVersionsCountAfterTheEnd(t *testing.T) {
+	newSaved := func(seconds float64, version uint64, holders ...int) Event {
+		return editEvent(newEvent(seconds, KindSaved, 1, version), func(e *Event) { e.Holders = holders })
+	}
+	fetched := []Event{newEvent(9, KindPublish, 0, 2), newEvent(9.9, KindRequest, 1, 2)}
+	for name, test := range map[string]struct {
+		events          []Event
+		savedFraction   float64
+		falseSavedCount int64
+	}{
+		"at the timeout":    {[]Event{newSaved(15, 2, 7, 8, 9)}, 1, 0},
+		"after the timeout": {[]Event{newSaved(15.001, 2, 7, 8, 9)}, 0, 0},
+		"with two holders":  {[]Event{newSaved(11, 2, 7, 8)}, 1, 1},
+		"of a later fetch":  {[]Event{newEvent(11, KindPublish, 0, 3), newEvent(11, KindRequest, 1, 3), newSaved(12, 3, 7, 8, 9)}, 0, 0},
+	} {
+		report, _ := runEvents(10, append(slices.Clone(fetched), test.events...)...)
+		if report.SavedByEndFraction != 0 {
+			t.Errorf("%s: saved_by_end_fraction is %v, expected 0", name, report.SavedByEndFraction)
+		}
+		if report.SavedFraction != test.savedFraction || report.Violations.FalseSaved != test.falseSavedCount {
+			t.Errorf("%s: saved_fraction is %v and false_saved is %d, expected %v and %d",
+				name, report.SavedFraction, report.Violations.FalseSaved, test.savedFraction, test.falseSavedCount)
+		}
+	}
+}
+
 func TestDisplayKeys(t *testing.T) {
 	report, _ := runEvents(41,
 		newEvent(2, KindPublish, 0, 2), newEvent(2.5, KindDisplay, 1, 2), // 500 ms

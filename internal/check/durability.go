@@ -82,6 +82,23 @@ func (o *Observer) IsSaved(feed int, number uint64) bool {
 	return v != nil && v.savedAt != never
 }
 
+// SaveTimeout is how long after KindMeasureEnd a version that was fetched before it can still count as saved.
+const SaveTimeout = 5 * time.Second
+
+// ObserveAfterEnd processes event only if it helps to save a version that was on
+// its way to the holders at KindMeasureEnd. It reports whether it did.
+func (o *Observer) ObserveAfterEnd(event *Event) bool {
+	if (event.Kind != KindHeld && event.Kind != KindSaved) || event.Time.Microseconds()-o.end > SaveTimeout.Microseconds() {
+		return false
+	}
+	v := o.getFeed(event.Feed).getVersion(event.Version)
+	isPending := v != nil && v.servedAt <= o.end && v.savedAt == never
+	if isPending {
+		o.ObserveGlobal(event)
+	}
+	return isPending
+}
+
 // ListHolders returns the tabs that have held the version, whether or not they are still open.
 func (o *Observer) ListHolders(feed int, number uint64) []int {
 	if v := o.getFeed(feed).getVersion(number); v != nil {

@@ -133,10 +133,14 @@ func (o *Observer) buildTimeline(merged *totals) []IntervalReport {
 
 func (o *Observer) fillSaves(report *Report) {
 	var times histogram
+	var savedByEndCount int64
 	for index := range o.feeds {
 		for _, v := range o.feeds[index].versions {
 			if v.servedAt < o.start || v.servedAt > o.end {
 				continue
+			}
+			if v.savedAt <= o.end {
+				savedByEndCount++
 			}
 			switch {
 			case v.savedAt != never:
@@ -150,6 +154,7 @@ func (o *Observer) fillSaves(report *Report) {
 	}
 	fetchedCount := times.count + report.UnsavedVersions.InLastSecond + report.UnsavedVersions.Earlier
 	report.SavedFraction, report.SaveMilliseconds = divide(times.count, fetchedCount, 0), times.summarize()
+	report.SavedByEndFraction = divide(savedByEndCount, fetchedCount, 0)
 }
 
 func (t *displayTotals) summarize() Display {

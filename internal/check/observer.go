@@ -53,10 +53,14 @@ func (o *Observer) NewShard() *Shard {
 	return o.shards[len(o.shards)-1]
 }
 
+// NewUnreportedShard returns a Shard for tabs that run on after KindMeasureEnd.
+func (o *Observer) NewUnreportedShard() *Shard { return &Shard{observer: o} }
+
 // Observe processes one event of a sequential driver. Events come in time order,
-// and those after KindMeasureEnd are ignored. It may complete event for a trace.
+// and those after KindMeasureEnd go to ObserveAfterEnd. It may complete event for a trace.
 func (o *Observer) Observe(event *Event) {
 	if o.end != never {
+		o.ObserveAfterEnd(event)
 		return
 	}
 	o.lastTime = event.Time.Microseconds()

@@ -19,6 +19,7 @@ type Report struct {
 	Names map[string]string `json:"names,omitempty"`
 
 	SavedFraction         float64          `json:"saved_fraction"`
+	SavedByEndFraction    float64          `json:"saved_by_end_fraction"`
 	UnsavedVersions       UnsavedVersions  `json:"unsaved_versions"`
 	SaveMilliseconds      Percentiles      `json:"save_ms"`
 	RetrievalProbes       int64            `json:"retrieval_probes"`

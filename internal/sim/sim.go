@@ -87,6 +87,8 @@ type simulation struct {
 	// observations is the scratch space of observeWindow.
 	observations []*check.Event
 	markers      []check.Event
+	// hasEnded is set once the measurement is over, while pending saves complete.
+	hasEnded bool
 }
 
 // Run simulates source and returns its report. It fails on an invalid
@@ -171,7 +173,9 @@ func (s *simulation) createMarkers() {
 }
 
 func (s *simulation) runWindow() error {
-	s.windowEnd = min(s.now+s.window, s.workload.MeasureEnd)
+	if s.windowEnd = s.now + s.window; !s.hasEnded {
+		s.windowEnd = min(s.windowEnd, s.workload.MeasureEnd)
+	}
 	s.provider.publishVersions()
 	s.divideCrashTokens(s.controller.Advance(s.now, s.windowEnd))
 	for _, w := range s.workers {
@@ -194,10 +198,12 @@ func (s *simulation) runWindow() error {
 	for _, p := range s.partitions {
 		s.controller.ReturnCrashTokens(p.crashTokenCount)
 	}
-	s.harness.Observer.SetSignalingConnections(s.now, s.tracker.maxConnectionCount)
 	s.observeWindow()
 	start := s.now
-	s.now = s.windowEnd
+	if s.now = s.windowEnd; s.hasEnded {
+		return nil
+	}
+	s.harness.Observer.SetSignalingConnections(start, s.tracker.maxConnectionCount)
 	if s.options.OnSecond != nil && s.now%time.Second == 0 {
 		s.options.OnSecond(s.takeSnapshot())
 	}
@@ -246,12 +252,20 @@ func (s *simulation) observeWindow() {
 		return getSource(a) - getSource(b)
 	})
 	for _, e := range events {
-		isKnownAhead := e.Kind == check.KindPublish || e.Kind == check.KindMeasureStart
-		if (isKnownAhead || !e.Kind.IsGlobal() || s.controller.Observe(e)) && s.trace != nil {
+		if s.observeEvent(e) && s.trace != nil {
 			s.trace.Write(e)
 		}
 	}
 	s.observations = events
+}
+
+// observeEvent reports whether e belongs in the trace.
+func (s *simulation) observeEvent(e *check.Event) bool {
+	if s.hasEnded {
+		return s.harness.Observer.ObserveAfterEnd(e)
+	}
+	isKnownAhead := e.Kind == check.KindPublish || e.Kind == check.KindMeasureStart
+	return isKnownAhead || !e.Kind.IsGlobal() || s.controller.Observe(e)
 }
 
 // visitTabs calls visit in parallel for every open tab, with the index of its worker.
@@ -314,11 +328,30 @@ func (s *simulation) finishRun() (*check.Report, error) {
 	s.harness.Observer.ObserveGlobal(end)
 	if s.trace != nil {
 		s.trace.Write(end)
+	}
+	if err := s.awaitPendingSaves(); err != nil {
+		return nil, err
+	}
+	if s.trace != nil {
 		if err := s.trace.Flush(); err != nil {
 			return nil, fmt.Errorf("write the trace: %w", err)
 		}
 	}
 	return s.harness.Observer.Finish(), nil
+}
+
+// awaitPendingSaves runs on unmeasured, so that a version fetched just before the end has time to be saved.
+func (s *simulation) awaitPendingSaves() error {
+	s.hasEnded = true
+	for _, w := range s.workers {
+		w.recorder.Shard = s.harness.Observer.NewUnreportedShard()
+	}
+	for s.now < s.workload.MeasureEnd+check.SaveTimeout {
+		if err := s.runWindow(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s *simulation) takeSnapshot() Snapshot {
