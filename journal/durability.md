@@ -34,6 +34,25 @@ holder moves megabytes. We traced the messages of each late `Get`. Simulated, at
 The two changes of the second row were not measured separately, and the last row's gain is within the noise. **Two runs of `field` still fail**, seeds 3041 and 3092, by 1 to 2 s.
 Reporting to the root every 7 s would also have found the former holder, but upload is already at its target.
 
+## All three holders resume together
+
+`outage.yaml` at full size, seed 4001, had one `Get` of 10.7 s. Its version's three holders were among the 22,500 paused tabs, and it began 1.2 s after they resumed. The first of them needed 6 s to join. It had
+sent its reports while isolated, to nobody, so the root heard of it only seconds later. A holder now reports when it joins, and sends 12 offers, not 4, while the tracker counts over 100 tabs.
+The two changes were not measured separately. Rejoining is random, so this lowers the chance and does not remove it.
+
+## The last half second of a run
+
+`peak.yaml` missed `saved_fraction` (0.999) with seeds 505 and 4001, at 0.9988 and 0.9981. We counted the unsaved versions of seed 4001 by their age: all 366 had been fetched in the run's last second.
+A save takes 510 ms at the median, and at least 320 ms: one trip each from the provider, to the root, to a replica and back. At 310 updates a second that is 0.085% of the run, and at least 0.05% for any protocol with these steps.
+The 200 aligned feeds add 0.1% whenever they are due in that time.
+
+| option | verdict |
+| --- | --- |
+| leave the last second out | rejected: a version that is never saved would be excused |
+| run 5 s on, unmeasured, and accept only saves of versions fetched before the end (chosen) | the same versions count, and each must still be saved. On five scenarios no other key of the report changed |
+
+`saved_by_end_fraction` keeps the earlier figure.
+
 ## Corrections to the checker
 
 Three of the first "violations" were errors of the checker: it counted a tab that received its copy during the probe as a holder throughout, a probe that its own tab abandoned as failed, and
