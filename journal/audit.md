@@ -347,3 +347,47 @@ with a 1-minute load average of 62 to 103. **All 19 checks passed in all six run
 
 The runs show no regression in the checked promises from the other changes, but not that those changes work. No client forges or withholds results, no link has a bandwidth limit, a `Get`'s retries are not recorded,
 and the tracker never counts over 100 tabs. The README lists these as not checked.
+
+## After the report on rejoining
+
+The product was at 27bc521, which includes 6d6bc0c, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 54 to 103. **All 19 checks passed in all three runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 55 | 0 | 1.15, 1.01, 1.21 | 4 | 118 ms | 3 | 9,232, 9,986 ms | 9,304 ms | 0, 5, 10 |
+| 56 | 0 | 1.16, 1.02, 1.23 | 4 | 120 ms | 0 | 9,917, 15,587 ms | 9,974 ms | 0, 0, 7 |
+| 57 | 0 | 1.16, 1.04, 1.24 | 4 | 115 ms | 0 | 6,907, 10,667 ms | 9,711 ms | 1, 0, 16 |
+
+- **Seed 55 lost three saved versions.** The kill at 45.0 s targeted another feed, and its victims 22, 54 and 57 were all their holders. Five `Get` calls for them failed. The promise ends with the last holder, so this is no violation.
+- **The runs do not confirm the fix.** Reports are not observable, and no fault aims to pause all holders of a version. The README now lists this as not checked.
+
+## Review of `saved_fraction` after the end (889369f)
+
+**Verdict: the old figure was biased but not wrong by its definition, and the replacement is less strict.** It should not replace the old one as it stands. Until it is narrowed, results should also give `saved_by_end_fraction`.
+
+Simulated with `--tabs 300 --duration 30s --seed 1`, at 8b345cc (old) and 889369f (new). A version's age is the time from its first fetch to `measure_end`. The last column is a copy of 889369f whose provider ignores requests after the end.
+
+| scenario | old | new | saves after the end | of age over 1 s, over 5 s | new, without later requests |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | 0.9877 | 0.9998 | 53 | 0, 0 | 0.9998 |
+| `field` | 0.9844 | 0.9998 | 102 | 6, 0 | 0.9997 |
+| `misbehave` | 0.9601 | 0.9745 | 63 | 18, 13 | 0.9741 |
+| 60% loss on all links from 20 s until the end | 0.8189 | 0.9542 | 540 | 494, 211 | 0.9384 |
+| the same loss, continuing after the end | 0.8189 | 0.8267 | 31 | 31, 27 | not run |
+| defaults with 2 tabs | 0 | 0 | 0 | 0, 0 | not run |
+
+| question | answer |
+| --- | --- |
+| Was the old figure wrong? | Not by "share of fetched versions reported saved", which gives no time after the run, whereas the definition of latency does treat the run's end. The bias is real: in `peak` all 53 versions were at most 0.62 s old. Correcting it is reasonable, but changes the definition |
+| Is the new one as strict? | No. `ObserveAfterEnd` accepts any unsaved version, not only one on its way to the holders; in `misbehave` one was 15.4 s old. A fault that ends with the run gives 5 s of recovery, and the provider still answers, without those requests being counted. The fourth and fifth rows have the same measured period and differ by 0.13 |
+| Can it excuse a version that is never saved? | No: each needs a `saved` event, and the denominator is unchanged. It can count one that the measured run had failed to save: in `misbehave`, every tab that had fetched version 13 of feed 513 had closed, and it was saved 4.5 s after the end |
+| Can it excuse a false save? | No. Removing one of three holders from a `saved` line after `measure_end` gave `false_saved` 1 and `promises_held` false. No probe tests the retrieval of these versions |
+| Can it change another key? | Yes. `save_ms` and `unsaved_versions` follow the new saves (`save_ms.p99` of `misbehave`: 9,399 to 10,863), and `false_saved` can rise. **`event_counts.crash_holders` counts crashes after the end,** which is a bug: with that event at 29,940 ms and `feed_fraction: 1` it went from 0 to 2, with seeds 1 and 2. No other key differed in 12 pairs of runs, and `saved_by_end_fraction` always equalled the old figure |
+| Do `sim --trace` and `check` agree? | Yes, in all 12 runs, on the save keys, cost, latency and violations. The old trace is a prefix of the new one, and only `saved` lines follow. They differ on `skipped_probes`, `publish_to_fetched_ms`, `fetched_to_display_ms` and the worst decile per class and interval, as they did before in the two runs compared |
+
+A replacement as strict would accept a save after the end only within a fixed time of that version's fetch and only if it was not fetched again, keep the faults of the last moment active, and stop the controller at the end.
+The 53 versions of `peak` are recent enough for that. `swarm` and `cluster` keep the old rule, so the key now has two meanings. The full-size runs were not repeated.
+
+Two statements in the docs do not hold. [Performance](../docs/performance.md) still says that versions fetched in the last half second count as unsaved.
+[Promises](../docs/promises.md) says that phones are not holders, but a run in which every tab had `mobile: true` saved 98% of its versions, before this commit too.
