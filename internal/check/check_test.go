@@ -194,9 +194,10 @@ func TestOnlySavesOfMeasuredVersionsCountAfterTheEnd(t *testing.T) {
 		savedFraction   float64
 		falseSavedCount int64
 	}{
-		"at the timeout":    {[]Event{newSaved(15, 2, 7, 8, 9)}, 1, 0},
-		"after the timeout": {[]Event{newSaved(15.001, 2, 7, 8, 9)}, 0, 0},
+		"at the timeout":    {[]Event{newSaved(11.9, 2, 7, 8, 9)}, 1, 0},
+		"after the timeout": {[]Event{newSaved(11.901, 2, 7, 8, 9)}, 0, 0},
 		"with two holders":  {[]Event{newSaved(11, 2, 7, 8)}, 1, 1},
+		"fetched again":     {[]Event{newEvent(10.5, KindRequest, 1, 2), newSaved(11, 2, 7, 8, 9)}, 0, 0},
 		"of a later fetch":  {[]Event{newEvent(11, KindPublish, 0, 3), newEvent(11, KindRequest, 1, 3), newSaved(12, 3, 7, 8, 9)}, 0, 0},
 	} {
 		report, _ := runEvents(10, append(slices.Clone(fetched), test.events...)...)

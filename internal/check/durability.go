@@ -82,21 +82,23 @@ func (o *Observer) IsSaved(feed int, number uint64) bool {
 	return v != nil && v.savedAt != never
 }
 
-// SaveTimeout is how long after KindMeasureEnd a version that was fetched before it can still count as saved.
-const SaveTimeout = 5 * time.Second
+// SaveTimeout is the time from its fetch within which a version must be saved, if that is after KindMeasureEnd.
+const SaveTimeout = 2 * time.Second
 
-// ObserveAfterEnd processes event only if it helps to save a version that was on
-// its way to the holders at KindMeasureEnd. It reports whether it did.
+// ObserveAfterEnd processes event only if it helps to save a version that was on its way to the
+// holders at KindMeasureEnd, and that has not been fetched again. It reports whether it did.
 func (o *Observer) ObserveAfterEnd(event *Event) bool {
-	if (event.Kind != KindHeld && event.Kind != KindSaved) || event.Time.Microseconds()-o.end > SaveTimeout.Microseconds() {
+	if event.Kind != KindHeld && event.Kind != KindSaved && event.Kind != KindRequest {
 		return false
 	}
 	v := o.getFeed(event.Feed).getVersion(event.Version)
-	isPending := v != nil && v.servedAt <= o.end && v.savedAt == never
-	if isPending {
+	if v == nil || v.servedAt > o.end || v.savedAt != never || event.Time.Microseconds()-v.servedAt > SaveTimeout.Microseconds() {
+		return false
+	}
+	if v.isFetchedAfterEnd = v.isFetchedAfterEnd || event.Kind == KindRequest; !v.isFetchedAfterEnd {
 		o.ObserveGlobal(event)
 	}
-	return isPending
+	return !v.isFetchedAfterEnd
 }
 
 // ListHolders returns the tabs that have held the version, whether or not they are still open.

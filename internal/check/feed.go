@@ -25,9 +25,10 @@ type version struct {
 	// servedAt is the provider's first response with the content, or never.
 	servedAt int64
 	// savedAt is the first report that the version is saved, or never.
-	savedAt   int64
-	holders   []int
-	heldSince []int64 // When each of holders stored the version.
+	savedAt           int64
+	isFetchedAfterEnd bool
+	holders           []int
+	heldSince         []int64 // When each of holders stored the version.
 }
 
 type request struct {

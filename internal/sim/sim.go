@@ -177,7 +177,11 @@ func (s *simulation) runWindow() error {
 		s.windowEnd = min(s.windowEnd, s.workload.MeasureEnd)
 	}
 	s.provider.publishVersions()
-	s.divideCrashTokens(s.controller.Advance(s.now, s.windowEnd))
+	crashTokenCount := 0
+	if !s.hasEnded {
+		crashTokenCount = s.controller.Advance(s.now, s.windowEnd)
+	}
+	s.divideCrashTokens(crashTokenCount)
 	for _, w := range s.workers {
 		w.swapOutboxes()
 	}
@@ -341,7 +345,13 @@ func (s *simulation) finishRun() (*check.Report, error) {
 }
 
 // awaitPendingSaves runs on unmeasured, so that a version fetched just before the end has time to be saved.
+// It does not if an event is active at the end, because the saves would gain from its ending.
 func (s *simulation) awaitPendingSaves() error {
+	if slices.ContainsFunc(s.workload.Events, func(event workload.Event) bool {
+		return event.End >= s.workload.MeasureEnd || event.Type == scenario.EventCrashHolders
+	}) {
+		return nil
+	}
 	s.hasEnded = true
 	for _, w := range s.workers {
 		w.recorder.Shard = s.harness.Observer.NewUnreportedShard()
