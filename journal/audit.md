@@ -391,3 +391,31 @@ The 53 versions of `peak` are recent enough for that. `swarm` and `cluster` keep
 
 Two statements in the docs do not hold. [Performance](../docs/performance.md) still says that versions fetched in the last half second count as unsaved.
 [Promises](../docs/promises.md) says that phones are not holders, but a run in which every tab had `mobile: true` saved 98% of its versions, before this commit too.
+
+## Review of the narrowed `saved_fraction` (a4add37)
+
+**Verdict: the earlier counterexamples are fixed, but the figure is not yet as strict: a fault that ends less than 2 s before the end still helps saves after it.**
+`awaitPendingSaves` stops only for `event.End >= MeasureEnd`. In a copy with `event.End > MeasureEnd-check.SaveTimeout`, the partition and pause below gave the old figure and `peak` kept 0.9998.
+With that condition, every version accepted after the end was fetched after the last event ended, and the three conditions are met. No file in `scenarios/` has an event that ends in those 2 s at its own duration, so their figures are not affected.
+
+Simulated with `--tabs 300 --duration 30s --seed 1`, at 8b345cc (old) and a4add37 (new). The last column is a copy that runs past the end with the fault still active.
+
+| scenario | old | new | saves after the end | fault continuing |
+| --- | --- | --- | --- | --- |
+| 60% loss from 20 s, until the end or beyond it | 0.7869 | 0.7869 | 0 | not run |
+| the same loss, until 1 ms before the end | 0.7869 | 0.7872 | 1 | not run |
+| `crash_holders` at 29,940 ms (its count stays 0) | 0.9877 | 0.9877 | 0 | |
+| `misbehave` | 0.9601 | 0.9601 | 0 | not run |
+| `peak` | 0.9877 | 0.9998 | 53 | |
+| `field` | 0.9844 | 0.9989 | 96 | |
+| partition into halves from 28.2 s, until 1 ms before the end | 0.9516 | **0.9823** | 135 | 0.9759 |
+| half the tabs paused from 28.5 s, until 1 ms before the end | 0.9657 | **0.9861** | 88 | 0.9787 |
+
+| question | answer |
+| --- | --- |
+| Can it count a version that the measured run had failed to save? | Yes, if it was fetched in the last 2 s. A partition that ends 1 ms later has the same measured trace and gives 0.9516; 28 of the 135 saves are gained from its ending. Every accepted save came within 2 s of the fetch, and none was of a version whose fetchers had all closed. In edited traces, `check` rejected a later save and one after another request, and reported `false_saved` for one with two holders |
+| Does another key change? | No. In 12 pairs of runs only `saved_fraction`, `save_ms` and `unsaved_versions` differed, and `saved_by_end_fraction` always equalled the old figure |
+| Do `sim --trace` and `check` agree? | Yes, in all 12 runs, apart from the keys named in the previous section. The old trace is a prefix of the new one, and only `saved` lines follow. `check` relies on `sim` for the rules on events and repeated requests, because the trace omits requests after the end |
+
+The commit adds no test of the rule on events. Any `crash_holders` event, however early, also keeps the old figure, which [Simulator](../docs/simulator.md) does not say,
+and [Performance](../docs/performance.md) still says that versions fetched in the last half second count as unsaved. The full-size runs were not repeated.
