@@ -50,9 +50,9 @@ The 200 aligned feeds add 0.1% whenever they are due in that time.
 | --- | --- |
 | leave the last second out | rejected: a version that is never saved would be excused |
 | run 5 s on, unmeasured, and accept the saves of versions fetched before the end | we took this for as strict, and a [review](audit.md) showed that it is not: with 60% loss until the end, the figure rose from 0.82 to 0.95. It also counted crashes after the end |
-| the same only if no event is active, within 2 s of the version's fetch, and without another request (chosen) | the same versions count, and each must still be saved, sooner than one in the middle of the run |
+| the same only if no event was active in the last 2 s, within 2 s of the version's fetch, and without another request (chosen) | the same versions count, and each must still be saved, sooner than one in the middle of the run |
 
-`saved_by_end_fraction` keeps the earlier figure.
+A second review found that a fault which ended 1 ms before the end still gained, hence the last 2 s. `saved_by_end_fraction` keeps the earlier figure.
 
 ## Corrections to the checker
 

@@ -345,10 +345,10 @@ func (s *simulation) finishRun() (*check.Report, error) {
 }
 
 // awaitPendingSaves runs on unmeasured, so that a version fetched just before the end has time to be saved.
-// It does not if an event is active at the end, because the saves would gain from its ending.
+// It does not if an event was active in that time, because the saves would gain from its ending.
 func (s *simulation) awaitPendingSaves() error {
 	if slices.ContainsFunc(s.workload.Events, func(event workload.Event) bool {
-		return event.End >= s.workload.MeasureEnd || event.Type == scenario.EventCrashHolders
+		return event.End > s.workload.MeasureEnd-check.SaveTimeout || event.Type == scenario.EventCrashHolders
 	}) {
 		return nil
 	}

@@ -166,3 +166,22 @@ func TestWindowIsADivisorOfOneSecond(t *testing.T) {
 		}
 	}
 }
+
+func TestSavesAfterTheEndCountOnlyWithoutARecentEvent(t *testing.T) {
+	const base = "warmup: 30s\nduration: 10s\ntabs: {count: 40}\nevents: "
+	for events, isCounted := range map[string]bool{
+		"[]": true,
+		"[{at: 1s, type: pause, fraction: 0.1, for: 2s}]":                   true,
+		"[{at: 8s, type: partition, fractions: [0.5, 0.5], for: 1999ms}]":   false,
+		"[{at: 1s, type: crash_holders, feed_fraction: 0.1, survivors: 1}]": false,
+	} {
+		report, err := Run(context.Background(), parseScenario(t, base+events), Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if (report.SavedFraction > report.SavedByEndFraction) != isCounted {
+			t.Errorf("events %s: saved_fraction is %v and saved_by_end_fraction is %v, expected later saves to count: %v",
+				events, report.SavedFraction, report.SavedByEndFraction, isCounted)
+		}
+	}
+}
