@@ -27,16 +27,19 @@ func (s *shortlist) findSuspect(peer PeerID) int {
 	return slices.IndexFunc(s.suspects, func(other suspect) bool { return other.peer == peer })
 }
 
-// noteMiss counts one turn of peer, which timed out at missedAt.
-func (s *shortlist) noteMiss(peer PeerID, missedAt Time) {
+// noteMiss counts one turn of peer, which timed out at missedAt. It reports whether that turn is new.
+func (s *shortlist) noteMiss(peer PeerID, missedAt Time) bool {
 	index := s.findSuspect(peer)
 	if index < 0 {
 		s.suspects = append(s.suspects[max(0, len(s.suspects)-maxSuspects+1):], suspect{peer: peer})
 		index = len(s.suspects) - 1
 	}
-	if entry := &s.suspects[index]; entry.missedAt != missedAt {
-		entry.missCount, entry.missedAt = entry.missCount+1, missedAt
+	entry := &s.suspects[index]
+	if entry.missedAt == missedAt {
+		return false
 	}
+	entry.missCount, entry.missedAt = entry.missCount+1, missedAt
+	return true
 }
 
 func (s *shortlist) clearSuspect(peer PeerID) {

@@ -443,3 +443,34 @@ func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
 		t.Errorf("Get returned %v after 10 s, expected version 1", got)
 	}
 }
+
+func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
+	n := newTestNetwork(t, 80)
+	descriptor := newTestDescriptor("eth")
+	descriptor.Contract.Period = 30 * time.Second
+	id := n.subscribeAll(descriptor)
+	n.run(40 * time.Second)
+	root := n.listRoots(id)[0]
+	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
+	requestCounts, crashCount := map[uint64]int{}, 0
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		requestCounts[n.getVersion(descriptor)]++
+		for _, tab := range n.listRunning() {
+			if len(tab.peer.fetcher.requests) > 0 && crashCount < 12 {
+				tab.isStopped = true
+				crashCount++
+			}
+		}
+		return n.buildResponse(descriptor)
+	}
+	n.run(2 * time.Minute)
+	for version, count := range requestCounts {
+		if count > 8 {
+			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
+		}
+	}
+	if crashCount != 12 {
+		t.Errorf("%d winners crashed, expected 12", crashCount)
+	}
+	n.requireLive(slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab == root }), descriptor)
+}

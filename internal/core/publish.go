@@ -67,6 +67,9 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 		f.root.probeAt = min(f.root.probeAt, p.now)
 	}
 	f.root.noteResult(m.origin, p.now-m.stamp)
+	if record != nil && !o.isHeartbeat {
+		f.root.addAnsweredTurn(p.now, isNew)
+	}
 	if isObsolete && len(f.root.members) > 1 && f.root.findMember(m.origin.peer) >= 0 {
 		// A member that replays, or is bound to a lagging replica, would back the feed off by winning again.
 		f.root.noteMiss(m.origin.peer, p.now)

@@ -71,6 +71,7 @@ type shortlist struct {
 	// isCertain means that no earlier root's round can still be running.
 	isCertain bool
 	suspects  []suspect
+	turnLog
 }
 
 func (s *shortlist) findMember(peer PeerID) int {
@@ -129,6 +130,7 @@ func (p *Peer) startRound(f *feed) {
 	if len(root.members) == 0 {
 		return
 	}
+	s.dueAt = max(s.dueAt, root.getNextTurnTime(&f.descriptor.Contract))
 	seed := p.getRoundSeed(f)
 	for index := range root.members {
 		root.members[index].isAsking = false
@@ -229,14 +231,16 @@ func (p *Peer) runShortlist(f *feed) {
 		return
 	}
 	if p.now >= root.holdUntil {
-		if root.findMember(root.fetcher) >= 0 {
-			root.noteMiss(root.fetcher, root.holdUntil)
+		if root.findMember(root.fetcher) >= 0 && root.noteMiss(root.fetcher, root.holdUntil) {
+			root.addMissedTurn(p.now)
 		}
 		if len(root.members) > 1 || root.isExcluded(root.fetcher, p.now) {
 			root.removeMember(root.fetcher)
 		}
 		index := slices.IndexFunc(root.members, func(m member) bool { return m.isAsking })
-		if index >= 0 {
+		if nextTurnAt := root.getNextTurnTime(&f.descriptor.Contract); p.now < nextTurnAt {
+			root.fetcher, root.holdUntil = 0, nextTurnAt
+		} else if index >= 0 {
 			next := root.members[index]
 			root.members[index].isAsking = false
 			root.fetcher, root.holdUntil = next.peer, p.now+2*next.transit+progressDelay+holdMargin
