@@ -419,3 +419,30 @@ Simulated with `--tabs 300 --duration 30s --seed 1`, at 8b345cc (old) and a4add3
 
 The commit adds no test of the rule on events. Any `crash_holders` event, however early, also keeps the old figure, which [Simulator](../docs/simulator.md) does not say,
 and [Performance](../docs/performance.md) still says that versions fetched in the last half second count as unsaved. The full-size runs were not repeated.
+
+## After the limit of 8 turns for one version
+
+The product was at c02bc94, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 53 to 81. **All 19 checks passed in all three runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 58 | 0 | 1.16, 1.03, 1.20 | 4 | 118 ms | 0 | 2,797, 22,324 ms | 9,553 ms | 0, 1, 8 |
+| 59 | 0 | 1.16, 1.03, 1.25 | 6 | 116 ms | 3 | 8,650, 9,610 ms | 3,906 ms | 0, 0, 15 |
+| 60 | 0 | 1.14, 1.03, 1.29 | 4 | 122 ms | 19 | 8,418, 14,528 ms | 9,712 ms | 4, 5, 11 |
+
+- **The runs do not confirm the limit.** No public version was fetched more than 6 times, no fault aims to kill successive fetchers of one version, and turns are not recorded.
+  They show no regression in the checked promises, but not that a feed resumes after 8 turns, nor what happens when the root changes and loses its count.
+- **Seed 59 fetched version 9 of `signed-none/0` 6 times,** against at most 4 for any version in seeds 55 to 57. Four of the requests came between 48.67 and 49.38 s, three of them from client 38, and one response was corrupt. The cause was not traced.
+- **Seeds 59 and 60 lost saved versions.** In seed 59 the kill at 178.0 s took all three holders of 3 versions of `reorg/0`. In seed 60 the kills at 176.0 and 178.0 s took those of 18 versions of `signed-2s/2`, of which only the last was held again;
+  three `Get` calls for them failed and two were pending at the end. The 19th version lost its holder before it was saved. The promise ends with the last holder, so this is no violation.
+- **The other uncounted calls.** In seed 58 one took 11.1 s while both remaining holders were paused, and in seed 60 four had a caller that was killed. The 34 under "not joined" succeeded after 10.0 to 23.8 s:
+  31 came from clients that started during the tracker's outage, and 3 from client 68 of seed 59, which resumed during it.
+
+## Review of the rule on recent events (b8eac4e)
+
+**Verdict: it makes the change that the previous review asked for.** `awaitPendingSaves` now stops for `event.End > MeasureEnd-check.SaveTimeout`, the condition tried in that review, and no other product code changes.
+[Simulator](../docs/simulator.md) now states this rule and the one for `crash_holders`. The new `TestSavesAfterTheEndCountOnlyWithoutARecentEvent` passes at c02bc94,
+and with the old condition restored it fails on the partition that ends 1 ms before the end (0.9246 against 0.8564). The review's scenarios and the full-size runs were not repeated.
+
+[Performance](../docs/performance.md) still says that versions fetched in the last half second count as unsaved. That holds for the older commits whose figures it gives, but no longer for `sim` in general.
