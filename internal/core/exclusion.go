@@ -31,7 +31,7 @@ func (s *shortlist) findSuspect(peer PeerID) int {
 func (s *shortlist) noteMiss(peer PeerID, missedAt Time) bool {
 	index := s.findSuspect(peer)
 	if index < 0 {
-		s.suspects = append(s.suspects[max(0, len(s.suspects)-maxSuspects+1):], suspect{peer: peer})
+		s.suspects = appendBounded(s.suspects, suspect{peer: peer}, maxSuspects)
 		index = len(s.suspects) - 1
 	}
 	entry := &s.suspects[index]

@@ -55,11 +55,16 @@ func (r *reader) getVersions(limit int) []uint64 {
 	return versions
 }
 
+// startUrgentInventories makes an inventory due now, and the next ones at the short interval.
+func (h *holding) startUrgentInventories(now Time) {
+	h.inventoryAt, h.maintainAt, h.urgentCount = 0, now, urgentInventoryCount
+}
+
 // resendInventories makes every inventory due, because those of an isolated peer reached nobody.
 func (p *Peer) resendInventories() {
 	for _, entry := range p.feeds.entries {
 		if h := entry.feed.holding; h != nil {
-			h.inventoryAt, h.maintainAt, h.urgentCount = 0, p.now, urgentInventoryCount
+			h.startUrgentInventories(p.now)
 			p.scheduleFeed(entry.feed)
 		}
 	}
@@ -106,7 +111,7 @@ func (p *Peer) handleInventory(m *routed, r *reader) {
 	root.holders = slices.DeleteFunc(root.holders, func(k knownHolder) bool {
 		return k.peer == m.origin.peer || p.now-k.seenAt > 2*steadyInventoryInterval
 	})
-	root.holders = append(root.holders[max(0, len(root.holders)-maxKnownHolders+1):], knownHolder{m.origin, p.now, versions[0], versions[len(versions)-1]})
+	root.holders = appendBounded(root.holders, knownHolder{m.origin, p.now, versions[0], versions[len(versions)-1]}, maxKnownHolders)
 
 	var wanted []uint64
 	for _, version := range versions {

@@ -174,7 +174,8 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 	}
 	h.members = members
 	if isFirst {
-		h.source, h.inventoryAt, h.maintainAt, h.urgentCount = source, 0, p.now, urgentInventoryCount
+		h.source = source
+		h.startUrgentInventories(p.now)
 	}
 	if source == nil {
 		p.reviewFeed(f)

@@ -43,7 +43,7 @@ func (p *Peer) findUnreachable(peer PeerID) *unreachablePeer {
 func (p *Peer) addUnreachable(entry unreachablePeer) {
 	d := &p.table.discovery
 	d.unreachable = slices.DeleteFunc(d.unreachable, func(u unreachablePeer) bool { return p.now >= u.until })
-	d.unreachable = append(d.unreachable[max(0, len(d.unreachable)-maxUnreachablePeers+1):], entry)
+	d.unreachable = appendBounded(d.unreachable, entry, maxUnreachablePeers)
 }
 
 // makeRoom reports whether a link fits. For an essential one it closes a link that only the other side needs.

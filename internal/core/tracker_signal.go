@@ -62,11 +62,8 @@ func (p *Peer) acceptTrackerOffer(offer Signal) {
 		p.answerTrackerOffer(offer)
 		return
 	}
-	if len(j.heldOffers) == maxHeldOffers {
-		j.heldOffers = slices.Delete(j.heldOffers, 0, 1)
-	}
 	offer.Payload = slices.Clone(offer.Payload)
-	j.heldOffers = append(j.heldOffers, heldOffer{offer, p.now})
+	j.heldOffers = appendBounded(j.heldOffers, heldOffer{offer, p.now}, maxHeldOffers)
 }
 
 func (p *Peer) isValidSignal(signal Signal) bool {

@@ -17,7 +17,7 @@ type turnLog struct {
 }
 
 func (t *turnLog) addTurn(at Time) {
-	t.turnTimes = append(t.turnTimes[max(0, len(t.turnTimes)-maxTurnsPerVersion+1):], at)
+	t.turnTimes = appendBounded(t.turnTimes, at, maxTurnsPerVersion)
 }
 
 func (t *turnLog) addMissedTurn(at Time) {
