@@ -72,8 +72,9 @@ export class FeedController<T> implements EngineSubscriber {
   getState(): FeedState<T> {
     const next = this.computeState();
     const { state } = this;
-    const isSame = (['status', 'staleReason', 'error', 'content', 'version'] as const).every((key) => next[key] === state[key]);
-    if (isSame) return state;
+    const isSame = (['status', 'staleReason', 'content', 'version'] as const).every((key) => next[key] === state[key]);
+    // Each failed retry creates a new Error, which is no change of state.
+    if (isSame && next.error?.message === state.error?.message) return state;
     this.state = next;
     queueMicrotask(() => this.notifyListeners());
     return next;

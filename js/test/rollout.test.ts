@@ -106,6 +106,16 @@ test('polling obeys Retry-After, and HTTP 401 is an error until it ends', async 
   expect(states).toEqual(['loading', 'loading provider_throttled', 'error provider returned HTTP 401', 'live v1 100']);
 });
 
+test('a repeated error is reported once, and a different one replaces it', async () => {
+  server.status = 401;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
+  await advance(30_000);
+  expect(server.requestTimes.length).toBeGreaterThan(1);
+  server.status = 403;
+  await advance(100_000);
+  expect(states).toEqual(['loading', 'error provider returned HTTP 401', 'error provider returned HTTP 403']);
+});
+
 test('without WebAssembly, shadow mode polls and mesh mode pays only with the capped fallback', async () => {
   FakeWorker.canLoad = false;
   const uncapped = await watchFeed(openMesh({ directFallback: true }), prices);
