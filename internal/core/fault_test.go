@@ -419,31 +419,6 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 	}
 }
 
-func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
-	n := newTestNetwork(t, 20)
-	descriptor := newTestDescriptor("eth")
-	id := n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	root := n.listRoots(id)[0]
-	routers := root.peer.listClosest(uint64(id), len(n.tabs))
-	holder, requester := n.findTab(routers[len(routers)-1].peer), n.findTab(routers[0].peer)
-	// The holder alone has version 1, and sends no inventory during the test.
-	f := holder.peer.feeds.get(id)
-	result := n.signResponse(descriptor, 1, 0)
-	record := Record{
-		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
-		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
-	}
-	holder.peer.openHolding(f).maintainAt = never
-	holder.peer.storeRecord(f, holder.peer.verifyRecord(f, record.Encode(), 0), holder.peer.now)
-	var request RequestID
-	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, 1) })
-	n.run(10 * time.Second)
-	if got := requester.gets[request]; got == nil || got.Hash != record.Hash {
-		t.Errorf("Get returned %v after 10 s, expected version 1", got)
-	}
-}
-
 func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
 	n := newTestNetwork(t, 80)
 	descriptor := newTestDescriptor("eth")

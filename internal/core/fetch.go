@@ -29,6 +29,7 @@ type request struct {
 type report struct {
 	observation
 	seed                     ticketSeed
+	version                  uint64 // Zero without a record.
 	encoded                  []byte
 	isRepeated, isAtReplicas bool
 }
@@ -174,7 +175,7 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 	record := p.buildRecord(f, result)
 	last := &report{observation: p.buildObservation(q, result), seed: q.seed}
 	if record != nil {
-		last.encoded = record.Encoded
+		last.version, last.encoded = record.Version, record.Encoded
 	} else if last.outcome <= OutcomeUnchanged || last.outcome > OutcomeRejected {
 		last.outcome = OutcomeFailed
 	}
@@ -289,6 +290,17 @@ func (p *Peer) sendReport(f *feed, last *report) {
 	}
 	if p.options.Config.Delivery == DeliveryStandingPull && (f.membership.isPopular || f.isStarved(p.now)) {
 		p.sendReportToReplicas(f, last)
+	}
+}
+
+// rerouteReport sends the member's last result again, on a random route, if the root began another round without its version.
+// A relay that replaces each result with an old one would otherwise back the feed off for minutes.
+func (p *Peer) rerouteReport(f *feed) {
+	own := f.membership
+	if last := own.lastReport; last != nil && last.seed != own.seed && last.seed.version == own.seed.version && last.version > own.seed.version {
+		m := p.newRouted(msgPublish, f.id, p.encodeReport(f, last))
+		m.record, m.isScattered = last.encoded, true
+		p.forwardRouted(m)
 	}
 }
 

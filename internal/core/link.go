@@ -55,6 +55,7 @@ type link struct {
 	isEstablished bool
 	isMain        bool
 	isFull        bool
+	isMobile      bool
 	isOfferer     bool
 	isFromTracker bool
 	// isUnverified is set after a long pause, until the neighbor acknowledges a packet.
@@ -196,7 +197,7 @@ func (p *Peer) sendHello(l *link) {
 	w.putUint32(p.options.Device)
 	l.helloCount++
 	w.putUvarint(uint64(l.helloCount))
-	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull)
+	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull, p.options.IsMobile)
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
@@ -206,8 +207,8 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *reader) {
 	version, peer, remoteRole, device := r.getByte(), PeerID(r.getUint64()), role(r.getByte()), r.getUint32()
 	count := uint32(r.getUvarint())
-	var isSpare, isEstablished, isMain, isFull bool
-	r.getFlags(&isSpare, &isEstablished, &isMain, &isFull)
+	var isSpare, isEstablished, isMain, isFull, isMobile bool
+	r.getFlags(&isSpare, &isEstablished, &isMain, &isFull, &isMobile)
 	if r.hasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
@@ -221,7 +222,7 @@ func (p *Peer) handleHello(l *link, r *reader) {
 		wasRouter, wasMain := l.hasHello && l.role == roleRouter, l.isMain
 		l.remoteHelloCount, l.hasHello = count, true
 		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
-		l.isMain, l.isFull = isMain, isFull
+		l.isMain, l.isFull, l.isMobile = isMain, isFull, isMobile
 		if l.state == linkReady {
 			p.invalidateTable()
 			if wasRouter != (l.role == roleRouter) {

@@ -116,13 +116,26 @@ func (p *Peer) updateRole(isTableComplete bool) {
 	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
 		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
 		p.restartTable(roleJoining)
-	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge &&
-		len(p.table.routers) > nearCount && p.estimatePeerCount() > 4*HolderCount &&
-		// Phones step down a few at a time, and not while many leaves depend on them.
-		len(p.links.all)-len(p.table.routers) < 3*leafSlotCount && p.drawFraction() < 0.3:
+	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge && p.isRedundantRouter() &&
+		// Phones step down a few at a time.
+		p.drawFraction() < 0.3:
 		p.setRole(roleLeaf)
 		p.table.discovery = discovery{}
 	}
+}
+
+// isRedundantRouter reports whether other routers can take this one's feeds and leaves.
+func (p *Peer) isRedundantRouter() bool {
+	routers, desktopCount := p.table.routers, 0
+	for _, r := range routers {
+		if !r.link.isMobile {
+			desktopCount++
+		}
+	}
+	leafCount := len(p.links.all) - len(routers)
+	// In a small mesh every leaf links to most routers, and the estimate can stay too low for minutes.
+	return (desktopCount > nearCount && leafCount < leafSlotCount*desktopCount) ||
+		(len(routers) > nearCount && p.estimatePeerCount() > 4*HolderCount && leafCount < 3*leafSlotCount)
 }
 
 // restartTable makes a joined peer build its table again, through the links that it has.

@@ -47,11 +47,12 @@ func (p *Peer) handlePublish(m *routed, r *reader) {
 	if m.mode == routeToKey && f.root == nil {
 		p.reviewFeed(f)
 	}
-	if slices.Contains(h.observationIDs[:], o.id) {
+	order := compareRecords(record, h.proof)
+	// The first copy of a report may have had its record replaced by a relay.
+	if slices.Contains(h.observationIDs[:], o.id) && (order <= 0 || !record.HasContent) {
 		return
 	}
 	h.rememberObservation(o.id)
-	order := compareRecords(record, h.proof)
 	isObsolete := record != nil && (order < 0 || (order == 0 && record.AsOf != 0 && record.AsOf <= h.proof.AsOf))
 	isNew := p.applyObservation(f, record, &o, m.origin.peer)
 	isLiteral := p.options.Config.Delivery == DeliveryAnnouncePull

@@ -147,15 +147,29 @@ func (p *Peer) handleGet(m *routed, r *reader) {
 		p.forwardGet(m, p.listSwept(attemptCount))
 	}
 	p.forwardGet(m, holders)
+	if !isAnswered && m.isScattered && m.excluded == 0 {
+		p.restartGet(*m)
+	}
+}
+
+// restartGet routes a retry again, from a random neighbor and around this router.
+// A router that cannot link to the feed's holders takes itself for the root.
+func (p *Peer) restartGet(m routed) {
+	if firstHop := p.selectRandomRouter(); firstHop != nil {
+		m.excluded = p.id
+		p.sendRoutedOver(firstHop, &m)
+	}
 }
 
 // listSwept returns the neighbors that one attempt asks. A former holder tells a
 // new root about itself only after up to steadyInventoryInterval, but in a small mesh it is probably a neighbor.
+// It can be a leaf, because phones are routers while a mesh is tiny.
 func (p *Peer) listSwept(attemptCount uint8) (neighbors []address) {
-	routers := p.table.routers
-	for index := 0; attemptCount >= sweepAttempt && index < min(sweepCount, len(routers)); index++ {
-		peer := routers[(int(attemptCount)*sweepCount+index)%len(routers)].peer
-		neighbors = append(neighbors, address{peer, peer})
+	links := p.links.all
+	for index := 0; attemptCount >= sweepAttempt && index < min(sweepCount, len(links)); index++ {
+		if l := links[(int(attemptCount)*sweepCount+index)%len(links)]; l.isUsable() {
+			neighbors = append(neighbors, address{l.peer, l.peer})
+		}
 	}
 	return neighbors
 }

@@ -207,7 +207,7 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 		excluded = m.origin.peer
 	}
 	if m.isScattered {
-		next = p.selectRandomCloser(m.key)
+		next = p.selectRandomCloser(m.key, excluded)
 	} else {
 		next = p.selectNextHop(m.key, excluded)
 	}

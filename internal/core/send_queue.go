@@ -21,6 +21,8 @@ const (
 	maxWindowDuration = 400 * time.Millisecond
 	// backloggedLinkWindow is about the congestion window of a lossy link.
 	backloggedLinkWindow = 5_000
+	// relayedLinkWindow is what a link may have in flight through a relay, whose congestion shows as loss and not as delay.
+	relayedLinkWindow = 16_000
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 	// getWindowFactor lets a Get and its one-packet reply exceed the window, which one slow link can fill for seconds.
@@ -44,9 +46,9 @@ func (m message) getWireBytes() int { return m.size() + headerBytes + 2*packetOv
 
 func (t *transport) hasRoom() bool { return float64(t.inFlightBytes) < t.window }
 
-// isBacklogged reports whether more packets would only wait in the send buffer of this one link.
-func (c *channel) isBacklogged() bool {
-	return c.inFlightBytes > backloggedLinkWindow && c.queueDelay > maxLinkQueueDelay
+// isBacklogged reports whether more packets would only wait in the send buffer of this one link, or be dropped by its relay.
+func (l *link) isBacklogged() bool {
+	return (l.inFlightBytes > backloggedLinkWindow && l.queueDelay > maxLinkQueueDelay) || (l.via != nil && l.inFlightBytes > relayedLinkWindow)
 }
 
 func (p *Peer) isCongested() bool {

@@ -160,11 +160,13 @@ func (p *Peer) listClosest(key uint64, count int) []router {
 }
 
 // selectRandomCloser returns one of the three best next hops, or nil.
-func (p *Peer) selectRandomCloser(key uint64) *link {
+func (p *Peer) selectRandomCloser(key uint64, excluded PeerID) *link {
 	limit := p.getProgressLimit(key)
-	closer := slices.DeleteFunc(p.listClosest(key, 3), func(r router) bool { return uint64(r.peer)^key >= limit || r.isAvoided })
+	closer := slices.DeleteFunc(p.listClosest(key, 3), func(r router) bool {
+		return uint64(r.peer)^key >= limit || r.isAvoided || r.peer == excluded
+	})
 	if len(closer) == 0 {
-		return p.selectNextHop(key, 0)
+		return p.selectNextHop(key, excluded)
 	}
 	return closer[p.drawIndex(len(closer))].link
 }

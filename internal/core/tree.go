@@ -30,6 +30,7 @@ type subscription struct {
 	// backup is a second parent, kept until backupUntil or until the parent delivers.
 	backup         *link
 	backupUntil    Time
+	bypassed       PeerID  // The failed parent that the last subscriber named, or zero.
 	children       []child // Heaviest first.
 	reportedWeight uint32
 	repairCount    uint8
@@ -187,11 +188,17 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	w := writer{bytes: make([]byte, 0, 128)}
 	w.putUint64(uint64(f.id))
 	w.putUvarint(uint64(weight))
-	// A backup is told which parent failed, in case it has the same one.
-	isBypass := l != f.parent && f.parent != nil
-	w.putFlags(f.record != nil, f.proof != nil, isBypass)
-	if isBypass {
-		w.putUint64(uint64(f.parent.peer))
+	// A backup is told which parent failed, in case it has the same one. A peer that
+	// serves only backups takes none by itself, so it passes that id on to its parent.
+	var bypassed PeerID
+	if l != f.parent && f.parent != nil {
+		bypassed = f.parent.peer
+	} else if weight == 0 {
+		bypassed = f.bypassed
+	}
+	w.putFlags(f.record != nil, f.proof != nil, bypassed != 0)
+	if bypassed != 0 {
+		w.putUint64(uint64(bypassed))
 	}
 	if f.record != nil {
 		w.putUvarint(f.record.Version)
@@ -238,6 +245,7 @@ func (p *Peer) handleSubscribe(l *link, r *reader) {
 			p.sendUpdate(f, l, p.buildUpdate(f, false))
 		}
 	}
+	f.bypassed = bypassed
 	p.noteChildChange(f)
 	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {
 		if next := p.selectNextHop(uint64(id), bypassed); next != nil {

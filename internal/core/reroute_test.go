@@ -1,0 +1,132 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// listClosestTabs returns the running tabs, closest to the feed first.
+func (n *testNetwork) listClosestTabs(id FeedID) []*testTab {
+	return slices.SortedFunc(slices.Values(n.listRunning()), func(a, b *testTab) int {
+		return cmp.Compare(uint64(a.peer.id)^uint64(id), uint64(b.peer.id)^uint64(id))
+	})
+}
+
+// forbidLinks removes the links between tab and others, and fails all later direct ones.
+func (n *testNetwork) forbidLinks(tab *testTab, others ...*testTab) {
+	n.isCut = func(from, to *testTab) bool {
+		return (from == tab && slices.Contains(others, to)) || (to == tab && slices.Contains(others, from))
+	}
+	for _, other := range others {
+		for _, pair := range [][2]*Peer{{tab.peer, other.peer}, {other.peer, tab.peer}} {
+			if l := pair[0].links.getByPeer(pair[1].id); l != nil {
+				pair[0].closeLink(l)
+			}
+		}
+	}
+}
+
+func TestReportIsReroutedPastAReplayingRelay(t *testing.T) {
+	n := newTestNetwork(t, 100)
+	descriptor := newTestDescriptor("eth")
+	id := descriptor.ComputeID("test")
+	closest := n.listClosestTabs(id)
+	root, watcher := closest[0], closest[len(closest)-1]
+	n.forbidLinks(watcher, closest[:HolderCount]...)
+	watcher.subscribe(descriptor, SubscribeOptions{})
+	n.run(20 * time.Second)
+	replayed := watcher.values[id].Record.Encoded
+	n.run(4 * time.Second)
+	relay := n.findTab(watcher.peer.selectNextHop(uint64(id), 0).peer)
+	relay.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
+	for range 60 {
+		n.run(time.Second)
+		if held := root.peer.feeds.get(id).holding.getLatest().Version; held+10 < n.getVersion(descriptor) {
+			t.Fatalf("the root holds version %d at %v, expected at least %d", held, n.now, n.getVersion(descriptor)-10)
+		}
+	}
+}
+
+// listRoute returns the tabs that a message from tab to the feed's root passes, tab included.
+func (n *testNetwork) listRoute(tab *testTab, id FeedID) []*testTab {
+	if next := tab.peer.selectNextHop(uint64(id), 0); next != nil {
+		return append([]*testTab{tab}, n.listRoute(n.findTab(next.peer), id)...)
+	}
+	return []*testTab{tab}
+}
+
+// findConvergingBackup returns a feed and the route of a tab whose backup reaches the tab's parent in two hops.
+func (n *testNetwork) findConvergingBackup() (*Descriptor, []*testTab) {
+	for index := range 1000 {
+		descriptor := newTestDescriptor(strconv.Itoa(index))
+		id := descriptor.ComputeID("test")
+		for _, tab := range n.tabs {
+			route, backup := n.listRoute(tab, id), n.findTab(tab.peer.listClosest(uint64(id), 2)[1].peer)
+			if len(route) > 2 && slices.Index(n.listRoute(backup, id), route[1]) == 2 {
+				return descriptor, route
+			}
+		}
+	}
+	n.t.Fatal("no backup's route converges on the parent")
+	return nil, nil
+}
+
+func TestBackupBypassesAWithholdingParentTwoHopsAway(t *testing.T) {
+	n := newTestNetwork(t, 400)
+	n.run(time.Minute)
+	descriptor, route := n.findConvergingBackup()
+	watcher, parent, root := route[0], route[1], route[len(route)-1]
+	root.subscribe(descriptor, SubscribeOptions{})
+	for _, tab := range []*testTab{watcher, parent} {
+		// Only the root fetches.
+		tab.peer.feeds.get(tab.subscribe(descriptor, SubscribeOptions{})).volunteerAt = never
+	}
+	n.run(6 * time.Second)
+	parent.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+	n.run(7 * time.Second)
+	n.requireLive([]*testTab{watcher}, descriptor)
+}
+
+func TestPhonesStepDownWhileTheyOutnumberTheOtherRouters(t *testing.T) {
+	n := newTestNetwork(t, 0)
+	for range 20 {
+		n.addTab(Options{IsMobile: true})
+		n.run(time.Second)
+	}
+	n.run(30 * time.Second)
+	n.grow(8)
+	n.run(2 * time.Minute)
+	for _, tab := range n.tabs[:20] {
+		if stats := tab.peer.GetStats(); stats.IsRouter || !stats.IsJoined {
+			t.Errorf("phone %d has IsRouter %t and IsJoined %t, expected a joined leaf", tab.index, stats.IsRouter, stats.IsJoined)
+		}
+	}
+}
+
+func TestRelayedLinkLeavesMostOfTheWindowToOtherLinks(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	n.contentBytes = 60_000
+	descriptor := newTestDescriptor("eth")
+	id := descriptor.ComputeID("test")
+	closest := n.listClosestTabs(id)
+	root, replica := closest[0], closest[1]
+	n.forbidLinks(root, replica)
+	root.subscribe(descriptor, SubscribeOptions{})
+	n.run(30 * time.Second)
+	l := root.peer.links.getUsable(replica.peer.id)
+	if l == nil || l.via == nil {
+		t.Fatal("the root has no relayed link to the replica")
+	}
+	peakBytes := 0
+	n.onPacket = func(_, _ *testTab, _ []byte) { peakBytes = max(peakBytes, l.inFlightBytes) }
+	n.run(20 * time.Second)
+	if peakBytes < 8000 || peakBytes > 20_000 {
+		t.Errorf("the relayed link had up to %d bytes in flight, expected 8,000 to 20,000", peakBytes)
+	}
+	if held := replica.peer.feeds.get(id).holding.getLatest().Version; held+2 < n.getVersion(descriptor) {
+		t.Errorf("the replica holds version %d, expected %d", held, n.getVersion(descriptor))
+	}
+}

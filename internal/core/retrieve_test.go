@@ -1,0 +1,66 @@
+package core
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+)
+
+// storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
+func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
+	f := holder.peer.feeds.get(descriptor.ComputeID("test"))
+	result := n.signResponse(descriptor, 1, 0)
+	record := Record{
+		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
+		Hash: sha256.Sum256(result.Content), HasContent: true, Content: result.Content,
+	}
+	holder.peer.openHolding(f).maintainAt = never
+	holder.peer.storeRecord(f, holder.peer.verifyRecord(f, record.Encode(), 0), holder.peer.now)
+}
+
+func (n *testNetwork) requireGet(requester *testTab, descriptor *Descriptor, version uint64, timeout time.Duration) {
+	n.t.Helper()
+	var request RequestID
+	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, version) })
+	n.run(timeout)
+	if got := requester.gets[request]; got == nil || got.Hash != sha256.Sum256(n.signResponse(descriptor, version, 0).Content) {
+		n.t.Errorf("Get returned %v after %v, expected version %d", got, timeout, version)
+	}
+}
+
+func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	routers := n.listRoots(id)[0].peer.listClosest(uint64(id), len(n.tabs))
+	n.storeOnlyCopy(n.findTab(routers[len(routers)-1].peer), descriptor)
+	n.requireGet(n.findTab(routers[0].peer), descriptor, 1, 10*time.Second)
+}
+
+func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	phone := n.addTab(Options{IsMobile: true})
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	if n.run(20 * time.Second); phone.peer.role != roleLeaf {
+		t.Fatalf("the phone has role %d, expected a leaf", phone.peer.role)
+	}
+	n.storeOnlyCopy(phone, descriptor)
+	n.requireGet(n.findTab(phone.peer.table.routers[0].peer), descriptor, 1, 10*time.Second)
+}
+
+func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	n.run(20 * time.Second)
+	closest := n.listClosestTabs(id)
+	requester, closer := closest[HolderCount+1], closest[:HolderCount+1]
+	n.forbidLinks(requester, closer...)
+	if key := uint64(id); requester.peer.selectNextHop(key, 0) != nil || requester.peer.lacksRouteTo(key) {
+		t.Fatal("the requester does not take itself for the root")
+	}
+	// A relayed link would take longer than this.
+	n.requireGet(requester, descriptor, n.getVersion(descriptor)-3, 4*time.Second)
+}
