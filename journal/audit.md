@@ -446,3 +446,37 @@ with a 1-minute load average of 53 to 81. **All 19 checks passed in all three ru
 and with the old condition restored it fails on the partition that ends 1 ms before the end (0.9246 against 0.8564). The review's scenarios and the full-size runs were not repeated.
 
 [Performance](../docs/performance.md) still says that versions fetched in the last half second count as unsaved. That holds for the older commits whose figures it gives, but no longer for `sim` in general.
+
+## After the routing around false roots, replaying relays and phones
+
+The product was at 415be01, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 26 to 97. **All 19 checks passed in all six runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 61 | 0 | 1.15, 1.02, 1.22 | 4 | 119 ms | 0 | 9,877, 11,556 ms | 8,854 ms | 7, 0, 14 |
+| 62 | 0 | 1.16, 1.05, 1.21 | 4 | 121 ms | 36 | 12,015, 19,396 ms | 9,766 ms | 0, 8, 9 |
+| 63 | 0 | 1.16, 1.04, 1.24 | 5 | 120 ms | 6 | 3,209, 5,709 ms | 9,603 ms | 0, 10, 16 |
+| 64 | 0 | 1.15, 1.00, 1.32 | 4 | 119 ms | 11 | 10,188, 17,278 ms | 9,705 ms | 1, 14, 17 |
+| 65 | 0 | 1.17, 1.04, 1.24 | 3 | 114 ms | 0 | 8,359, 9,533 ms | 9,609 ms | 0, 0, 9 |
+| 66 | 0 | 1.16, 1.03, 1.22 | 4 | 118 ms | 0 | 5,022, 9,177 ms | 8,204 ms | 0, 0, 7 |
+
+- **The runs do not confirm the five changes.** No client is a phone or replaces a record, no fault prevents a direct link, and retries and parents are not recorded. The README lists these as not checked.
+- **Three seeds lost saved versions.** One kill took all holders of 35 versions in seed 62 (at 178 s; the 36th lost its holder before it was saved) and of 6 in seed 63 (55 s). In seed 64 the kills at 45 and 50 s took those of 11, of which 4 were held again.
+  Of the 32 `Get` calls without a holder, 28 failed and 4 were pending at the end. The promise ends with the last holder, so this is no violation.
+- **The 72 calls under "not joined"** succeeded after 10.2 to 30.8 s: 66 came from clients that started during the tracker's outage, and 6 from client 78 of seed 63, which resumed during it.
+- **4ec061a and 415be01 are compatible.** In one run of 90 s, four `fetchmesh peer` processes of each build, one of them receive-only, shared 88 versions of 6 signed and `trustPeers` feeds for 88 requests, with no gap or rejected record.
+  Each receive-only peer displayed 48 versions that the old build fetched and 35 that the new one did. The new build restored all values from old state directories, after SIGTERM and after SIGKILL, and the old build from a new one. No peer was a phone.
+
+**The review of the core found two regressions and a duplicate reply.** They were measured in the core's test network (virtual time, 80 ms one way, no bandwidth limit, one random seed), with 2% loss in the first three rows and none in the others.
+
+| case | 4ec061a | 415be01 | cause |
+| --- | --- | --- | --- |
+| versions saved in 5 minutes: 6 tabs, 100 KB every 2 s, a relayed link from the root to one replica | 147 of 150 | **0 of 150** | `relayedLinkWindow` allows under 50 KB/s at a round trip of 320 ms, and the replica stays behind. At 60 KB both builds keep up. In 1-minute runs, raising the constant restored the old figures |
+| phones that step down, and that leave the leaf role again, in 5 minutes: 3 phones, then 7 other tabs | 0, 0 | **16, 13** | the first clause of `isRedundantRouter` ignores the peer-count estimate, but a leaf builds its table again when that is under 6 |
+| the same with 20 phones, then 6 other tabs | 3, 0 | **19, 20** | with 8 other tabs, as in the commit's test, no phone returns |
+| replies from the router at which a restarted `Get` ends, if it holds the version | no restart | 2 | `answerFirstGet` ignores `excluded`, so it answers and `handleGet` answers again |
+| `Get` packets in 30 s for a version that no tab holds, 100 tabs | 350 | 598 | the second router repeats the root's requests; a cost of the change, not a defect |
+
+**`TestGetFindsAFormerHolderThatTheRootDoesNotKnow` has the same setup, timeout and assertion after its move, but no longer isolates the requests to neighbors.** With `sweepCount = 0` it fails at 4ec061a.
+At 415be01 it passes, in its old text too, and fails only if `restartGet` is also removed. `TestGetFindsAFormerHolderThatIsALeaf` still fails with `sweepCount = 0`.
