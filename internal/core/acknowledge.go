@@ -32,6 +32,9 @@ func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
 		sentAt = packet.sentAt
 	}
 	l.queueDelay = p.now - sentAt - packet.uplinkDelay - remoteDelay - l.clockRoundTrip
+	if l.limitedAckCount > 0 {
+		l.limitedAckCount--
+	}
 	if packet.isBulk {
 		l.adaptBulkWindow(p.now)
 	}
@@ -116,7 +119,9 @@ func (p *Peer) retransmit(packet *unacknowledged, isSilent bool) {
 		l.inFlightBytes -= int(packet.windowBytes)
 		packet.windowBytes, packet.retryAt = 0, p.now+max(l.roundTrip, minRetryTimeout)*time.Duration(3+2*l.health)/2
 	} else {
-		packet.attempt++
+		if packet.attempt++; l.via != nil && packet.attempt >= relayLossCount {
+			l.limitedAckCount = relayRecoveryAcks
+		}
 		p.transmitAttempt(packet)
 	}
 	if isSilent && l.state == linkReady && p.now-l.pingedAt > l.roundTrip {

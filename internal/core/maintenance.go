@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// minDesktopRouters keep the estimate above the level at which a phone that has stepped down would return.
+const minDesktopRouters = 8
+
 // maintainTable releases spare links, seeks missing ones and updates the role.
 func (p *Peer) maintainTable() {
 	p.table.maintainAt = p.now + p.addJitter(10*time.Second)
@@ -132,10 +135,10 @@ func (p *Peer) isRedundantRouter() bool {
 			desktopCount++
 		}
 	}
-	leafCount := len(p.links.all) - len(routers)
+	leafCount, estimate := len(p.links.all)-len(routers), p.estimatePeerCount()
 	// In a small mesh every leaf links to most routers, and the estimate can stay too low for minutes.
-	return (desktopCount > nearCount && leafCount < leafSlotCount*desktopCount) ||
-		(len(routers) > nearCount && p.estimatePeerCount() > 4*HolderCount && leafCount < 3*leafSlotCount)
+	return (desktopCount >= minDesktopRouters && estimate > 2*HolderCount && leafCount < leafSlotCount*desktopCount) ||
+		(len(routers) > nearCount && estimate > 4*HolderCount && leafCount < 3*leafSlotCount)
 }
 
 // restartTable makes a joined peer build its table again, through the links that it has.

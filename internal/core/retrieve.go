@@ -110,7 +110,7 @@ func (p *Peer) answerGet(m *routed) bool {
 
 // answerFirstGet lets a peer on the route answer. A retry travels on, in case that answer was withheld.
 func (p *Peer) answerFirstGet(m *routed) bool {
-	if m.isScattered && p.selectNextHop(m.key, 0) == nil {
+	if m.isScattered && p.selectNextHop(m.key, m.excluded) == nil {
 		return false // handleGet answers.
 	}
 	return p.answerGet(m) && !m.isScattered

@@ -21,8 +21,11 @@ const (
 	maxWindowDuration = 400 * time.Millisecond
 	// backloggedLinkWindow is about the congestion window of a lossy link.
 	backloggedLinkWindow = 5_000
-	// relayedLinkWindow is what a link may have in flight through a relay, whose congestion shows as loss and not as delay.
+	// A relay's congestion shows as loss and not as delay. After relayLossCount losses of one
+	// packet, its link is limited to relayedLinkWindow bytes for relayRecoveryAcks acknowledgements.
 	relayedLinkWindow = 16_000
+	relayLossCount    = 4
+	relayRecoveryAcks = 200
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 	// getWindowFactor lets a Get and its one-packet reply exceed the window, which one slow link can fill for seconds.
@@ -47,8 +50,8 @@ func (m message) getWireBytes() int { return m.size() + headerBytes + 2*packetOv
 func (t *transport) hasRoom() bool { return float64(t.inFlightBytes) < t.window }
 
 // isBacklogged reports whether more packets would only wait in the send buffer of this one link, or be dropped by its relay.
-func (l *link) isBacklogged() bool {
-	return (l.inFlightBytes > backloggedLinkWindow && l.queueDelay > maxLinkQueueDelay) || (l.via != nil && l.inFlightBytes > relayedLinkWindow)
+func (c *channel) isBacklogged() bool {
+	return (c.inFlightBytes > backloggedLinkWindow && c.queueDelay > maxLinkQueueDelay) || (c.inFlightBytes > relayedLinkWindow && c.limitedAckCount > 0)
 }
 
 func (p *Peer) isCongested() bool {

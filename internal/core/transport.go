@@ -59,6 +59,7 @@ type channel struct {
 	bulkAckedAt                  Time
 	bulkFeed                     FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow     uint16
+	limitedAckCount              uint8 // See relayedLinkWindow.
 	helloCount, remoteHelloCount uint32
 	assemblies                   []*assembly
 	greeting                     []byte // The estimates in the hello, until the clock offset is known.

@@ -1,0 +1,58 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// newRelayedReplica returns a mesh whose root fetches contentBytes every 2 s, and its relayed link to a replica.
+func newRelayedReplica(t *testing.T, contentBytes int) (*testNetwork, *testTab, *link) {
+	n := newTestNetwork(t, 6)
+	n.contentBytes = contentBytes
+	descriptor := newTestDescriptor("eth")
+	closest := n.listClosestTabs(descriptor.ComputeID("test"))
+	root, replica := closest[0], closest[1]
+	n.forbidLinks(root, replica)
+	root.subscribe(descriptor, SubscribeOptions{})
+	n.run(90 * time.Second)
+	l := root.peer.links.getUsable(replica.peer.id)
+	if l == nil || l.via == nil {
+		t.Fatal("the root has no relayed link to the replica")
+	}
+	return n, root, l
+}
+
+func TestLargeVersionsAreSavedOverARelayedLink(t *testing.T) {
+	n, root, _ := newRelayedReplica(t, 100_000)
+	root.events = nil
+	n.run(5 * time.Minute)
+	savedCount := 0
+	for _, event := range root.events {
+		if event.Kind == EventSaved {
+			savedCount++
+		}
+	}
+	if savedCount < 145 {
+		t.Errorf("%d of 150 versions were saved, expected at least 145", savedCount)
+	}
+}
+
+func TestLossyRelayLeavesTheWindowToOtherLinks(t *testing.T) {
+	n, root, l := newRelayedReplica(t, 60_000)
+	relay, isForbidden := n.findTab(l.via.peer), n.isCut
+	n.isCut = func(from, to *testTab) bool {
+		return isForbidden(from, to) || (from == relay && to != root && n.random.Float64() < 0.4)
+	}
+	n.run(10 * time.Second)
+	peakBytes := 0
+	for range 200 {
+		// Packets that were sent before the link was limited cannot be recalled, so only increases count.
+		previousBytes := l.inFlightBytes
+		if n.run(100 * time.Millisecond); l.inFlightBytes > previousBytes {
+			peakBytes = max(peakBytes, l.inFlightBytes)
+		}
+	}
+	if !l.isUsable() || peakBytes < 8000 || peakBytes > 20_000 {
+		t.Errorf("the relayed link (usable: %t) rose to %d bytes in flight, expected 8,000 to 20,000", l.isUsable(), peakBytes)
+	}
+}
