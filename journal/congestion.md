@@ -38,3 +38,27 @@ instead of 5 (0 of 41, then 4 of the next 60), and a smaller share for copies (1
 link which opens behind a queue takes that queue for its base delay, so the lowest delay looks like zero. When two holders crashed, the survivor put seconds of copies into its uplink, and its window then collapsed to 8 KB.
 
 The window now grows only as far as the measured throughput delivers in 400 ms. **One seed of 101 (14) still has a late `Get`**, of 12.0 s.
+
+## Overloaded routers in small meshes
+
+`field.yaml` at 30 tabs is 0.05% stale on most seeds, but on about one in 15 it was 0.3 to 4% stale, with one router's feeds late for minutes. Such a router roots some 300 feeds. Once its queue is longer than a second,
+its rounds expire before the members answer, and the repeated rounds keep the queue full. Its queues showed two causes.
+
+- **A phone stayed a router.** It became one while the mesh was tiny. It could step down only at an estimate over 12, which read 8 among 14 routers, and with under 12 leaves, although every leaf of so small a mesh links to most routers.
+- **A relayed link held the whole window.** Three peers sent copies through one relay, which dropped packets. The window follows delay, so it never saw that loss.
+
+Simulated, seeds from 3030. The last column is from the core's test network: 100 KB every 2 s over a relayed link, of which 147 of 150 versions were saved before.
+
+| phones step down | relayed link | seeds | later than 5 s | worst seed, stale | large versions saved |
+| --- | --- | --- | --- | --- | --- |
+| as before | as before | 52 | 0.095% | 1.7% | 147 |
+| as before | retransmission time counts as queueing | 52 | 0.133% | 4.4% | |
+| at 6 desktop neighbors | as before | 96 | 0.024% | 0.56% | |
+| at 6 | retransmission time counts as queueing | 96 | 0.017% | 0.16% | 68 |
+| at 6 | always 16 KB in flight (415be01) | 64 | 0.012% | 0.16% | **0** |
+| at 8 | it counts from the third retransmission | 96 | 0.030% | 1.5% | 147 |
+| at 8 | 16 KB after 3 losses of one packet | 96 | 0.019% | 0.15% | 134 |
+| at 8 (chosen) | 16 KB after 4 losses of one packet | 96 | 0.014% | 0.13% | 147 |
+
+The events are rare, so the means are noisy, and we chose on these seeds. We had accepted the fixed window on the sweep alone; a [review](audit.md) found that it stopped large versions from being saved,
+and that phones among 6 or 7 desktops changed role every 20 s, because the estimate called them back. The expiry of rounds under a long queue is unchanged.

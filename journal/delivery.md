@@ -69,6 +69,18 @@ At 150,000 tabs this scenario first ran out of memory in the simulator. The caus
 - Backups carry no weight, so a relay on a backup path never took a backup itself, and the path stopped one hop short of a replica. A backup subscription now names the parent to avoid.
 - The fetcher's copy for the replicas was routed through the root that it was meant to bypass.
 
+Some tabs still stayed stale for 100 s. We printed the chain of parents, the root and the shortlist of each tab that was stale for 20 s, and found two more causes.
+Simulated, 2,000 tabs, mean of four seeds:
+
+| change | cause | stale | later than 5 s |
+| --- | --- | --- | --- |
+| none | | 0.152% | 0.121% |
+| a peer that serves only backups passes the failed parent's id on | the backup's route joined the failed parent two hops later | 0.128% | 0.095% |
+| a fetcher resends a result that the next round lacks, on a random route | a relay replaced the only watcher's results with an old version, and the root backed the feed off for 25 s, then 75 s | 0.114% | 0.081% |
+
+We first blamed the second on a round that outlived its schedule; restarting such rounds changed nothing. Resending whenever the round is behind gave 0.101%, but was rejected:
+a new root would take an old report for the end of a round, and could start a second request.
+
 ## Not tried
 
 Parity packets, and acknowledgements that share a packet with data.

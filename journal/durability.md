@@ -31,8 +31,13 @@ holder moves megabytes. We traced the messages of each late `Get`. Simulated, at
 | a reply's fragments take turns with updates; retries ask all neighbors in turn | a reply of several packets got only what other traffic left of the window, which was nothing; a new root waited up to 15 s for a former holder's report | 3 of 300 | 3.7 s |
 | a `Get` may exceed the window by half | one slow link filled the window | 2 of 300 | 3.0 s |
 
-The two changes of the second row were not measured separately, and the last row's gain is within the noise. **Two runs of `field` still fail**, seeds 3041 and 3092, by 1 to 2 s.
+The two changes of the second row were not measured separately, and the last row's gain is within the noise. Two runs of `field` still failed, seeds 3041 and 3092, by 1 to 2 s.
 Reporting to the root every 7 s would also have found the former holder, but upload is already at its target.
+
+We blamed those two on history copies that filled the uplinks, and said so in the docs. That was wrong: in a trace of every hop, no `Get` reached a holder for 10 s. The caller was a new router behind a symmetric NAT,
+with no link to the part of the id space that held the feed. It took itself for the root and asked only its own neighbors, which do not forward. An unanswered retry is now routed again from a random neighbor, around that router.
+A `Get` for a version that nobody has now costs 598 packets, not 350. Seed 3038 then failed for another reason: the version's oldest holder was a phone that had become a leaf, and only routers were asked in turn.
+With both changes and those of [congestion.md](congestion.md#overloaded-routers-in-small-meshes), the slowest `Get` of 96 seeds took 5.9 s.
 
 ## All three holders resume together
 

@@ -44,7 +44,7 @@ answers one at a time. So a crash costs about 550 ms and a slow provider costs n
 - Dropping was not enough. In `misbehave.yaml` at 300 tabs, seed 3001, three forgers were the whole shortlist of a feed with six watchers. Each registered again when dropped, so the root never called for volunteers,
   and they bought one version 9 times. A member is now excluded after two turns without a usable result; one is tolerated, because an honest member repeats a lost report without paying.
   Over 48 seeds, runs in which a version was bought 7 times or more fell from 15 to 1, and requests per update from 1.180 to 1.156.
-  It did not shorten the worst wait, which is still about 100 s in most runs, in the phases with replaying and withholding tabs. Those tabs show stale; we did not find the cause.
+  It did not shorten the worst wait, which is still about 100 s in most runs, in the phases with replaying and withholding tabs. Those tabs show stale; [delivery.md](delivery.md#misbehaving-relays) has the causes.
 - Nothing bounded the number of fallbacks, because we took many crashes in a row for too unlikely. `winner-crash.yaml` at full size has about 14,000 crashes, and with seed 5001 two versions were bought 9 times,
   one of them by a blind feed whose three polls each lost winners. Earlier seeds had reached 7, which we had read as a margin. The root now counts turns, and stops at 8 until the version must have been replaced.
   With 12 winners crashing in a row, a test went from 13 requests for a version to at most 8. The count is lost when the root changes.
