@@ -480,3 +480,43 @@ with a 1-minute load average of 26 to 97. **All 19 checks passed in all six runs
 
 **`TestGetFindsAFormerHolderThatTheRootDoesNotKnow` has the same setup, timeout and assertion after its move, but no longer isolates the requests to neighbors.** With `sweepCount = 0` it fails at 4ec061a.
 At 415be01 it passes, in its old text too, and fails only if `restartGet` is also removed. `TestGetFindsAFormerHolderThatIsALeaf` still fails with `sweepCount = 0`.
+
+## After the fixes to relayed links, phone roles and the duplicate reply
+
+The product was at 17518ab, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 56 to 138. **All 19 checks passed in all six runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 67 | 0 | 1.16, 1.01, 1.26 | 4 | 119 ms | 27 | 6,394, 12,288 ms | 9,917 ms | 6, 105, 17 |
+| 68 | 0 | 1.15, 1.05, 1.27 | 4 | 119 ms | 0 | 8,148, 17,293 ms | 9,607 ms | 0, 0, 21 |
+| 69 | 0 | 1.16, 1.03, 1.24 | 5 | 118 ms | 0 | 5,167, 14,811 ms | 9,902 ms | 0, 0, 11 |
+| 70 | 0 | 1.16, 1.01, 1.26 | 4 | 119 ms | 0 | 7,140, 23,135 ms | 9,055 ms | 0, 0, 11 |
+| 71 | 0 | 1.16, 1.01, 1.28 | 3 | 120 ms | 0 | 6,852, 15,206 ms | 9,959 ms | 1, 0, 10 |
+| 72 | 0 | 1.15, 1.02, 1.30 | 4 | 117 ms | 0 | 7,741, 10,168 ms | 8,005 ms | 0, 0, 5 |
+
+- **The runs do not confirm the fixes.** No client is a phone, no fault prevents a direct link, and replies between peers are not recorded.
+- **Seed 67 lost 27 saved versions** of `signed-2s/3`. The kill at 60 s took all three of their holders and spared a client that held only one older version.
+  Of the 105 `Get` calls without a holder, 94 failed and 11 were pending at the end. The promise ends with the last holder, so this is no violation.
+- **The 75 calls under "not joined"** succeeded after 10.3 to 26.1 s: 58 came from clients that started during the tracker's outage, and 17 from three that resumed during it.
+
+**The three reported cases are fixed, but both regressions remain in a smaller form.** They were measured in the core's test network (virtual time, 80 ms one way, no bandwidth limit),
+with 2% loss unless stated and none in the last row. A range covers 10 random seeds. Reading the rest of the core's changes since 4ec061a found no other defect.
+
+| case | 4ec061a | 415be01 | 17518ab |
+| --- | --- | --- | --- |
+| versions saved of 150: 100 KB every 2 s, a relayed link to one replica | 146 to 147 | 0 (one seed) | 146 to 148 |
+| the same with 5% loss on every link | 145 to 147 | 0 (one seed) | **77 to 121** |
+| returns of phones from the leaf role in 5 minutes: 3 or 20 phones, then 6 or 7 desktops | 0 | 0 to 23 | 0 |
+| meshes of 120 with 5 or more returns, and the most returns: 20 phones, then 9, 10 or 12 desktops | 2, 10 | 6, 58 | **4, 35** |
+| replies from the router at which a restarted `Get` ends | no restart | 2 | 1 |
+
+- **Random loss also engages the relay's limit.** With the limit removed, 147 versions are saved at 5%. `relayLossCount = 5` saves 146 or 147, but fails the lossy-relay test with 2 of 3 seeds. The requirement is 2% loss. At 250 KB every 2 s, no build saves a version.
+- **The remaining returns have another cause, which 4ec061a has too:** a leaf that is left with one router builds its table at once. In one trace, 11 leaves did so in the second in which a phone stepped down. The worst mesh settled after 6 minutes.
+- **No test covers the duplicate reply, or that direct links are exempt from the limit.** With either condition changed, all of the core's tests pass.
+
+| test change | verdict |
+| --- | --- |
+| two tests replace `TestRelayedLinkLeavesMostOfTheWindowToOtherLinks` | **Justified, and stricter on saves.** One or the other fails if the limit is missing, permanent, never released, 4,000 or 24,000 bytes, engaged after 1 or 8 losses, or released after 10 acknowledgements. Both pass with 10 seeds. Neither observes another link, or 5% loss |
+| `TestLossyRelayLeavesTheWindowToOtherLinks` counts only samples that rose; its draft counted all, and failed at 27,216 bytes against 20,000 | **Justified.** The limit engaged 6.1 s after the loss began, at 83,417 bytes, and all 21 packets of the failing sample were first sent before that. Sampled every millisecond, increases reach 16,991 bytes; without the limit the test fails with all 10 seeds. It does not bound the time to fall under 20,000 bytes, which was 5.2 to 11.0 s |
+| `TestPhonesStepDownWhileTheyOutnumberTheOtherRouters` has 12 desktops, not 8 | **Less strict, because the product now does less.** With 8 desktops, 4 phones are routers after 2 minutes, against 0 at 415be01 and 3 at 4ec061a. With 10, up to 5 still are after 5 minutes (6 of 10 seeds), which no test or doc states. The test fails with `minDesktopRouters` at 10, 11 or 99, and with 1 of 10 seeds as it is |
