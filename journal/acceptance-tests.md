@@ -46,7 +46,7 @@ After open dials and shortcuts, seeds 1 to 102 ran again.
 After the changes in [resume.md](resume.md), seeds 1 to 120 ran again. Seed 30 passes, though nothing was changed for it. **Seeds 24 and 105 fail.** In both the tracker is down when a partition ends, and for 15 and 23 s
 afterwards. All links across the partition have closed, so the sides merge only when the tracker is back, and `Get` calls that began earlier reach their 30 s timeout.
 Those 120 runs also had a retry of the tracker every second while a `Get` is pending. Seed 24 had one violation with and without it, so it was removed.
-Keeping some unresponsive links for 25 s after a mass failure remains the option to try.
+Keeping some unresponsive links for 25 s after a mass failure remains the option to try. After the changes in 415be01, seed 24 passes by chance and seed 105 still fails.
 
 ## Harsher faults
 

@@ -62,3 +62,7 @@ Simulated, seeds from 3030. The last column is from the core's test network: 100
 
 The events are rare, so the means are noisy, and we chose on these seeds. We had accepted the fixed window on the sweep alone; a [review](audit.md) found that it stopped large versions from being saved,
 and that phones among 6 or 7 desktops changed role every 20 s, because the estimate called them back. The expiry of rounds under a long queue is unchanged.
+
+**The choice has a price.** A second review ran the large versions at 5% loss, where random losses engage the limit: 77 to 121 of 150 were saved, against 145 to 147 without it. Waiting for a fifth loss restores
+that, but misses a relay that drops 40%. We kept the limit, because the largest feeds of the scenarios need a fifth of that rate, and an overloaded relay delays hundreds of feeds.
+Applying it only while other links' messages wait might get both, and was not tried.

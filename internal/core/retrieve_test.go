@@ -64,3 +64,27 @@ func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
 	// A relayed link would take longer than this.
 	n.requireGet(requester, descriptor, n.getVersion(descriptor)-3, 4*time.Second)
 }
+
+func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	n.loss = 0
+	descriptor := newTestDescriptor("eth")
+	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	n.run(30 * time.Second)
+	closest := n.listClosestTabs(id)
+	root, replica := closest[0], closest[1].peer
+	requester := n.findTab(replica.table.routers[len(replica.table.routers)-1].peer).peer
+	w := writer{}
+	w.putUvarint(n.getVersion(descriptor) - 3)
+	w.putByte(1)
+	m := requester.newRouted(msgGet, id, w.bytes)
+	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.id
+	closest[1].call(func(now Time) {
+		replica.beginCall(now)
+		replica.receiveRouted(m)
+		replica.finishCall()
+	})
+	if count := replica.stats.SentPacketsByMessage[msgGot]; count != 1 {
+		t.Errorf("the replica sent %d replies, expected 1", count)
+	}
+}
