@@ -61,7 +61,7 @@ Simulated, seeds from 3030. The last column is from the core's test network: 100
 | at 8 (chosen) | 16 KB after 4 losses of one packet | 96 | 0.014% | 0.13% | 147 |
 
 The events are rare, so the means are noisy, and we chose on these seeds. We had accepted the fixed window on the sweep alone; a [review](audit.md) found that it stopped large versions from being saved,
-and that phones among 6 or 7 desktops changed role every 20 s, because the estimate called them back. The expiry of rounds under a long queue is unchanged.
+and that phones among 6 or 7 desktops changed role every 20 s, because the estimate called them back. [election.md](election.md#rounds-that-expire-before-an-answer) covers the expiry of rounds.
 
 **The choice has a price.** A second review ran the large versions at 5% loss, where random losses engage the limit: 77 to 121 of 150 were saved, against 145 to 147 without it. Waiting for a fifth loss restores
 that, but misses a relay that drops 40%. We kept the limit, because the largest feeds of the scenarios need a fifth of that rate, and an overloaded relay delays hundreds of feeds.

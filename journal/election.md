@@ -48,3 +48,18 @@ answers one at a time. So a crash costs about 550 ms and a slow provider costs n
 - Nothing bounded the number of fallbacks, because we took many crashes in a row for too unlikely. `winner-crash.yaml` at full size has about 14,000 crashes, and with seed 5001 two versions were bought 9 times,
   one of them by a blind feed whose three polls each lost winners. Earlier seeds had reached 7, which we had read as a margin. The root now counts turns, and stops at 8 until the version must have been replaced.
   With 12 winners crashing in a row, a test went from 13 requests for a version to at most 8. The count is lost when the root changes.
+
+## Rounds that expire before an answer
+
+`peak.yaml` at full size, seed 1, at commit 17518ab, had one price feed 95.3% on time against a target of 97%. Nobody bought it for 56 s, although it had a confirmed root and five members.
+We guessed the backoff for feeds that stop changing, and a trace showed no request at all. While the mesh grew, claims took 1.3 to 1.8 s to reach that root, whose queues were empty; we infer that they wandered around a gap in the tables.
+A member of an overdue round must ask before it pays, and names the round. The root waited 1 s for that, then began another round, so every ask was one to three rounds behind. It ended when a closer router joined.
+
+| option | verdict |
+| --- | --- |
+| accept an ask for an earlier round | rejected: an expiry also empties the shortlist, and the round's id is what shows that the member has seen the last result |
+| a timeout from the claims' measured transit | rejected: it misses a slow route from the root, as under [congestion](congestion.md) |
+| double the timeout at each expiry, up to 4 s, until the next result (chosen) | the first expiry, the usual one after members crash, is as early as before |
+
+Any change to the core gives a different run, so a passing seed 1 would prove nothing. We replayed the failing run and enabled the change at 78 s: the feed was bought again at 80 s, not 123 s.
+We had seen the same expiry in overloaded meshes of 30 tabs, and had taken it for a mere symptom.

@@ -49,6 +49,7 @@ type testNetwork struct {
 	random     *rand.Rand
 	config     Config
 	loss       float64
+	extraDelay time.Duration // Added to the latency of each packet between tabs.
 	tabs       []*testTab
 	// isCut drops the packets from one tab to another.
 	isCut         func(from, to *testTab) bool
@@ -216,7 +217,7 @@ func (tab *testTab) Send(link LinkID, packet []byte) {
 	if n.onPacket != nil {
 		n.onPacket(tab, remote.tab, packet)
 	}
-	delay := testLatency + time.Duration(n.random.Int64N(20)-10)*time.Millisecond
+	delay := testLatency + n.extraDelay + time.Duration(n.random.Int64N(20)-10)*time.Millisecond
 	remote.tab.callAfter(delay, func(now Time) { remote.tab.peer.HandlePacket(now, remote.link, packet) })
 }
 

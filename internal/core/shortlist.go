@@ -70,6 +70,8 @@ type shortlist struct {
 	holdUntil Time
 	// isCertain means that no earlier root's round can still be running.
 	isCertain bool
+	// expiryCount is the number of rounds since the last result in which no member asked in time.
+	expiryCount int
 	suspects  []suspect
 	turnLog
 }
@@ -87,7 +89,13 @@ func (s *shortlist) noteResult(fetcher address, transit time.Duration) {
 	if index := s.findMember(fetcher.peer); index >= 0 {
 		s.members[index].address, s.members[index].transit = fetcher, transit
 	}
-	s.fetcher, s.isCertain = fetcher.peer, true
+	s.fetcher, s.isCertain, s.expiryCount = fetcher.peer, true, 0
+}
+
+// getRoundExpiry returns when the root stops waiting for a member to ask. The timeout doubles
+// with each expiry, because an ask names its round, and over a slow route would always name an expired one.
+func (s *shortlist) getRoundExpiry() Time {
+	return s.holdUntil + 2*fallbackStep<<min(s.expiryCount, 2)
 }
 
 func (p *Peer) inheritMembers(f *feed) {
@@ -245,16 +253,17 @@ func (p *Peer) runShortlist(f *feed) {
 			root.members[index].isAsking = false
 			root.fetcher, root.holdUntil = next.peer, p.now+2*next.transit+progressDelay+holdMargin
 			p.sendToPeer(next.address, msgRound, f.id, p.encodeRound(f, roundUnanswered), nil)
-		} else if p.now >= root.holdUntil+2*fallbackStep {
+		} else if p.now >= root.getRoundExpiry() {
 			// Members that are alive register again when they ask.
 			root.members, root.isRunning, root.isCertain = nil, false, false
+			root.expiryCount++
 			return
 		}
 	}
 	if p.now < root.holdUntil {
 		root.actAt = min(root.actAt, root.holdUntil)
 	} else {
-		root.actAt = min(root.actAt, root.holdUntil+2*fallbackStep)
+		root.actAt = min(root.actAt, root.getRoundExpiry())
 	}
 }
 
