@@ -520,3 +520,34 @@ with 2% loss unless stated and none in the last row. A range covers 10 random se
 | two tests replace `TestRelayedLinkLeavesMostOfTheWindowToOtherLinks` | **Justified, and stricter on saves.** One or the other fails if the limit is missing, permanent, never released, 4,000 or 24,000 bytes, engaged after 1 or 8 losses, or released after 10 acknowledgements. Both pass with 10 seeds. Neither observes another link, or 5% loss |
 | `TestLossyRelayLeavesTheWindowToOtherLinks` counts only samples that rose; its draft counted all, and failed at 27,216 bytes against 20,000 | **Justified.** The limit engaged 6.1 s after the loss began, at 83,417 bytes, and all 21 packets of the failing sample were first sent before that. Sampled every millisecond, increases reach 16,991 bytes; without the limit the test fails with all 10 seeds. It does not bound the time to fall under 20,000 bytes, which was 5.2 to 11.0 s |
 | `TestPhonesStepDownWhileTheyOutnumberTheOtherRouters` has 12 desktops, not 8 | **Less strict, because the product now does less.** With 8 desktops, 4 phones are routers after 2 minutes, against 0 at 415be01 and 3 at 4ec061a. With 10, up to 5 still are after 5 minutes (6 of 10 seeds), which no test or doc states. The test fails with `minDesktopRouters` at 10, 11 or 99, and with 1 of 10 seeds as it is |
+
+## After the longer wait for an ask
+
+The product was at ca6920d, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 25 to 103. **All 19 checks passed in all three runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 73 | 0 | 1.15, 1.02, 1.32 | 4 | 118 ms | 0 | 5,200, 8,894 ms | 9,955 ms | 0, 0, 12 |
+| 74 | 0 | 1.15, 1.03, 1.22 | 4 | 119 ms | 0 | 10,682, 31,106 ms | 9,809 ms | 0, 0, 8 |
+| 75 | 0 | 1.16, 1.03, 1.21 | 4 | 116 ms | 0 | 9,811, 26,018 ms | 9,520 ms | 1, 0, 10 |
+
+- **The runs do not confirm the change or the limit of 8.** Loopback has no slow route, rounds are not recorded, and no client unsubscribes or closes. The README lists these as not checked.
+- **The 30 calls under "not joined"** succeeded after 10.1 to 23.4 s: 26 came from clients that started during the tracker's outage, and 4 from client 72 of seed 75, which resumed during it.
+- **The longest times under 3 holders** in seeds 74 and 75 exceed those of seeds 61 to 72 (at most 23.1 s). They have no promised limit, and the cause was not traced.
+
+**The review found no defect in the change, but an older one breaks the limit of 8 requests for a version.** `handleClaim` removes a fetcher that resigns without counting its turn, although it may have paid.
+`Unsubscribe` and `Close` both cancel an open request and resign. The table gives the most requests for one version in the core's test network (virtual time, 30 tabs, 80 ms one way, 2% loss).
+
+| case | timeout of 1 s | ca6920d |
+| --- | --- | --- |
+| 12 or 14 successive fetchers crash; 0 to 1.4 s more delay per link; period of 30 or 60 s; 24 runs | 8 | 8 |
+| 20% loss; 0 to 0.9 s more delay; period of 12 s; 12 runs | 3 | 3 |
+| 12 successive fetchers unsubscribe during their request; period of 5, 12 or 30 s; one run each | **13** | **13** |
+| 14 do so; 0.5 s more delay; period of 60 s; 4 runs | 6, **15, 16, 11** | **15, 15, 16, 16** |
+
+The change grants no turn outside the count, but in the last row the stall had cut two runs short. With `addMissedTurn` at the resignation of the round's fetcher, the third row falls to 8.
+That trial also counts a fetcher that resigns before it pays, and no other test ran with it.
+
+**`TestFeedResumesWhileAskingTheRootTakesOverASecond` detects the fault.** It fails with the previous `shortlist.go`, and with all of 10 seeds at a fixed timeout of 1 s. At ca6920d it passes with 9 of them;
+with seed 4 the feed is live after 14 to 16 s, and the test allows 15. It also passes if the timeout stops at 2 s, or if a result does not reset `expiryCount`.
