@@ -48,6 +48,7 @@ answers one at a time. So a crash costs about 550 ms and a slow provider costs n
 - Nothing bounded the number of fallbacks, because we took many crashes in a row for too unlikely. `winner-crash.yaml` at full size has about 14,000 crashes, and with seed 5001 two versions were bought 9 times,
   one of them by a blind feed whose three polls each lost winners. Earlier seeds had reached 7, which we had read as a margin. The root now counts turns, and stops at 8 until the version must have been replaced.
   With 12 winners crashing in a row, a test went from 13 requests for a version to at most 8. The count is lost when the root changes.
+  A review then found that a winner that unsubscribes or closes during its request was not counted either: 12 in a row bought a version 13 times. Such a turn now counts.
 
 ## Rounds that expire before an answer
 

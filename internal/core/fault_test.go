@@ -420,6 +420,18 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 }
 
 func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
+	checkCostOfLostWinners(t, func(tab *testTab) { tab.isStopped = true })
+}
+
+func TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes(t *testing.T) {
+	checkCostOfLostWinners(t, func(tab *testTab) {
+		tab.call(tab.peer.Close)
+		tab.isStopped = true
+	})
+}
+
+// checkCostOfLostWinners calls stopTab for 12 successive winners, each during its request.
+func checkCostOfLostWinners(t *testing.T, stopTab func(*testTab)) {
 	n := newTestNetwork(t, 80)
 	descriptor := newTestDescriptor("eth")
 	descriptor.Contract.Period = 30 * time.Second
@@ -432,7 +444,7 @@ func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
 		requestCounts[n.getVersion(descriptor)]++
 		for _, tab := range n.listRunning() {
 			if len(tab.peer.fetcher.requests) > 0 && crashCount < 12 {
-				tab.isStopped = true
+				stopTab(tab)
 				crashCount++
 			}
 		}

@@ -286,11 +286,15 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 	root.actAt = p.now
 	defer p.scheduleFeed(f)
 	if kind == claimResign {
-		root.removeMember(m.origin.peer)
 		if root.fetcher == m.origin.peer {
 			root.isRunning = root.isRunning && root.dueAt-p.now < reissueCutoff/2
 			root.holdUntil = min(root.holdUntil, max(p.now, root.dueAt))
+			if root.isRunning && root.findMember(root.fetcher) >= 0 {
+				// It may have cancelled a request that is paid for.
+				root.addMissedTurn(p.now)
+			}
 		}
+		root.removeMember(m.origin.peer)
 		p.feeds.hasIdle = true
 		return
 	}
