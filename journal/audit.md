@@ -551,3 +551,36 @@ That trial also counts a fetcher that resigns before it pays, and no other test 
 
 **`TestFeedResumesWhileAskingTheRootTakesOverASecond` detects the fault.** It fails with the previous `shortlist.go`, and with all of 10 seeds at a fixed timeout of 1 s. At ca6920d it passes with 9 of them;
 with seed 4 the feed is live after 14 to 16 s, and the test allows 15. It also passes if the timeout stops at 2 s, or if a result does not reset `expiryCount`.
+
+## After counting the turn of a fetcher that resigns
+
+The product was at 389a530, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 44 to 115. **All 19 checks passed in all three runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 76 | 0 | 1.13, 1.03, 1.22 | 3 | 115 ms | 0 | 4,187, 9,212 ms | 9,854 ms | 0, 0, 15 |
+| 77 | 0 | 1.13, 1.03, 1.25 | 3 | 117 ms | 6 | 4,421, 14,180 ms | 9,505 ms | 1, 0, 4 |
+| 78 | 0 | 1.15, 1.04, 1.29 | 4 | 123 ms | 0 | 7,475, 9,547 ms | 9,770 ms | 1, 0, 11 |
+
+- **The runs do not confirm the change or the limit of 8.** No client unsubscribes or closes, and no fault kills successive fetchers of one version. The README lists both as not checked.
+- **Six saved versions of seed 77 lost all three holders** at 45 s, and five were held again within 2.3 s. The promise ends with the last holder, so this is no violation.
+- **The 30 calls under "not joined"** succeeded after 10.1 to 26.0 s: 25 came from clients that started during the tracker's outage, and 5 from client 71 of seed 76, which resumed during it.
+
+**The change fixes the reported defect, but an older path still allows a ninth request.** The table gives the most requests for one version in each run, in the core's test network (virtual time, 30 tabs, 80 ms one way, 2% loss).
+
+| case | ca6920d | 389a530 |
+| --- | --- | --- |
+| 12 successive fetchers unsubscribe during their request; period of 5, 12 or 30 s; 12 runs | 13 | 8 |
+| 12 close; period of 30 s; 4 runs | 9 to 13 | 8 |
+| 14 unsubscribe; the delay rises by 0.5 s after 40 s; period of 60 s; 8 runs | 15 or 16 | 8, and **9 in 2 runs** |
+| the same, but up to 14 close | 10 to 16 | 7 or 8, and **9 in 2 runs** |
+| the same, but up to 14 crash | 7 or 8 | 7 or 8 |
+
+- **All four runs with 9 have one cause.** `removeFailedMembers` drops rank 0 when its link is unresponsive, and the root starts a new round without dismissing it or counting its turn.
+  The dropped member still runs, and pays at the due time together with the new rank 0. Its resignation is not counted, because it is no longer the round's fetcher.
+  With `addMissedTurn(root.dueAt)` where that function ends the round, none of the 24 runs in the last three rows exceeds 8. No other test ran with that trial.
+- **A fetcher that resigns at its request cap now counts a turn without having paid.** That had no visible effect: with a cap of 1 a minute and a period of 2 s, 75 to 78 of 90 versions were fetched, against 73 to 78 (4 runs each).
+
+**`TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes` is as strict as before.** Its setup, fault, duration and three assertions are unchanged, and it fails with 13 requests if a timeout does not count a turn.
+`TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes` fails with 13 on the previous `shortlist.go`. Neither test unsubscribes a fetcher or changes the delay.
