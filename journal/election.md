@@ -49,6 +49,7 @@ answers one at a time. So a crash costs about 550 ms and a slow provider costs n
   one of them by a blind feed whose three polls each lost winners. Earlier seeds had reached 7, which we had read as a margin. The root now counts turns, and stops at 8 until the version must have been replaced.
   With 12 winners crashing in a row, a test went from 13 requests for a version to at most 8. The count is lost when the root changes.
   A review then found that a winner that unsubscribes or closes during its request was not counted either: 12 in a row bought a version 13 times. Such a turn now counts.
+  **One gap remains:** a winner that the root drops for an unresponsive link still pays, uncounted. With up to 14 winners leaving in a row while the delay rose by 0.5 s, 4 of 16 runs reached 9 requests. [audit.md](audit.md) has a trial fix, which no scenario has run with.
 
 ## Rounds that expire before an answer
 
