@@ -72,7 +72,7 @@ type shortlist struct {
 	isCertain bool
 	// expiryCount is the number of rounds since the last result in which no member asked in time.
 	expiryCount int
-	suspects  []suspect
+	suspects    []suspect
 	turnLog
 }
 
