@@ -76,3 +76,20 @@ With one unflagged offer as the prior, a tab among 30 receive-only ones still mi
 
 Growth is still exponential, so a cold start keeps its promises but leaves tabs loading for tens of seconds. If 80% of tabs pause for 20 s, they all rejoin through the tracker, and
 a `Get` took up to 15 s (6 probes of 2,500 tabs).
+
+## False roots when the tracker returns (not fixed)
+
+`outage.yaml` at full size, seed 1, at commit 389a530, bought one version 9 times. Seeds 8001 and 8002 hold, and so did seed 1 two changes of the core earlier, so the fault depends on timing.
+The feed had stopped changing, and its root made 6 of the requests on schedule. A trace of every root of that feed explains the other three:
+
+| time | event |
+| --- | --- |
+| 310 s | the tracker returns after 60 s; over 20,000 tabs then connect to it |
+| 319 s | routers with no record of the feed, and up to a few neighbors near it, begin to take themselves for its root |
+| 324 to 328 s | some of them pass the root probes and start rounds with a count of zero, which buy the version three times |
+
+The true root had 85,000 watchers throughout. We did not establish whether the newcomers had founded their own mesh, or had joined through a few routers and built tables among themselves.
+A feed that stops changing plans up to 8 requests in 10 minutes, so it has no slack for such a root. Options, none tried:
+
+- After a tracker outage, a new router confirms no root role until its estimate of the mesh agrees with that of the neighbor that let it in.
+- A feed that stops changing plans 5 requests, not 8, and is found later when it resumes.

@@ -65,3 +65,5 @@ A fixed memory limit made the collector take every core once the live heap appro
 - Browsers report a dead link after 15 to 31 s. The model gives no such notice after a crash, so the protocol cannot rely on it, but does
   fail links across a long partition, because surviving links would make merging too easy.
 - The latency split first omitted the fetcher's own display, which precedes the observer's knowledge of the fetch. A test with one tab showed it.
+- The default memory limit costs `headroom.yaml` dearly. With `GOGC=400 GOMEMLIMIT=72GiB` it took 255 to 271 core-minutes, against 480. Those runs, and the others in the table of scenarios, also prefetched each peer's links and feeds,
+  which gained 5% at 20,000 tabs and gave identical reports. That change exposes the core's fields to the simulator, so it was not kept.
