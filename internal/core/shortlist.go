@@ -111,10 +111,15 @@ func (p *Peer) inheritMembers(f *feed) {
 // removeFailedMembers drops the members whose direct link failed, and ranks again if rank 0 was one.
 func (p *Peer) removeFailedMembers(f *feed) {
 	root := f.root
+	hasFetcher := root.isRunning && root.findMember(root.fetcher) >= 0
 	root.members = slices.DeleteFunc(root.members, func(m member) bool {
 		l := p.links.getByPeer(m.peer)
 		return l != nil && l.state == linkReady && l.health == healthUnresponsive
 	})
+	if hasFetcher && root.findMember(root.fetcher) < 0 {
+		// If only its link has failed, it still pays at the due time.
+		root.addMissedTurn(max(root.dueAt, p.now))
+	}
 	if root.isRunning && root.findMember(root.fetcher) < 0 && root.dueAt-p.now > reissueCutoff {
 		root.isRunning = false
 	}
