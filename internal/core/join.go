@@ -26,6 +26,8 @@ const (
 	trackerTimeout      = 10 * time.Second
 	trackerRecoveryTime = 15 * time.Second
 	maxJoinBackoff      = 60 * time.Second
+	// mergeDuration is the time after which a new router's lookups should reach the main mesh.
+	mergeDuration = 25 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 

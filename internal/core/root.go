@@ -72,9 +72,12 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 	return p.isBuyingAlone(f) || (p.mayPay() && !p.isIsland() && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveRival(f))))
 }
 
-// mayHaveRival reports whether a root of a rushed mesh, in which many tables have
-// gaps, has a reason of its own to expect a closer router.
+// mayHaveRival reports whether a root of a merging or rushed mesh, in which many tables
+// have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveRival(f *feed) bool {
+	if f.getHeldVersion() == 0 && p.mayBeMerging() {
+		return true
+	}
 	key := uint64(f.id)
 	return p.isFrugal() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
