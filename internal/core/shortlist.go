@@ -116,8 +116,9 @@ func (p *Peer) removeFailedMembers(f *feed) {
 		l := p.links.getByPeer(m.peer)
 		return l != nil && l.state == linkReady && l.health == healthUnresponsive
 	})
-	if hasFetcher && root.findMember(root.fetcher) < 0 {
-		// If only its link has failed, it still pays at the due time.
+	if hasFetcher && root.findMember(root.fetcher) < 0 && root.missedTurnCount < maxTurnsPerVersion/2 {
+		// If only its link has failed, it still pays at the due time. Most such winners
+		// have crashed, so they must not use up the turns of a feed with a long period.
 		root.addMissedTurn(max(root.dueAt, p.now))
 	}
 	if root.isRunning && root.findMember(root.fetcher) < 0 && root.dueAt-p.now > reissueCutoff {
