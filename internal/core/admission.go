@@ -36,16 +36,17 @@ func (p *Peer) isIsland() bool {
 	return len(p.table.routers) < 2*nearCount && j.swarmSize > minRushSize && p.now-j.swarmSizeAt < greeterTerm
 }
 
-// hasSeenTrackerOutage reports whether the tracker returned so recently that tabs which waited for it are still joining.
-func (p *Peer) hasSeenTrackerOutage() bool { return p.now < p.join.recoveryEnd+maxJoinBackoff }
+// isInRushAfterOutage reports whether the tracker returned so recently that many tabs which waited for it are still joining.
+func (p *Peer) isInRushAfterOutage() bool {
+	return p.now < p.join.recoveryEnd+maxJoinBackoff && p.join.swarmSize > minRushSize
+}
 
 // mayBeMerging reports whether this new router may belong to a mesh that the tabs at a restarted
 // tracker built among themselves. One link to the main mesh lets all of them pay, long before
 // their lookups reach its roots.
 func (p *Peer) mayBeMerging() bool {
-	j := &p.join
-	return p.now-j.joinedAt < mergeDuration && j.swarmSize > minRushSize &&
-		(p.hasSeenTrackerOutage() || slices.ContainsFunc(p.links.all, func(l *link) bool { return l.hasSeenTrackerOutage }))
+	return p.now-p.join.joinedAt < mergeDuration &&
+		(p.isInRushAfterOutage() || slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isInRushAfterOutage }))
 }
 
 // markMain notes that this peer belongs to the main mesh, and tells its neighbors.

@@ -54,12 +54,12 @@ type link struct {
 	device        uint32
 	isEstablished bool
 	isMain        bool
-	// hasSeenTrackerOutage is the neighbor's Peer.hasSeenTrackerOutage at its last hello.
-	hasSeenTrackerOutage bool
-	isFull               bool
-	isMobile             bool
-	isOfferer            bool
-	isFromTracker        bool
+	// isInRushAfterOutage is the neighbor's Peer.isInRushAfterOutage at its last hello.
+	isInRushAfterOutage bool
+	isFull              bool
+	isMobile            bool
+	isOfferer           bool
+	isFromTracker       bool
 	// isUnverified is set after a long pause, until the neighbor acknowledges a packet.
 	// What it sent before it closed the link may still be in the driver's buffer.
 	isUnverified bool
@@ -199,7 +199,7 @@ func (p *Peer) sendHello(l *link) {
 	w.putUint32(p.options.Device)
 	l.helloCount++
 	w.putUvarint(uint64(l.helloCount))
-	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull, p.options.IsMobile, p.hasSeenTrackerOutage())
+	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull, p.options.IsMobile, p.isInRushAfterOutage())
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
@@ -209,8 +209,8 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *reader) {
 	version, peer, remoteRole, device := r.getByte(), PeerID(r.getUint64()), role(r.getByte()), r.getUint32()
 	count := uint32(r.getUvarint())
-	var isSpare, isEstablished, isMain, isFull, isMobile, hasSeenTrackerOutage bool
-	r.getFlags(&isSpare, &isEstablished, &isMain, &isFull, &isMobile, &hasSeenTrackerOutage)
+	var isSpare, isEstablished, isMain, isFull, isMobile, isInRushAfterOutage bool
+	r.getFlags(&isSpare, &isEstablished, &isMain, &isFull, &isMobile, &isInRushAfterOutage)
 	if r.hasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
@@ -224,7 +224,7 @@ func (p *Peer) handleHello(l *link, r *reader) {
 		wasRouter, wasMain := l.hasHello && l.role == roleRouter, l.isMain
 		l.remoteHelloCount, l.hasHello = count, true
 		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
-		l.isMain, l.isFull, l.isMobile, l.hasSeenTrackerOutage = isMain, isFull, isMobile, hasSeenTrackerOutage
+		l.isMain, l.isFull, l.isMobile, l.isInRushAfterOutage = isMain, isFull, isMobile, isInRushAfterOutage
 		if l.state == linkReady {
 			p.invalidateTable()
 			if wasRouter != (l.role == roleRouter) {
