@@ -1,7 +1,9 @@
 package core
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -45,4 +47,50 @@ func TestSmallGroupDoesNotPayWhileManyTabsAreAtTheTracker(t *testing.T) {
 	n.isTrackerDown = false
 	n.run(20 * time.Second)
 	n.requireLive(n.tabs, descriptor)
+}
+
+func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testing.T) {
+	const feedCount, waitingCount = 40, 400
+	n := newTestNetwork(t, 200)
+	var descriptors []*Descriptor
+	for index := range feedCount {
+		descriptor := newTestDescriptor(fmt.Sprint("feed", index))
+		descriptor.Contract.Period = 10 * time.Minute
+		descriptors = append(descriptors, descriptor)
+		n.tabs[index].subscribe(descriptor, SubscribeOptions{})
+	}
+	n.run(20 * time.Second)
+	n.isTrackerDown = true
+	oldTabs := slices.Clone(n.tabs)
+	for _, tab := range oldTabs {
+		tab.isOnTracker = false
+		tab.call(tab.peer.HandleTrackerClosed)
+		// The mesh's routers are the last to return.
+		tab.peer.join.trackerAt = never
+	}
+	for index := range waitingCount {
+		n.addTab(Options{}).subscribe(descriptors[index%feedCount], SubscribeOptions{})
+	}
+	n.run(24 * time.Second)
+	n.isTrackerDown = false
+	requestCount := len(n.requestTimes)
+	// A tab that never saw the outage arrives first, and founds a mesh that the waiting tabs join.
+	waitingTabs := slices.Clone(n.tabs[len(oldTabs):])
+	n.addTab(Options{})
+	n.run(4 * testLatency)
+	for _, tab := range waitingTabs {
+		tab.peer.disconnectTracker()
+		tab.call(func(Time) { tab.peer.runJoin() })
+	}
+	n.run(3 * time.Second)
+	for _, tab := range oldTabs {
+		tab.peer.join.trackerAt = 0
+	}
+	n.run(time.Minute)
+	if count := len(n.requestTimes) - requestCount; count != 0 {
+		t.Errorf("%d requests for versions that the mesh already had, expected none", count)
+	}
+	for index, tab := range waitingTabs {
+		n.requireLive([]*testTab{tab}, descriptors[index%feedCount])
+	}
 }

@@ -81,7 +81,11 @@ type testTab struct {
 }
 
 func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
-	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(1, 2)), config: DefaultConfig(), loss: 0.02, contentBytes: 300}
+	return newSeededTestNetwork(t, 1, tabCount)
+}
+
+func newSeededTestNetwork(t testing.TB, seed uint64, tabCount int) *testNetwork {
+	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(seed, 2)), config: DefaultConfig(), loss: 0.02, contentBytes: 300}
 	n.respond = n.buildResponse
 	n.grow(tabCount)
 	return n

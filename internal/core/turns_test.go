@@ -1,0 +1,69 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// The longer delay makes the root take the links of live winners for failed.
+func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testing.T) {
+	for seed := range uint64(16) {
+		n := newSeededTestNetwork(t, seed, 30)
+		descriptor := newTestDescriptor("eth")
+		descriptor.Contract.Period = time.Minute
+		id := n.subscribeAll(descriptor)
+		n.run(40 * time.Second)
+		n.extraDelay = 500 * time.Millisecond
+		root := n.listRoots(id)[0]
+		root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
+		requestCounts, leaveCount := map[uint64]int{}, 0
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			requestCounts[n.getVersion(descriptor)]++
+			for _, tab := range n.listRunning() {
+				if len(tab.peer.fetcher.requests) > 0 && leaveCount < 14 {
+					tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
+					leaveCount++
+				}
+			}
+			return n.buildResponse(descriptor)
+		}
+		n.run(150 * time.Second)
+		if leaveCount < maxTurnsPerVersion {
+			t.Errorf("seed %d: %d winners left, expected at least %d", seed, leaveCount, maxTurnsPerVersion)
+		}
+		for version, count := range requestCounts {
+			if count > 8 {
+				t.Errorf("seed %d: version %d was requested %d times, expected at most 8", seed, version, count)
+			}
+		}
+	}
+}
+
+func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	descriptor := newTestDescriptor("eth")
+	descriptor.Contract.Period = 5 * time.Minute
+	id := n.subscribeAll(descriptor)
+	n.run(descriptor.Contract.Period + 10*time.Second - n.now)
+	root := n.listRoots(id)[0]
+	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
+	crashCount := 0
+	for range 10 {
+		for _, tab := range n.listRunning() {
+			if tab != root && tab.peer.id == root.peer.feeds.getPublic(id).root.fetcher {
+				tab.isStopped = true
+				crashCount++
+			}
+		}
+		n.run(25 * time.Second)
+	}
+	if crashCount < maxTurnsPerVersion {
+		t.Fatalf("%d winners crashed, expected at least %d", crashCount, maxTurnsPerVersion)
+	}
+	n.run(2*descriptor.Contract.Period + FreshnessBound - n.now)
+	for _, tab := range n.listRunning() {
+		if version := tab.values[id].Record.Version; tab != root && version != 3 {
+			t.Errorf("tab %d displays version %d, expected 3", tab.index, version)
+		}
+	}
+}
