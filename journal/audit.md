@@ -584,3 +584,43 @@ with a 1-minute load average of 44 to 115. **All 19 checks passed in all three r
 
 **`TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes` is as strict as before.** Its setup, fault, duration and three assertions are unchanged, and it fails with 13 requests if a timeout does not count a turn.
 `TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes` fails with 13 on the previous `shortlist.go`. Neither test unsubscribes a fetcher or changes the delay.
+
+## After counting dropped winners and the wait after a tracker outage
+
+The product was at b4ca47b, and the audit was unchanged. Each seed ran once (`GOMAXPROCS=4 go run ./audit --seed N`), on real loopback sockets, three at a time on a 32-core host
+with a 1-minute load average of 45 to 89. **All 19 checks passed in all three runs.**
+
+| seed | violations | requests per update (production, staging, lone) | most per version | smallest lease margin | versions that lost all holders | time under 3 holders (p99, max) | slowest `Get` within 10 s | failed `Get` not counted (stopped, no holder, not joined) |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 79 | 0 | 1.13, 1.03, 1.27 | 3 | 120 ms | 0 | 3,411, 14,420 ms | 9,659 ms | 0, 0, 4 |
+| 80 | 0 | 1.15, 1.04, 1.31 | 3 | 114 ms | 0 | 8,690, 16,860 ms | 9,805 ms | 1, 0, 6 |
+| 81 | 0 | 1.16, 1.01, 1.28 | 4 | 113 ms | 0 | 6,973, 21,768 ms | 9,701 ms | 0, 0, 11 |
+
+- **The runs confirm neither change.** The wait needs over 100 tabs at the tracker, and turns are not recorded. The README's lists still cover the four promises,
+  but have no row for the two limits on cost that `docs/promises.md` gained: uncounted turns, and repeated requests after a tracker outage.
+- **The 21 calls under "not joined"** succeeded after 10.7 to 23.7 s. All came from clients that started during the tracker's outage.
+
+**The review found no severe defect, but the wait delays a feed's first value by about 20 s after an outage.** The table is from the core's test network (virtual time, 80 ms one way, 2% loss).
+A range covers 3 seeds. In the first five rows 300 tabs wait through an outage of 40 s unless stated, and times count from the tracker's return.
+
+| case | f6ed7cb | b4ca47b |
+| --- | --- | --- |
+| cold start with no older mesh: median time to the first value | 44.8 to 47.4 s | **64.7 to 66.8 s** |
+| the same with no outage | 8.5 to 12.0 s | identical |
+| an older mesh of 100 tabs first watches a feed at 20 s: median and longest wait | 1.5 to 1.7 s, 4.6 s | **21.9 to 23.3 s, 27.7 s** |
+| the same at 30, 40 and 50 s: largest median | 1.5, 1.5, 1.6 s | 13.9, 3.7, 1.6 s |
+| stale samples of 40,000 on that mesh's running feeds | 0 | 0 |
+| the merge test with one old greeter returning after 3 s (first link at 5 to 6 s): repeated requests for 40 feeds | 31 to 42 | 0 |
+| the merge test with all old routers returning after 30 s (first link at 32 s) | 41 | **38 to 40** |
+
+- **During the wait a joined tab shows `loading`,** with the reason `unconfirmed` in Go and none in JavaScript. No outdated value shows as live, and cost takes precedence over freshness. No doc states the delay.
+- **The wait helps only if the meshes link within about 25 s.** The last row stands in for the merge test's draft, in which one old router returned and the meshes did not link in time.
+  It keeps the cost promise per connected component: no version had over 3 requests, and 14 or 15 repeats came after the first link, which gives 1.38 per update.
+  Both meshes together paid 1.95 to 2.00 per update at the test's period of 10 minutes, and 1.04 to 1.05 over 9 minutes at 12 s, the longest period in the requirements.
+- **`docs/promises.md` is behind the code.** The root now counts the turn of a dropped winner, except after 4 missed turns.
+
+| test | verdict |
+| --- | --- |
+| `TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge` | **Fair for a merge within the wait, and no evidence for a later one.** It passes with 10 seeds, and fails with all 10 at f6ed7cb (8 to 17 requests) and with 8 if the hello flag is ignored. Its setup forces the order of return; with the tabs' own backoff neither build repeated a request (3 seeds) |
+| `TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes` | **Detects the fault.** At f6ed7cb 5 of its 16 seeds fail. Of 200 seeds, 32 reach 9 to 11 requests there, and none exceeds 8 at b4ca47b. It does not assert that a winner was dropped |
+| `TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion` | **Guards the limit of 4 missed turns,** and fails without it. It passes at f6ed7cb, which counts no such turn |
