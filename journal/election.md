@@ -49,7 +49,10 @@ answers one at a time. So a crash costs about 550 ms and a slow provider costs n
   one of them by a blind feed whose three polls each lost winners. Earlier seeds had reached 7, which we had read as a margin. The root now counts turns, and stops at 8 until the version must have been replaced.
   With 12 winners crashing in a row, a test went from 13 requests for a version to at most 8. The count is lost when the root changes.
   A review then found that a winner that unsubscribes or closes during its request was not counted either: 12 in a row bought a version 13 times. Such a turn now counts.
-  **One gap remains:** a winner that the root drops for an unresponsive link still pays, uncounted. With up to 14 winners leaving in a row while the delay rose by 0.5 s, 4 of 16 runs reached 9 requests. [audit.md](audit.md) has a trial fix, which no scenario has run with.
+  A winner that the root drops for an unresponsive link still pays too. With up to 14 winners leaving in a row while the delay rose by 0.5 s, 32 of 200 runs exceeded 8 requests; with that turn counted, none does.
+  **Counting every such turn was wrong:** most dropped winners have crashed. After 8 crashes in a period of 5 minutes nobody had paid, and the next version came 60.4 s late, against 0.4 s.
+  Dating the turn at the drop, or counting it only within 20 s of the due time, removed the stall and brought back 9 or 10 requests. We count it up to the fourth turn without a result, which leaves a gap beyond that.
+  Dismissing the dropped winner over another route might close it; we did not try.
 
 ## Rounds that expire before an answer
 

@@ -77,7 +77,7 @@ With one unflagged offer as the prior, a tab among 30 receive-only ones still mi
 Growth is still exponential, so a cold start keeps its promises but leaves tabs loading for tens of seconds. If 80% of tabs pause for 20 s, they all rejoin through the tracker, and
 a `Get` took up to 15 s (6 probes of 2,500 tabs).
 
-## False roots when the tracker returns (not fixed)
+## False roots when the tracker returns
 
 `outage.yaml` at full size, seed 1, at commit 389a530, bought one version 9 times. Seeds 8001 and 8002 hold, and so did seed 1 two changes of the core earlier, so the fault depends on timing.
 The feed had stopped changing, and its root made 6 of the requests on schedule. A trace of every root of that feed explains the other three:
@@ -88,8 +88,21 @@ The feed had stopped changing, and its root made 6 of the requests on schedule. 
 | 319 s | routers with no record of the feed, and up to a few neighbors near it, begin to take themselves for its root |
 | 324 to 328 s | some of them pass the root probes and start rounds with a count of zero, which buy the version three times |
 
-The true root had 85,000 watchers throughout. We did not establish whether the newcomers had founded their own mesh, or had joined through a few routers and built tables among themselves.
-A feed that stops changing plans up to 8 requests in 10 minutes, so it has no slack for such a root. Options, none tried:
+The true root had 85,000 watchers throughout. A feed that stops changing plans up to 8 requests in 10 minutes, so it has no slack for such a root.
 
-- After a tracker outage, a new router confirms no root role until its estimate of the mesh agrees with that of the neighbor that let it in.
-- A feed that stops changing plans 5 requests, not 8, and is found later when it resumes.
+A second trace logged every founder, and every round that a root started without a schedule. **One tab founded a mesh at 312.6 s**, when the tracker counted 3. It had opened 5 s earlier, so it had
+not seen the outage, and the rule that keeps waiting tabs from founding for 15 s did not apply. The waiting tabs joined it faster than they reached the old mesh's 24 greeters. No router judged that mesh
+to be the main one; it inherited that state over a link, while its tables still led only to itself. It started 425 such rounds in 15 s, from routers that had joined at most 16.8 s before.
+
+| option | verdict |
+| --- | --- |
+| keep that tab from founding | not built: it cannot tell a restarted tracker from an empty one, and any waiting tab may found after 15 s |
+| wait until a new router's estimate agrees with the tracker's count | not built: the false roots' estimates ranged from 1 to 18,000, and 88 of the 425 were over 1,000 |
+| plan 5 requests for a quiet feed, not 8 | not built: it hides the repeated purchases, and finds a resumed feed later |
+| a new router that saw the outage starts no first round for 25 s | the tabs that opened after the outage would still buy |
+| the same, told to neighbors in the hello (chosen) | 425 rounds became 0, and the most requests for a version fell from 9 to 7 |
+
+At first each router compared its own count from the tracker with 100. The first tabs to announce see a small count, and a test of 600 tabs still repeated one request; the flag now includes the count.
+
+The price is paid when there is no older mesh, or the feed is new. With 300 tabs behind an outage of 40 s, the median first value comes 65 s after the tracker's return, against 46 s. A feed first watched
+20 s after the return loads in 22 s, against 1.6 s. If the old routers stay away for 30 s, the two meshes each buy, as in a partition.
