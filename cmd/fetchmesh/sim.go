@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -126,7 +127,12 @@ func configureHeap(source *scenario.Scenario) {
 			tabCount += int64(source.CountJoiningTabs(event))
 		}
 	}
-	sim.ReserveHugePages(tabCount * heapBytesPerTab)
+	heapBytes := tabCount * heapBytesPerTab
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 && os.Getenv("GOGC") != "" {
+		// With both variables set, the heap may grow to that limit.
+		heapBytes = limit
+	}
+	sim.ReserveHugePages(heapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
