@@ -22,7 +22,7 @@ close to random bytes. If more room is needed, the runtime's program counter tab
 the line tables among them would cost the line numbers in a panic, and was not tried.
 
 Packing candidate addresses with the standard library later took the download from 882 to 966 KB: `hex.DecodeString` links `fmt` through
-its error type (57 KB), and `net/netip` adds 16 KB.
+its error type (57 KB), and `net/netip` adds 16 KB. Later protocol work reached 900,125 B; minifying the Worker, which bundlers may serve unchanged, saved 2.0 KB.
 
 The module is a `wasip1` reactor. It needs no `syscall/js` and no `wasm_exec.js`, which would have to match the Go release, and its
 WASI imports are 60 lines. A packet is copied into a fixed buffer, and `Send` passes a view of the module's memory.

@@ -21,15 +21,10 @@ try {
 }
 writeFileSync(modulePath, mergeDataSegments(readFileSync(modulePath)));
 
-await build({
-  absWorkingDir: root,
-  entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts', worker: 'js/src/worker/main.ts' },
-  outdir: 'dist',
-  bundle: true,
-  external: ['react'],
-  format: 'esm',
-  target: 'es2022',
-});
+const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
+await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts' }, external: ['react'] });
+// An application's bundler minifies the entry points, but may serve the Worker as it is.
+await build({ ...options, entryPoints: { worker: 'js/src/worker/main.ts' }, minify: true });
 
 const tsc = createRequire(import.meta.url).resolve('typescript/bin/tsc');
 execFileSync(process.execPath, [tsc, '-p', 'js/tsconfig.build.json'], { cwd: root, stdio: 'inherit' });
