@@ -48,6 +48,9 @@ afterwards. All links across the partition have closed, so the sides merge only 
 Those 120 runs also had a retry of the tracker every second while a `Get` is pending. Seed 24 had one violation with and without it, so it was removed.
 Keeping some unresponsive links for 25 s after a mass failure remains the option to try. After the changes in 415be01, seed 24 passes by chance and seed 105 still fails.
 
+At b4ca47b **seeds 61 and 105 fail**, of 120. Seed 61 keeps the promises, but its 27 tabs are 22% stale at the end, against the test's 2%. They had recovered to 1% for 100 s. Two desktops upload over 900 kbps on
+average and `Get` probes fail, so we suspect overloaded roots; we did not trace it. It fails in the same way without the count of dropped winners.
+
 ## Harsher faults
 
 3,000 tabs, 3 minutes, one seed, before the changes in [resume.md](resume.md). No run had a wrong value, a late stale mark or a version bought more than 8 times.
