@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 // readCodeBlock returns the first code block of a page that contains marker.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 // startAnvil returns the URL of a real Ethereum node that mines on request, and a JSON-RPC client for it.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 func startMesh(t *testing.T, options Options) *Mesh {

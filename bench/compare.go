@@ -17,8 +17,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/bench/gossipsub"
 	"github.com/fetchmesh/fetchmesh/bench/polling"
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // job is one process that writes a report. Each runs on one core.

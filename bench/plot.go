@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/chart"
-	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/chart"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
 // sweepPoint is the report of one value of a swept flag.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
 func TestPlotOrdersSweepsByValue(t *testing.T) {

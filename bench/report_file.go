@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
 func readReport(path string) (*check.Report, error) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
 // runFlags are the flags that a run shares with `fetchmesh sim`.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/bench/polling"
-	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
 type result struct {

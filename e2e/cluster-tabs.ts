@@ -14,7 +14,7 @@ import { createTemporaryDirectory } from './harness/scope.ts';
 const USAGE = 'usage: cluster-tabs --provider HOST:PORT --trace FILE --until SECONDS [--from 30] [--tabs 4] [--feeds 20] [--dist DIRECTORY]';
 /** workload.Namespace. */
 const NAMESPACE = 'scenario';
-/** internal/cluster names a holder that is not one of its tabs by this number plus the last 7 hex digits of its id. */
+/** internal/testbed/cluster names a holder that is not one of its tabs by this number plus the last 7 hex digits of its id. */
 const EXTERNAL_TAB_BASE = 1_000_000_000;
 const PROVIDER_TIMEOUT_MS = 120_000;
 const POLL_INTERVAL_MS = 1000;

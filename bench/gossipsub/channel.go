@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 )
 
 const (

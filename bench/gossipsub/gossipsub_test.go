@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // parseScenario returns tabCount tabs that all watch one feed of 500 bytes every 2 s.

@@ -9,9 +9,9 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 )
 
 // A message is the feed and the version in 4 bytes each, the publish time, in

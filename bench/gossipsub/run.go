@@ -18,11 +18,11 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
-	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // Policy says when a tab polls.

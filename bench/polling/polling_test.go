@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 func TestThousandWatchersExceedTheRateLimit(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 )
 
 func init() { commands = append(commands, newCheckCommand) }

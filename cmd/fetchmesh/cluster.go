@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/cluster"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/cluster"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // clusterTabName is the hidden subcommand with which cluster starts each tab.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh"
-	"github.com/fetchmesh/fetchmesh/internal/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 const peerConfigVariable = "FETCHMESH_TEST_PEER_CONFIG"

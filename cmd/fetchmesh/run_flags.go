@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/check"
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/htmlreport"
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/htmlreport"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
 // The values of --election and --delivery, indexed by core.Election and core.Delivery.

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/sim"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
 func init() { commands = append(commands, newTargetsCommand) }

@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
-	"github.com/fetchmesh/fetchmesh/internal/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/workload"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 //go:embed provider.yaml

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/fetchmesh/fetchmesh/internal/mockprovider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 )
 
 // peer is one `fetchmesh peer` process. demo.mutex guards IsRunning.

@@ -19,8 +19,8 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/meshtest"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 func startNode(t *testing.T, tracker string, options Options) *Node {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fetchmesh/fetchmesh/internal/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 )
 
 const fingerprint = "a=fingerprint:sha-256 0A:1B:2C:3D:4E:5F:60:71:82:93:A4:B5:C6:D7:E8:F9:0A:1B:2C:3D:4E:5F:60:71:82:93:A4:B5:C6:D7:E8:F9"

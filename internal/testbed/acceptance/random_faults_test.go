@@ -1,0 +1,92 @@
+package acceptance
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
+)
+
+const (
+	defaultSeedCount = 12
+	// joinTimeout is the age by which a tab of a converged mesh must have joined it.
+	joinTimeout       = 30 * time.Second
+	minOnTimeFraction = 0.99
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomFaults")
+)
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			t.Cleanup(func() {
+				if t.Failed() {
+					t.Logf("or with: go test ./internal/testbed/acceptance -run TestRandomFaults -first-seed %d -seed-count 1", seed)
+				}
+			})
+			report := runScenarioText(t, drawScenario(seed), newJoinCheck(t))
+			if report.Violations != (check.Violations{}) {
+				t.Errorf("violations are %+v, expected none", report.Violations)
+			}
+			checkConvergence(t, report)
+		})
+	}
+}
+
+// newJoinCheck returns a callback that reports, once each, the tabs outside the mesh after convergedSeconds.
+func newJoinCheck(t *testing.T) func(sim.Snapshot) {
+	openTimes, reportedTabs := map[int]time.Duration{}, map[int]bool{}
+	return func(snapshot sim.Snapshot) {
+		isConverged := snapshot.Now >= (randomWarmupSeconds+convergedSeconds)*time.Second
+		for tab := range snapshot.Tabs {
+			openTime, isKnown := openTimes[tab.ID]
+			if !isKnown {
+				openTimes[tab.ID] = snapshot.Now
+			} else if isConverged && snapshot.Now-openTime > joinTimeout && !tab.Peer.GetStats().IsJoined && !reportedTabs[tab.ID] {
+				reportedTabs[tab.ID] = true
+				t.Errorf("tab %d, open since %v, is not joined at %v", tab.ID, openTime, snapshot.Now)
+			}
+		}
+	}
+}
+
+// checkConvergence checks the timeline from convergedSeconds on. A mesh that stays split fails the cost limit.
+func checkConvergence(t *testing.T, report *check.Report) {
+	t.Helper()
+	var intervalCount, staleFractionSum, pairCount, onTimeCount, requestCount, updateCount float64
+	for _, interval := range report.Timeline {
+		if interval.StartSeconds >= convergedSeconds && interval.StartSeconds < randomSeconds {
+			intervalCount++
+			staleFractionSum += interval.StaleTimeFraction
+			pairCount += float64(interval.Pairs)
+			onTimeCount += float64(interval.Pairs) * interval.OnTimeFraction
+			requestCount += float64(interval.PaidRequests)
+			updateCount += float64(interval.Updates)
+		}
+	}
+	checkAtMost(t, "stale_time_fraction after the faults", staleFractionSum/intervalCount, maxStaleFraction)
+	checkAtLeast(t, "on_time_fraction after the faults", onTimeCount/pairCount, minOnTimeFraction)
+	checkAtMost(t, "fetches_per_update after the faults", requestCount/updateCount, check.MaxFetchesPerUpdate)
+}
+
+func TestDefaultSeedsCoverEveryFault(t *testing.T) {
+	var scenarios strings.Builder
+	for index := range uint64(defaultSeedCount) {
+		scenarios.WriteString(drawScenario(index + 1))
+	}
+	for _, fault := range drawFaults(rand.New(rand.NewPCG(0, 0))) {
+		if eventType, _, _ := strings.Cut(fault, ","); !strings.Contains(scenarios.String(), eventType+",") {
+			t.Errorf("none of the seeds 1 to %d has an event with %q", defaultSeedCount, eventType)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package acceptance
+
+import (
+	"flag"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+)
+
+const scenarioDirectory = "../../../scenarios"
+
+var tabCountOverride = flag.Int("tabs", 0, "if set, the only size at which TestScenariosHoldThePromises runs each scenario")
+
+// tabCountsByScenario lists the scenarios that do not run at 30 tabs only. Each run of 300 tabs takes up to a core-minute.
+var tabCountsByScenario = map[string][]int{
+	"cold-start":     {3}, // Its join event multiplies the count by 100.
+	"mass-departure": {30, 300},
+	"outage":         {30, 300},
+	"peak":           {30, 300},
+}
+
+func runScenarioFile(t *testing.T, name string, tabCount int) *check.Report {
+	t.Helper()
+	source, err := scenario.Load(filepath.Join(scenarioDirectory, name+".yaml"), scenario.Overrides{TabCount: &tabCount})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return runScenario(t, source, fmt.Sprintf("go run ./cmd/fetchmesh sim scenarios/%s.yaml --tabs %d", name, tabCount), nil)
+}
+
+func TestScenariosHoldThePromises(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.yaml"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s has no scenario (error: %v)", scenarioDirectory, err)
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+		tabCounts, isListed := tabCountsByScenario[name]
+		if *tabCountOverride > 0 {
+			tabCounts = []int{*tabCountOverride}
+		} else if !isListed {
+			tabCounts = []int{30}
+		}
+		for _, tabCount := range tabCounts {
+			t.Run(fmt.Sprintf("%s/tabs=%d", name, tabCount), func(t *testing.T) {
+				t.Parallel()
+				report := runScenarioFile(t, name, tabCount)
+				checkPromises(t, report)
+				checkAtLeast(t, "retrieval_probes", float64(report.RetrievalProbes), 1)
+				if name == "peak" {
+					checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)
+				}
+			})
+		}
+	}
+}
+
+func TestMeshesOfOneToThreeTabsDeliver(t *testing.T) {
+	t.Parallel()
+	for tabCount := 1; tabCount <= 3; tabCount++ {
+		t.Run(fmt.Sprintf("tabs=%d", tabCount), func(t *testing.T) {
+			t.Parallel()
+			report := runScenarioFile(t, "peak", tabCount)
+			checkPromises(t, report)
+			checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)
+			// A version is saved once three tabs hold it.
+			if tabCount < 3 {
+				checkAtMost(t, "saved_fraction", report.SavedFraction, 0)
+			} else {
+				checkAtLeast(t, "saved_fraction", report.SavedFraction, 0.9)
+			}
+		})
+	}
+}

@@ -1,0 +1,119 @@
+package harness
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+)
+
+// sleepThreshold is the forward jump of the wall clock from which drivers call Peer.HandleSleep.
+const sleepThreshold = time.Second
+
+func (s *Slot) applyAction(a action) {
+	switch a.event.Type {
+	case scenario.EventPartition:
+		s.observe(check.Event{Kind: check.KindSide, Side: s.findSide()})
+	case scenario.EventEstimateError, scenario.EventMisbehave:
+		s.updateFaults()
+	case scenario.EventPause:
+		s.applyPause(a.isEnd)
+	case scenario.EventFlashSubscribe:
+		feed := a.event.Feeds[0]
+		if s.IsPaused() || s.getSubscription(s.harness.Workload.Feeds[feed].ID).isWatched {
+			return
+		}
+		s.subscribe(feed)
+	case scenario.EventClockJump:
+		s.clockJump += a.event.Offset
+		if a.event.Offset > sleepThreshold && !s.IsPaused() {
+			s.Peer.HandleSleep(s.GetPeerTime())
+		}
+	}
+	if !a.isEnd {
+		s.Recorder.EventCounts[a.event.Type]++
+	}
+}
+
+// SetPaused starts or ends a pause that the driver observed, such as a stop of its process.
+func (s *Slot) SetPaused(isPaused bool) {
+	if s.Peer != nil {
+		s.applyPause(!isPaused)
+	}
+}
+
+func (s *Slot) applyPause(isEnd bool) {
+	switch {
+	case !isEnd:
+		if s.pauseCount++; s.pauseCount == 1 {
+			// The observer ends the tab's probes at a pause.
+			s.probes = nil
+			s.observe(check.Event{Kind: check.KindPause})
+		}
+	case s.pauseCount > 1:
+		s.pauseCount--
+	case s.pauseCount == 1:
+		s.pauseCount = 0
+		s.observe(check.Event{Kind: check.KindResume})
+		s.handleTimer()
+		s.driver.ResumeTab()
+	}
+}
+
+// findSide returns a number that two slots share if no partition separates them.
+func (s *Slot) findSide() (side int) {
+	events := s.harness.Workload.Events
+	for index := range events {
+		if event := &events[index]; event.Type == scenario.EventPartition && event.IsActive(s.Now) {
+			side = side*len(event.Fractions) + event.GetSide(s.Index)
+		}
+	}
+	return side
+}
+
+// updateFaults applies the estimate_error and misbehave events that are active.
+func (s *Slot) updateFaults() {
+	var faults core.Faults
+	events := s.harness.Workload.Events
+	for index := range events {
+		switch event := &events[index]; {
+		case !event.IsActive(s.Now):
+		case event.Type == scenario.EventEstimateError:
+			faults.EstimateFactor = event.Factor
+		case event.Type == scenario.EventMisbehave && event.HasSlot(s.Index):
+			stored := map[core.FeedID]*core.Record{}
+			for _, entry := range s.subscriptions {
+				stored[entry.id] = entry.stored
+			}
+			faults.RewriteRecord = NewRecordRewriter(s.harness.Workload, event.Behavior, s.tab.Seed, stored)
+		}
+	}
+	if faults.RewriteRecord != nil && !s.isMisbehaving {
+		// The observer ends the tab's probes when it starts to misbehave.
+		s.isMisbehaving, s.probes = true, nil
+		s.observe(check.Event{Kind: check.KindMisbehave})
+	}
+	s.Peer.SetFaults(faults)
+}
+
+// CrashWinner crashes the tab if a crash_winners event selects it at phase, and
+// reports whether it did. The driver calls it in Host.Fetch and before it passes
+// in a response with content. The rest of the current call has no effect.
+func (s *Slot) CrashWinner(phase scenario.Phase) bool {
+	w := s.harness.Workload
+	for index := range w.Events {
+		event := &w.Events[index]
+		if event.Type != scenario.EventCrashWinners || event.Phase != phase || !event.IsActive(s.Now) {
+			continue
+		}
+		s.crashDrawCount++
+		if s.Recorder.CrashTokenCount > 0 && w.DrawUniform("crash winner", uint64(s.GetTabID()), uint64(s.crashDrawCount)) < event.Probability {
+			s.Recorder.CrashTokenCount--
+			s.Recorder.EventCounts[scenario.EventCrashWinners]++
+			s.isCrashing = true
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,151 @@
+// Package harness is the application and the fault injector of in-process tabs.
+// It opens, pauses and closes each slot's tabs as the workload says, keeps their
+// storage, and reports what their public API shows to package check. A Driver
+// supplies the network and the clock, so virtual-time and real-time drivers share it.
+package harness
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/recordcache"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+)
+
+// Options configures a Harness.
+type Options struct {
+	Config core.Config
+	// Epoch is the true wall clock at time zero.
+	Epoch time.Time
+	// IsTracing makes every Recorder log all events, not only the global ones.
+	IsTracing bool
+}
+
+// Harness is what the slots of one run share. Only Observer changes.
+type Harness struct {
+	Workload *workload.Workload
+	Observer *check.Observer
+
+	options     Options
+	records     *recordcache.Cache
+	feedIndexes map[core.FeedID]int
+	// actions has the scheduled effects of events on each slot, in time order.
+	actions [][]action
+}
+
+// action is the start or the end of an event for one slot.
+type action struct {
+	at    time.Duration
+	event *workload.Event
+	isEnd bool
+}
+
+// New returns the harness of source.
+func New(source *workload.Workload, options Options) *Harness {
+	h := &Harness{
+		Workload: source, options: options, records: recordcache.New(),
+		feedIndexes: map[core.FeedID]int{}, actions: make([][]action, len(source.Slots)),
+	}
+	var declared check.Options
+	for index, feed := range source.Feeds {
+		h.feedIndexes[feed.ID] = index
+		declared.Feeds = append(declared.Feeds, check.FeedInfo{Group: feed.Group.Name, Rank: feed.Rank})
+	}
+	for _, class := range source.Scenario.Tabs.Classes {
+		declared.Classes = append(declared.Classes, class.Name)
+	}
+	h.Observer = check.NewObserver(declared)
+	h.Observer.ObserveGlobal(&check.Event{Time: source.MeasureStart, Kind: check.KindMeasureStart})
+	for index := range source.Events {
+		h.scheduleEvent(&source.Events[index])
+	}
+	for _, actions := range h.actions {
+		slices.SortStableFunc(actions, func(a, b action) int { return cmp.Compare(a.at, b.at) })
+	}
+	return h
+}
+
+func (h *Harness) scheduleEvent(event *workload.Event) {
+	schedule := func(slot int, at time.Duration, hasEnd bool) {
+		h.actions[slot] = append(h.actions[slot], action{at, event, false})
+		if hasEnd {
+			h.actions[slot] = append(h.actions[slot], action{event.End, event, true})
+		}
+	}
+	count := 0
+	switch event.Type {
+	case scenario.EventPartition, scenario.EventEstimateError:
+		for slot := range h.actions {
+			schedule(slot, event.Start, true)
+		}
+	case scenario.EventPause, scenario.EventMisbehave, scenario.EventFlashSubscribe, scenario.EventClockJump:
+		for _, target := range event.Targets {
+			schedule(target.Slot, target.At, event.Type == scenario.EventPause || event.Type == scenario.EventMisbehave)
+		}
+	case scenario.EventJoin, scenario.EventLeave, scenario.EventNetwork:
+		for _, target := range event.Targets {
+			if target.At < h.Workload.MeasureEnd {
+				count++
+			}
+		}
+	case scenario.EventFeedQuiet:
+		count = len(event.Feeds)
+	}
+	h.Observer.AddEventCount(string(event.Type), count)
+}
+
+// GetFeedIndex returns the index in Workload.Feeds of the feed with id.
+func (h *Harness) GetFeedIndex(id core.FeedID) (index int, isFound bool) {
+	index, isFound = h.feedIndexes[id]
+	return index, isFound
+}
+
+// GetTabID returns the number, in reports and traces, of one generation of one slot.
+func (h *Harness) GetTabID(slot, generation int) int { return generation*len(h.Workload.Slots) + slot }
+
+// SplitTabID is the inverse of GetTabID.
+func (h *Harness) SplitTabID(tab int) (slot, generation int) {
+	return tab % len(h.Workload.Slots), tab / len(h.Workload.Slots)
+}
+
+// Recorder collects the observations of the slots that one goroutine runs.
+type Recorder struct {
+	Shard *check.Shard
+	// Events has the events for Observer.ObserveGlobal and the trace. The driver empties it.
+	Events []check.Event
+	// EventCounts has the tabs that each type of event affected. The driver adds it to the Observer.
+	EventCounts map[scenario.EventType]int
+	// CrashTokenCount is the number of tabs that crash_winners may still crash; see Controller.
+	CrashTokenCount int
+
+	isTracing bool
+	// hashes has the last hashed record of each feed.
+	hashes []hashedRecord
+}
+
+type hashedRecord struct {
+	record *core.Record
+	hash   check.Hash
+}
+
+// NewRecorder returns a Recorder with its own Shard.
+func (h *Harness) NewRecorder() *Recorder {
+	return &Recorder{
+		Shard: h.Observer.NewShard(), EventCounts: map[scenario.EventType]int{},
+		isTracing: h.options.IsTracing, hashes: make([]hashedRecord, len(h.Workload.Feeds)),
+	}
+}
+
+// hashContent returns the SHA-256 of record.Content. Records are immutable and shared, so it is memoized.
+func (r *Recorder) hashContent(feed int, record *core.Record) check.Hash {
+	last := &r.hashes[feed]
+	if last.record != record {
+		*last = hashedRecord{record, sha256.Sum256(record.Content)}
+	}
+	return last.hash
+}

@@ -1,0 +1,36 @@
+package mockprovider
+
+import (
+	"encoding/json"
+
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+)
+
+// DeclareFeed declares feed in a source document, as an application would. It is
+// served at providerURL, and query is appended to the URL of each request.
+func DeclareFeed(feed *workload.Feed, providerURL, query string) (*provider.Feed, error) {
+	type object = map[string]any
+	descriptor, contract := feed.Descriptor, feed.Descriptor.Contract
+	trust := object{"trustPeers": true}
+	if descriptor.PublicKey != nil {
+		trust = object{"publicKey": descriptor.PublicKey}
+	}
+	timing := object{
+		"mode": feed.Group.Timing, "periodMs": contract.Period.Milliseconds(), "jitterMs": contract.Jitter.Milliseconds(),
+		"minIntervalMs": contract.MinInterval.Milliseconds(), "maxIntervalMs": contract.MaxInterval.Milliseconds(),
+	}
+	document, err := json.Marshal(object{
+		"key": descriptor.Source, "provider": descriptor.Provider, "scope": "public", "trust": trust, "timing": timing,
+		"feed": "{name}", "url": providerURL + "/feeds/{name}" + query, "response": "envelope",
+		"maxVersionsPerSecond": contract.MaxVersionsPerSecond,
+	})
+	if err != nil {
+		return nil, err
+	}
+	source, err := provider.ParseSource(document)
+	if err != nil {
+		return nil, err
+	}
+	return source.NewFeed(map[string]string{"name": descriptor.Name})
+}

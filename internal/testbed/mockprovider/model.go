@@ -1,0 +1,113 @@
+// Package mockprovider is the paid API of a scenario: a Model without I/O, which
+// the simulator uses directly, and an HTTP Server on top of it.
+//
+// Times count from the start of the run, as in package workload. Feeds are
+// named by their index, and their versions count from 1.
+package mockprovider
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+)
+
+// Options configures a Model.
+type Options struct {
+	// Epoch is the provider's wall clock at time zero, truncated to milliseconds.
+	Epoch time.Time
+	// HasReadableContent replaces the incompressible contents with small JSON
+	// documents, for demos. It is off by default because those ignore payload_bytes.
+	HasReadableContent bool
+}
+
+// Model is safe for concurrent use. Only Admit has state; every other result
+// depends on the workload, the options and the arguments alone.
+type Model struct {
+	workload  *workload.Workload
+	options   Options
+	timelines []*timeline
+	admission admission
+}
+
+// NewModel returns the provider of source.
+func NewModel(source *workload.Workload, options Options) *Model {
+	m := &Model{workload: source, options: options}
+	for index := range source.Feeds {
+		m.timelines = append(m.timelines, newTimeline(source, &source.Feeds[index]))
+	}
+	m.admission.tokenCount = source.Scenario.Provider.RateLimit
+	return m
+}
+
+// GetVersion returns the newest version of feed published at or before now.
+func (m *Model) GetVersion(feed int, now time.Duration) uint64 {
+	return m.timelines[feed].getStateAt(now).version
+}
+
+// GetPublishTime returns when version is published, in whole milliseconds. It
+// is zero or negative for version 1. Its cost grows with version.
+func (m *Model) GetPublishTime(feed int, version uint64) time.Duration {
+	return m.timelines[feed].getPublishTime(version)
+}
+
+// BuildContent returns the content of one version in a new slice.
+func (m *Model) BuildContent(feed int, version uint64) []byte {
+	if m.options.HasReadableContent {
+		return m.buildReadableContent(&m.workload.Feeds[feed], version)
+	}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], m.workload.ComputeHash("content", uint64(feed), version))
+	content := make([]byte, m.workload.Feeds[feed].PayloadBytes)
+	_, _ = rand.NewChaCha8(seed).Read(content) // It never fails.
+	return content
+}
+
+// ComputeHash returns the SHA-256 of BuildContent's result.
+func (m *Model) ComputeHash(feed int, version uint64) [sha256.Size]byte {
+	return sha256.Sum256(m.BuildContent(feed, version))
+}
+
+// BuildResult returns reply as a driver passes it to the core. It builds the
+// content and signs, so it is the expensive step of a request.
+func (m *Model) BuildResult(reply Reply) core.FetchResult {
+	switch reply.Status {
+	case http.StatusOK, http.StatusNotModified:
+	case http.StatusTooManyRequests:
+		return core.FetchResult{Outcome: core.OutcomeThrottled, RetryAfter: RetryAfter}
+	default:
+		return core.FetchResult{Outcome: core.OutcomeFailed}
+	}
+	feed, current := &m.workload.Feeds[reply.Feed], m.timelines[reply.Feed].getStateAt(reply.readAt)
+	result := core.FetchResult{
+		Outcome:     core.OutcomeUnchanged,
+		IsHeartbeat: reply.IsHeartbeat,
+		Version:     current.version,
+		PublishedAt: m.convertToUnixMilliseconds(current.publishedAt),
+	}
+	if m.workload.Scenario.Provider.ReportsTime {
+		result.AsOf = m.convertToUnixMilliseconds(reply.readAt)
+	}
+	if feed.Group.Timing == scenario.TimingHint {
+		result.NextAt = m.convertToUnixMilliseconds(current.nextDueAt)
+	}
+	content := m.BuildContent(reply.Feed, current.version)
+	if reply.Status == http.StatusOK {
+		result.Outcome, result.Content = core.OutcomeContent, content
+	}
+	if key := m.workload.ProviderKey; key != nil {
+		statement := core.AppendStatement(nil, feed.Descriptor.Name, result.Version, sha256.Sum256(content), result.PublishedAt, result.AsOf, result.NextAt)
+		result.Signature = ed25519.Sign(key, statement)
+	}
+	return result
+}
+
+func (m *Model) convertToUnixMilliseconds(at time.Duration) int64 {
+	return m.options.Epoch.UnixMilli() + at.Milliseconds()
+}

@@ -1,0 +1,218 @@
+package mockprovider
+
+import (
+	"bytes"
+	"compress/flate"
+	"crypto/ed25519"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+)
+
+// testScenario has one feed per timing mode, in the order of the constants below.
+const testScenario = `
+warmup: 0s
+feeds:
+  groups:
+    - {name: prices, count: 1, jitter: 500ms}
+    - {name: balances, count: 1, cadence: irregular, timing: hint}
+    - {name: blocks, count: 1, interval: {min: 7s, max: 7s}, timing: long_poll}
+    - {name: blind, count: 1, cadence: irregular, timing: none}
+`
+
+const (
+	declaredFeed = iota
+	hintFeed
+	longPollFeed
+	blindFeed
+)
+
+var testEpoch = time.UnixMilli(1_800_000_000_000)
+
+func buildModel(t testing.TB, text string, options Options) *Model {
+	t.Helper()
+	parsed, err := scenario.Parse([]byte(text), scenario.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewModel(workload.New(parsed), options)
+}
+
+func fetchResult(m *Model, feed int, now time.Duration) core.FetchResult {
+	return m.BuildResult(m.Respond(Request{Feed: feed, ArrivedAt: now}, http.StatusOK)[0])
+}
+
+func isSignatureValid(m *Model, feed int, result core.FetchResult) bool {
+	descriptor := m.workload.Feeds[feed].Descriptor
+	statement := core.AppendStatement(nil, descriptor.Name, result.Version, m.ComputeHash(feed, result.Version), result.PublishedAt, result.AsOf, result.NextAt)
+	return ed25519.Verify(descriptor.PublicKey, statement, result.Signature)
+}
+
+func TestTimelinesKeepTheirContracts(t *testing.T) {
+	m := buildModel(t, testScenario, Options{})
+	for _, feed := range m.workload.Feeds {
+		if m.GetPublishTime(feed.Index, 1) > 0 || m.GetVersion(feed.Index, 0) != 1 {
+			t.Errorf("feed %d does not start at version 1", feed.Index)
+		}
+		for version := uint64(2); version < 500; version++ {
+			at, contract := m.GetPublishTime(feed.Index, version), feed.Descriptor.Contract
+			if gap := at - m.GetPublishTime(feed.Index, version-1); gap < contract.MinInterval || gap > contract.MaxInterval {
+				t.Fatalf("feed %d version %d follows after %v", feed.Index, version, gap)
+			}
+			if m.GetVersion(feed.Index, at) != version || m.GetVersion(feed.Index, at-1) != version-1 {
+				t.Fatalf("feed %d does not change to version %d at %v", feed.Index, version, at)
+			}
+			if feed.Period != 0 && (at-feed.Phase)%feed.Period > feed.Jitter {
+				t.Fatalf("feed %d version %d at %v is later than its jitter allows", feed.Index, version, at)
+			}
+		}
+	}
+}
+
+func TestConcurrentResultsEqualSequentialResults(t *testing.T) {
+	sequential, concurrent := buildModel(t, testScenario, Options{}), buildModel(t, testScenario, Options{})
+	var group sync.WaitGroup
+	for hour := range time.Duration(8) {
+		expected := fetchResult(sequential, blindFeed, hour*time.Hour)
+		group.Go(func() {
+			if actual := fetchResult(concurrent, blindFeed, hour*time.Hour); !bytes.Equal(actual.Signature, expected.Signature) {
+				t.Errorf("got %+v, expected %+v", actual, expected)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestResultsAreSignedAndHintOnlyWhenDeclared(t *testing.T) {
+	m := buildModel(t, testScenario, Options{Epoch: testEpoch})
+	for feed := range m.workload.Feeds {
+		result := fetchResult(m, feed, time.Minute)
+		expectedNextAt := int64(0)
+		if feed == hintFeed {
+			expectedNextAt = testEpoch.Add(m.GetPublishTime(feed, result.Version+1)).UnixMilli()
+		}
+		if result.NextAt != expectedNextAt || result.AsOf != testEpoch.Add(time.Minute).UnixMilli() ||
+			result.PublishedAt != testEpoch.Add(m.GetPublishTime(feed, result.Version)).UnixMilli() ||
+			len(result.Content) != m.workload.Feeds[feed].PayloadBytes || !isSignatureValid(m, feed, result) {
+			t.Errorf("feed %d: got %+v", feed, result)
+		}
+	}
+	plain := fetchResult(buildModel(t, testScenario+"provider: {signed: false, reports_time: false}", Options{Epoch: testEpoch}), blindFeed, 0)
+	if plain.Signature != nil || plain.AsOf != 0 || plain.PublishedAt == 0 {
+		t.Errorf("plain provider: got %+v", plain)
+	}
+}
+
+func TestContentIsIncompressibleOrReadable(t *testing.T) {
+	m := buildModel(t, testScenario, Options{})
+	content := slices.Concat(m.BuildContent(0, 1), m.BuildContent(0, 2), m.BuildContent(1, 1))
+	var compressed bytes.Buffer
+	writer, _ := flate.NewWriter(&compressed, flate.BestCompression)
+	if _, err := writer.Write(content); err != nil || writer.Close() != nil || compressed.Len() < len(content) {
+		t.Errorf("%d bytes compress to %d, error %v", len(content), compressed.Len(), err)
+	}
+	m = buildModel(t, testScenario, Options{HasReadableContent: true})
+	for feed, kind := range []string{"price", "balance", "block"} {
+		var document struct{ Kind string }
+		if err := json.Unmarshal(m.BuildContent(feed, 5), &document); err != nil || document.Kind != kind || m.ComputeHash(feed, 5) == m.ComputeHash(feed, 6) {
+			t.Errorf("feed %d has content %s, error %v", feed, m.BuildContent(feed, 5), err)
+		}
+	}
+}
+
+func TestQuietFeedPublishesNothingAndHintsStayLowerBounds(t *testing.T) {
+	m := buildModel(t, testScenario+"events: [{type: feed_quiet, feed_fraction: 1}]", Options{Epoch: testEpoch})
+	version := m.GetVersion(hintFeed, time.Minute)
+	resumedAt := m.GetPublishTime(hintFeed, version+1)
+	if resumedAt < 4*time.Minute || resumedAt > 4*time.Minute+12*time.Second {
+		t.Errorf("publishing resumes at %v, expected soon after 4m", resumedAt)
+	}
+	if result := fetchResult(m, hintFeed, 2*time.Minute); result.Version != version || result.NextAt <= result.AsOf || result.NextAt > testEpoch.Add(resumedAt).UnixMilli() {
+		t.Errorf("got %+v during the quiet period", result)
+	}
+}
+
+func TestLongPollEndsWithVersionTimeoutOrOutage(t *testing.T) {
+	m := buildModel(t, testScenario+"events: [{type: feed_quiet, feed_fraction: 1}, {at: 3m, type: provider_outage}]", Options{Epoch: testEpoch})
+	for _, test := range []struct {
+		arrivedAt              time.Duration
+		status, heartbeatCount int
+		versionStep            uint64
+	}{
+		{m.GetPublishTime(longPollFeed, 2), http.StatusOK, 3, 1},
+		{2 * time.Minute, http.StatusNotModified, 12, 0},
+		{175 * time.Second, http.StatusServiceUnavailable, 2, 0},
+	} {
+		known := m.GetVersion(longPollFeed, test.arrivedAt)
+		replies := m.Respond(Request{Feed: longPollFeed, ArrivedAt: test.arrivedAt, KnownVersion: known, HasKnownVersion: true}, http.StatusOK)
+		final := replies[len(replies)-1]
+		if len(replies) != test.heartbeatCount+1 || final.IsHeartbeat || final.Status != test.status || (final.Version != 0 && final.Version != known+test.versionStep) {
+			t.Fatalf("request at %v: got %+v", test.arrivedAt, replies)
+		}
+		heartbeat := m.BuildResult(replies[0])
+		if !heartbeat.IsHeartbeat || heartbeat.Content != nil || heartbeat.AsOf != testEpoch.Add(test.arrivedAt+HeartbeatInterval).UnixMilli() || !isSignatureValid(m, longPollFeed, heartbeat) {
+			t.Errorf("request at %v: got heartbeat %+v", test.arrivedAt, heartbeat)
+		}
+	}
+}
+
+func TestErrorsAndLaggingReplicas(t *testing.T) {
+	const requestCount = 4000
+	m := buildModel(t, testScenario+"provider: {signed: false, error_fraction: 0.1, lagging_fraction: 0.2}", Options{Epoch: testEpoch})
+	var failedCount, laggingCount float64
+	for index := range time.Duration(requestCount) {
+		now := time.Minute + index*time.Second
+		result, current := fetchResult(m, blindFeed, now), m.GetVersion(blindFeed, now)
+		if result.Outcome == core.OutcomeFailed {
+			failedCount++
+		} else if result.Version != current {
+			laggingCount++
+			if result.Version != current-1 || result.AsOf >= testEpoch.Add(m.GetPublishTime(blindFeed, current)).UnixMilli() {
+				t.Fatalf("at %v version %d is current, got %+v", now, current, result)
+			}
+		}
+	}
+	if math.Abs(failedCount/requestCount-0.1) > 0.02 || math.Abs(laggingCount/requestCount-0.18) > 0.02 {
+		t.Errorf("got %g failed and %g lagging responses of %d", failedCount, laggingCount, requestCount)
+	}
+}
+
+func TestAdmissionAppliesBurstThrottleAndOutage(t *testing.T) {
+	m := buildModel(t, testScenario+`
+provider: {rate_limit: 100}
+events: [{at: 10s, type: provider_throttle, rate_limit: 5, for: 10s}, {at: 30s, type: provider_outage, for: 10s}]
+`, Options{})
+	for _, test := range []struct {
+		at                   time.Duration
+		admittedCount, after int
+	}{
+		{0, 100, http.StatusTooManyRequests},
+		{500 * time.Millisecond, 50, http.StatusTooManyRequests},
+		{10 * time.Second, 5, http.StatusTooManyRequests},
+		{30 * time.Second, 0, http.StatusServiceUnavailable},
+		{40 * time.Second, 100, http.StatusTooManyRequests},
+	} {
+		admittedCount, status := 0, m.Admit(test.at)
+		for ; status == http.StatusOK; status = m.Admit(test.at) {
+			admittedCount++
+		}
+		if admittedCount != test.admittedCount || status != test.after {
+			t.Errorf("at %v got %d admitted and then %d, expected %+v", test.at, admittedCount, status, test)
+		}
+	}
+}
+
+func BenchmarkRequest(b *testing.B) {
+	m := buildModel(b, "", Options{})
+	for index := 0; b.Loop(); index++ {
+		fetchResult(m, index%2000, time.Duration(index%600)*time.Second)
+	}
+}

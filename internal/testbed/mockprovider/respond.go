@@ -1,0 +1,90 @@
+package mockprovider
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+)
+
+// The timing of a long poll.
+const (
+	LongPollTimeout   = 25 * time.Second
+	HeartbeatInterval = 2 * time.Second
+)
+
+// Request is one paid request.
+type Request struct {
+	Feed int
+	// ArrivedAt is when the request reaches the provider.
+	ArrivedAt time.Duration
+	// Key seeds the request's random draws together with ArrivedAt. The tab's slot is enough.
+	Key uint64
+	// KnownVersion and HasKnownVersion are as in core.FetchRequest. Only long_poll feeds use them.
+	KnownVersion    uint64
+	HasKnownVersion bool
+}
+
+// Reply is a response or a heartbeat. Model.BuildResult completes it.
+type Reply struct {
+	Feed int
+	// SentAt is when the reply leaves the provider.
+	SentAt time.Duration
+	// Status is 200 with content, 304 for "unchanged", 429, 500 or 503.
+	Status      int
+	IsHeartbeat bool
+	// Version is zero unless Status is 200 or 304.
+	Version uint64
+
+	// readAt is the time of the state that the reply describes.
+	readAt time.Duration
+}
+
+// Respond returns the replies to request in order: the heartbeats of a long
+// poll, if any, and then the final response. admission is the result of Admit.
+func (m *Model) Respond(request Request, admission int) []Reply {
+	provider := &m.workload.Scenario.Provider
+	random := m.workload.NewRandom("response", request.Key<<20^uint64(request.Feed), uint64(request.ArrivedAt))
+	delay := workload.DrawLogNormal(random, provider.ResponseTime)
+	isFailed, isLagging := random.Float64() < provider.ErrorFraction, random.Float64() < provider.LaggingFraction
+
+	reply := Reply{Feed: request.Feed, SentAt: request.ArrivedAt + delay, Status: admission, readAt: request.ArrivedAt}
+	if admission == http.StatusOK && isFailed {
+		reply.Status = http.StatusInternalServerError
+	}
+	if reply.Status != http.StatusOK {
+		return []Reply{reply}
+	}
+	current := m.timelines[request.Feed].getStateAt(request.ArrivedAt)
+	reply.Version = current.version
+	isLongPoll := m.workload.Feeds[request.Feed].Group.Timing == scenario.TimingLongPoll
+	switch {
+	case isLagging && current.version > 1:
+		reply.Version, reply.readAt = current.version-1, current.publishedAt-time.Millisecond
+	case isLongPoll && request.HasKnownVersion && request.KnownVersion >= current.version:
+		return m.planLongPoll(request, current.version, delay)
+	}
+	return []Reply{reply}
+}
+
+// planLongPoll returns the replies to a request that waits for the version after version.
+func (m *Model) planLongPoll(request Request, version uint64, delay time.Duration) []Reply {
+	buildReply := func(at time.Duration, status int, version uint64) Reply {
+		return Reply{Feed: request.Feed, SentAt: at + delay, Status: status, Version: version, readAt: at}
+	}
+	final := buildReply(request.ArrivedAt+LongPollTimeout, http.StatusNotModified, version)
+	if publishAt := m.GetPublishTime(request.Feed, version+1); publishAt <= final.readAt {
+		final = buildReply(publishAt, http.StatusOK, version+1)
+	}
+	if outageAt := m.findOutage(request.ArrivedAt); outageAt <= final.readAt {
+		final = buildReply(outageAt, http.StatusServiceUnavailable, 0)
+	}
+	var replies []Reply
+	for at := request.ArrivedAt + HeartbeatInterval; at < final.readAt; at += HeartbeatInterval {
+		heartbeat := buildReply(at, http.StatusNotModified, version)
+		heartbeat.IsHeartbeat = true
+		replies = append(replies, heartbeat)
+	}
+	return append(replies, final)
+}

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
+)
+
+func newLinkEvent(e *linkhost.Event) event {
+	return event{time: e.Time, kind: eventLink, linkKind: e.Kind, id: e.LinkID, isLost: e.IsLost, payload: e.Payload}
+}
+
+// SendLinkEvent implements linkhost.Scheduler.
+func (t *tab) SendLinkEvent(target linkhost.Address, e linkhost.Event) {
+	sent := newLinkEvent(&e)
+	sent.target = address{target.Slot, target.Generation}
+	t.post(sent)
+}
+
+// ScheduleLinkEvent implements linkhost.Scheduler.
+func (t *tab) ScheduleLinkEvent(e linkhost.Event) { t.schedule(newLinkEvent(&e)) }
+
+// CancelSetupTimeout implements linkhost.Scheduler. It keeps the local events empty for most of a tab's life.
+func (t *tab) CancelSetupTimeout(linkID uint32) {
+	t.local = slices.DeleteFunc(t.local, func(e event) bool { return e.linkKind == linkhost.KindSetupTimeout && e.id == linkID })
+	slices.SortFunc(t.local, func(a, b event) int { return compareEvents(&a, &b) }) // A sorted slice is a heap.
+}

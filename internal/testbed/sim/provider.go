@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+)
+
+// statusAbandoned is the status in a trace of a long poll that ended with no response.
+const statusAbandoned = 499
+
+// connectionKey names one request, or one tracker connection, of one tab.
+type connectionKey struct {
+	tab address
+	id  uint32
+}
+
+func compareKeys(a, b connectionKey) int {
+	return cmp.Or(cmp.Compare(a.tab.slot, b.tab.slot), cmp.Compare(a.tab.generation, b.tab.generation), cmp.Compare(a.id, b.id))
+}
+
+// openRequest is a request whose final reply has not been sent.
+type openRequest struct {
+	arrivedAt time.Duration
+	replies   []mockprovider.Reply
+	stream    linkmodel.Stream
+	// isHeld marks a long poll that waits for a version.
+	isHeld bool
+}
+
+type nextPublish struct {
+	at      time.Duration
+	version uint64
+}
+
+// provider connects mockprovider.Model to the network.
+type provider struct {
+	service
+	simulation *simulation
+	model      *mockprovider.Model
+	random     rand.PCG
+	requests   map[connectionKey]*openRequest
+	publishes  []nextPublish
+	// events has the publish and request events of the window.
+	events []check.Event
+}
+
+func (p *provider) getReplyBytes(reply mockprovider.Reply) int {
+	if reply.Status != http.StatusOK {
+		return linkmodel.HTTPHeaderBytes
+	}
+	return linkmodel.HTTPHeaderBytes + p.simulation.workload.Feeds[reply.Feed].PayloadBytes
+}
+
+// publishVersions tells the observer about the versions of the next window, before any tab can display them.
+func (p *provider) publishVersions() {
+	s := p.simulation
+	for feed := range p.publishes {
+		for next := &p.publishes[feed]; next.at < s.windowEnd; next.at = p.model.GetPublishTime(feed, next.version+1) {
+			next.version++
+			e := check.Event{Time: next.at, Kind: check.KindPublish, Feed: feed, Version: next.version, Hash: p.model.ComputeHash(feed, next.version)}
+			if next.version == 1 {
+				e.Group, e.Rank = s.workload.Feeds[feed].Group.Name, s.workload.Feeds[feed].Rank
+			}
+			s.harness.Observer.ObserveGlobal(&e)
+			if s.trace != nil {
+				p.events = append(p.events, e)
+			}
+		}
+	}
+}
+
+func (p *provider) handleEvent(e *event) {
+	key := connectionKey{e.detail.source, e.id}
+	switch open := p.requests[key]; {
+	case e.kind == eventRequest:
+		p.admitRequest(key, e)
+	case open == nil:
+	case e.kind == eventCancel && open.isHeld:
+		p.closeRequest(key, statusAbandoned, 0)
+	case e.kind == eventSendReply:
+		reply, path := open.replies[0], p.simulation.network.GetServerPath(p.now, int(key.tab.slot))
+		arrival := open.stream.DrawArrival(p.now, p.getReplyBytes(reply), &path, &p.random)
+		p.worker.send(p.stamp(event{time: arrival, target: key.tab, kind: eventReply, id: key.id, detail: &detail{reply: reply}}))
+		if !reply.IsHeartbeat {
+			p.closeRequest(key, reply.Status, reply.Version)
+			return
+		}
+		open.replies = open.replies[1:]
+		p.scheduleReply(open, e)
+	}
+}
+
+func (p *provider) admitRequest(key connectionKey, e *event) {
+	request := e.detail.request
+	request.ArrivedAt = p.now
+	admission := p.model.Admit(p.now)
+	open := &openRequest{arrivedAt: p.now, replies: p.model.Respond(request, admission)}
+	open.isHeld = admission == http.StatusOK && request.HasKnownVersion &&
+		p.simulation.workload.Feeds[request.Feed].Group.Timing == scenario.TimingLongPoll && request.KnownVersion >= p.model.GetVersion(request.Feed, p.now)
+	p.requests[key] = open
+	p.scheduleReply(open, e)
+
+	events := p.simulation.workload.Events
+	for index := range events {
+		if fault := &events[index]; fault.IsActive(p.now) && ((fault.Type == scenario.EventProviderOutage && admission == http.StatusServiceUnavailable) ||
+			(fault.Type == scenario.EventProviderThrottle && admission == http.StatusTooManyRequests)) {
+			p.worker.recorder.EventCounts[fault.Type]++
+		}
+	}
+}
+
+func (p *provider) scheduleReply(open *openRequest, cause *event) {
+	p.pending.push(p.stamp(event{time: open.replies[0].SentAt, kind: eventSendReply, id: cause.id, detail: cause.detail}))
+}
+
+func (p *provider) closeRequest(key connectionKey, status int, version uint64) {
+	open := p.requests[key]
+	delete(p.requests, key)
+	p.events = append(p.events, check.Event{
+		Time: p.now, Kind: check.KindRequest, Tab: p.simulation.getTabID(key.tab), Feed: open.replies[0].Feed,
+		HTTPStatus: status, Version: version, Elapsed: p.now - open.arrivedAt,
+	})
+}
+
+// abandonRequests reports the requests that are open at the end of the run, because they are paid too.
+func (p *provider) abandonRequests() {
+	p.now = p.simulation.now
+	for _, key := range slices.SortedFunc(maps.Keys(p.requests), compareKeys) {
+		p.closeRequest(key, statusAbandoned, 0)
+	}
+}

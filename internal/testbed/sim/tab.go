@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+	"unsafe"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
+)
+
+// maxIdleHeapCapacity is the capacity above which an empty heap of local events is released.
+const maxIdleHeapCapacity = 4
+
+// maxPrefetchedEventCount keeps a busy tab from evicting the state of the running one.
+const maxPrefetchedEventCount = 16
+
+// tab is the harness.Driver of one slot. Fields that every event uses come first.
+type tab struct {
+	worker   *worker
+	address  address
+	sequence uint32
+	// flushAt is the end of the second that traffic covers.
+	flushAt time.Duration
+	// local has the events that the tab scheduled for itself.
+	local eventHeap
+	linkhost.Host
+	harness.Slot
+
+	// deferred has the events that wait for the end of a pause.
+	deferred []event
+	provider providerClient
+	tracker  trackerClient
+}
+
+// runWindow runs the tab to the end of the window and returns the time of its next own event.
+func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
+	t.worker, t.Recorder = w, w.recorder
+	for end := w.simulation.windowEnd; ; {
+		wakeTime := t.GetWakeTime()
+		next := t.local.getNextTime(wakeTime)
+		switch {
+		case len(inbox) > 0 && inbox[0].time < next:
+			t.advanceClock(inbox[0].time)
+			t.handleEvent(inbox[0])
+			inbox = inbox[1:]
+		case next >= end:
+			if len(t.local) == 0 && cap(t.local) > maxIdleHeapCapacity {
+				t.local = nil
+			}
+			return next
+		case next == wakeTime:
+			t.advanceClock(next)
+			t.Run()
+			w.eventCount++
+		default:
+			e := t.local.pop()
+			t.advanceClock(next)
+			t.handleEvent(&e)
+			w.eventCount++
+		}
+	}
+}
+
+// prefetchFields loads the tab's own fields and its events.
+func (t *tab) prefetchFields(inbox []*event) {
+	prefetch(unsafe.Pointer(t), unsafe.Offsetof(t.Observed))
+	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
+		prefetch(unsafe.Pointer(e), unsafe.Sizeof(*e))
+	}
+}
+
+// prefetchReferences loads what the results of prefetchFields point to.
+func (t *tab) prefetchReferences(inbox []*event) {
+	prefetch(unsafe.Pointer(t.Peer), unsafe.Sizeof(*t.Peer))
+	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
+		if start, size := t.GetLinkMemory(e.id); e.kind == eventLink && size > 0 {
+			prefetch(start, size)
+			prefetch(unsafe.Pointer(unsafe.SliceData(e.payload)), uintptr(len(e.payload)))
+		}
+	}
+}
+
+func (t *tab) advanceClock(now time.Duration) {
+	for ; now >= t.flushAt; t.flushAt += time.Second {
+		t.FlushTraffic(t.flushAt-time.Second, t.flushAt)
+		if t.flushAt == t.worker.simulation.workload.MeasureStart {
+			t.addMessages(-1)
+		}
+	}
+	t.Now = now
+}
+
+func (t *tab) addMessages(sign int64) {
+	stats := t.Peer.GetStats()
+	t.Recorder.Shard.AddMessages(&stats, sign)
+}
+
+func (t *tab) handleEvent(e *event) {
+	if e.target != t.address || t.Peer == nil {
+		return
+	}
+	if e.kind == eventCrash {
+		t.Crash()
+		return
+	}
+	if t.IsPaused() {
+		t.deferEvent(e)
+		return
+	}
+	switch e.kind {
+	case eventLink:
+		t.HandleLinkEvent(&linkhost.Event{Kind: e.linkKind, LinkID: e.id, IsLost: e.isLost, Payload: e.payload})
+	case eventReply:
+		t.receiveReply(e)
+	case eventProbe:
+		t.Probe(e.detail.feed, e.detail.version)
+	default:
+		t.handleTrackerEvent(e)
+	}
+	t.FinishCall()
+}
+
+// deferEvent drops a message for a paused tab. Changes of a connection's state and
+// responses of the provider are kept until it resumes.
+func (t *tab) deferEvent(e *event) {
+	switch {
+	case e.kind == eventLink && e.linkKind.IsDroppedByPause():
+	case e.kind == eventTrackerCount, e.kind == eventTrackerOffer, e.kind == eventTrackerAnswer, e.kind == eventProbe:
+	default:
+		t.deferred = append(t.deferred, *e)
+		t.deferred[len(t.deferred)-1].payload = bytes.Clone(e.payload)
+	}
+}
+
+// ResumeTab implements harness.Driver.
+func (t *tab) ResumeTab() {
+	for _, e := range t.deferred {
+		if e.time = t.Now; e.target == t.address {
+			t.schedule(e)
+		}
+	}
+	t.deferred = nil
+}
+
+// StartTab implements harness.Driver.
+func (t *tab) StartTab() {
+	s := t.worker.simulation
+	t.address = address{uint32(t.Index), uint32(t.Generation)}
+	t.StartNetwork(&t.Slot, s.harness, s.network, t)
+	t.flushAt = t.Now + time.Second - ((t.Now-s.workload.MeasureStart)%time.Second+time.Second)%time.Second
+}
+
+// EndTab implements harness.Driver. It closes nothing but the connections to the servers.
+func (t *tab) EndTab(isCrash bool) {
+	t.closeServerConnections(isCrash)
+	t.finishMeasurement()
+	t.DropLinks()
+	t.flushAt, t.local, t.deferred = workload.Never, nil, nil
+	t.provider, t.tracker = providerClient{}, trackerClient{}
+}
+
+func (t *tab) finishMeasurement() {
+	t.FlushTraffic(t.flushAt-time.Second, t.Now)
+	if t.Now >= t.worker.simulation.workload.MeasureStart {
+		t.addMessages(1)
+	}
+}
+
+func (t *tab) stamp(e *event) {
+	t.sequence++
+	e.sourceSlot, e.sequence = t.address.slot, t.sequence
+}
+
+// post sends e to another tab or a service.
+func (t *tab) post(e event) {
+	t.stamp(&e)
+	t.worker.send(e)
+}
+
+// schedule queues e for this tab. It keeps the payload.
+func (t *tab) schedule(e event) {
+	e.target = t.address
+	t.stamp(&e)
+	t.local.push(e)
+}
+
+var _ core.Host = (*tab)(nil)
