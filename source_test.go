@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
@@ -28,7 +28,7 @@ func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
 		Scope: ScopePublic, Trust: Trust{TrustPeers: true}, URL: "https://node.example/YOUR_KEY",
 	}))
 	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "/rpc"})
-	if err != nil || source.parsed.Contract.Timing != core.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
+	if err != nil || source.parsed.Contract.Timing != record.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
 		t.Errorf("got %+v, error %v", source, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -67,7 +68,7 @@ func (d *driver) addSubscription(handle uint32) error {
 		return errors.New(`two different sources have the key "` + feed.Source.Key + `"`)
 	}
 	restored := arguments[2]
-	if _, err := core.VerifyRecord(s.id, feed.Descriptor, restored); err != nil {
+	if _, err := record.Verify(s.id, feed.Descriptor, restored); err != nil {
 		restored = nil // It was stored under another declaration of the source. The page still enforces its version.
 	}
 	d.subscriptions = append(d.subscriptions, s)

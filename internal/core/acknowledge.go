@@ -3,18 +3,20 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-func (p *Peer) handleAck(l *link, attempt uint8, r *reader) {
+func (p *Peer) handleAck(l *link, attempt uint8, r *wire.Reader) {
 	t := &p.transport
-	sequence := uint16(r.getByte())<<8 | uint16(r.getByte())
-	stamp, remoteDelay := r.getUint32(), time.Duration(r.getByte())*ackDelayUnit
+	sequence := uint16(r.GetByte())<<8 | uint16(r.GetByte())
+	stamp, remoteDelay := r.GetUint32(), time.Duration(r.GetByte())*ackDelayUnit
 	l.remoteDelay = remoteDelay
 	index := 0
 	for index < len(t.unacknowledged) && (t.unacknowledged[index].sequence != sequence || t.unacknowledged[index].link != l) {
 		index++
 	}
-	if r.hasFailed || index == len(t.unacknowledged) {
+	if r.HasFailed || index == len(t.unacknowledged) {
 		return
 	}
 	packet := t.unacknowledged[index]

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -121,7 +123,7 @@ func (p *Peer) computePollGap(f *feed) time.Duration {
 	return min(max(time.Duration(gap), freshPollGap), maxPollGap)
 }
 
-func (p *Peer) encodeBudgets(w *writer) {
+func (p *Peer) encodeBudgets(w *wire.Writer) {
 	for index := range p.gossip.budgets {
 		if provider := p.gossip.budgets[index].provider; !provider.isPrivate() {
 			b := p.getBudget(provider)
@@ -129,19 +131,19 @@ func (p *Peer) encodeBudgets(w *writer) {
 			sent := b.totals
 			sent.scaleAndAdd(1, b.unsent, 2)
 			b.unsent = totals{}
-			w.putUint32(uint32(provider))
-			w.putFloat(sent.updates)
-			w.putFloat(sent.timedRequests)
-			w.putFloat(sent.polledSeconds)
-			w.putFloat(sent.watchers)
+			w.PutUint32(uint32(provider))
+			w.PutFloat(sent.updates)
+			w.PutFloat(sent.timedRequests)
+			w.PutFloat(sent.polledSeconds)
+			w.PutFloat(sent.watchers)
 		}
 	}
 }
 
-func (p *Peer) mergeBudgets(r *reader) {
-	for len(r.bytes) > 0 {
-		provider, remote := providerKey(r.getUint32()), totals{r.getFloat(), r.getFloat(), r.getFloat(), r.getFloat()}
-		if r.hasFailed || provider.isPrivate() {
+func (p *Peer) mergeBudgets(r *wire.Reader) {
+	for len(r.Bytes) > 0 {
+		provider, remote := providerKey(r.GetUint32()), totals{r.GetFloat(), r.GetFloat(), r.GetFloat(), r.GetFloat()}
+		if r.HasFailed || provider.isPrivate() {
 			return
 		}
 		if b := p.getBudget(provider); b != nil {

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Messages over one packet, and history copies, are sent as fragments at the
@@ -11,7 +14,7 @@ import (
 const (
 	fragmentHeaderBytes = 7
 	fragmentBytes       = maxBodyBytes - fragmentHeaderBytes
-	maxFragmentCount    = (MaxContentBytes+8192)/fragmentBytes + 1
+	maxFragmentCount    = (record.MaxContentBytes+8192)/fragmentBytes + 1
 
 	initialLinkWindow = 8
 	minLinkWindow     = 1
@@ -77,7 +80,7 @@ func (p *Peer) queueTransfer(transfer *bulkTransfer) bool {
 func (b *bulkTransfer) getPriority() int {
 	switch b.kind {
 	case msgCopy:
-		return MaxContentBytes
+		return record.MaxContentBytes
 	case msgGot:
 		return -1
 	}
@@ -163,18 +166,18 @@ func (c *channel) adaptBulkWindow(now Time) {
 	c.bulkAckedAt = now
 }
 
-func (p *Peer) handleFragment(l *link, r *reader) {
+func (p *Peer) handleFragment(l *link, r *wire.Reader) {
 	t := &p.transport
-	header := r.getRaw(fragmentHeaderBytes)
-	if r.hasFailed {
+	header := r.GetRaw(fragmentHeaderBytes)
+	if r.HasFailed {
 		return
 	}
 	id, kind := binary.BigEndian.Uint16(header), messageType(header[6])
 	index, count := int(binary.BigEndian.Uint16(header[2:])), int(binary.BigEndian.Uint16(header[4:]))
-	if index >= count || count > maxFragmentCount || kind <= msgBundle || len(r.bytes) == 0 || len(r.bytes) > fragmentBytes {
+	if index >= count || count > maxFragmentCount || kind <= msgBundle || len(r.Bytes) == 0 || len(r.Bytes) > fragmentBytes {
 		return
 	}
-	if t.assemblyBytes+len(r.bytes) > maxAssemblyBytes {
+	if t.assemblyBytes+len(r.Bytes) > maxAssemblyBytes {
 		p.expireAllAssemblies(0)
 	}
 	position := slices.IndexFunc(l.assemblies, func(a *assembly) bool { return a.id == id })
@@ -187,9 +190,9 @@ func (p *Peer) handleFragment(l *link, r *reader) {
 	if count != len(a.fragments) || a.fragments[index] != nil {
 		return
 	}
-	a.fragments[index] = slices.Clone(r.bytes)
-	a.size += len(r.bytes)
-	t.assemblyBytes += len(r.bytes)
+	a.fragments[index] = slices.Clone(r.Bytes)
+	a.size += len(r.Bytes)
+	t.assemblyBytes += len(r.Bytes)
 	if a.missingCount--; a.missingCount == 0 {
 		t.assemblyBytes -= a.size
 		l.assemblies = slices.Delete(l.assemblies, position, position+1)

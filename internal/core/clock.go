@@ -4,6 +4,9 @@ import (
 	"hash/fnv"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -154,7 +157,7 @@ func (c *providerClock) toLocal(providerTime int64) Time {
 }
 
 // encodeClocks writes this peer's reading of each provider's clock.
-func (p *Peer) encodeClocks(w *writer) {
+func (p *Peer) encodeClocks(w *wire.Writer) {
 	var shared []*providerClock
 	for index := range p.clocks {
 		c := &p.clocks[index]
@@ -162,21 +165,21 @@ func (p *Peer) encodeClocks(w *writer) {
 			shared = append(shared, c)
 		}
 	}
-	w.putUint32(toStamp(p.now))
-	w.putByte(byte(len(shared)))
+	w.PutUint32(toStamp(p.now))
+	w.PutByte(byte(len(shared)))
 	for _, c := range shared {
-		w.putUint32(uint32(c.provider))
-		w.putUvarint(uint64(max(0, (p.now + c.median).Milliseconds())))
+		w.PutUint32(uint32(c.provider))
+		w.PutUvarint(uint64(max(0, (p.now + c.median).Milliseconds())))
 	}
 }
 
 // mergeClocks uses a neighbor's readings only while samples from requests are
 // few, so that errors do not accumulate from reading to reading.
-func (p *Peer) mergeClocks(l *link, r *reader) {
-	readAt := p.fromStamp(r.getUint32(), l.clockOffset)
-	for range min(int(r.getByte()), maxProviders) {
-		provider, reading := providerKey(r.getUint32()), r.getUvarint()
-		if r.hasFailed || provider.isPrivate() || reading > maxUnixMilliseconds {
+func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
+	readAt := p.fromStamp(r.GetUint32(), l.clockOffset)
+	for range min(int(r.GetByte()), maxProviders) {
+		provider, reading := providerKey(r.GetUint32()), r.GetUvarint()
+		if r.HasFailed || provider.isPrivate() || reading > record.MaxUnixMilliseconds {
 			return
 		}
 		c := p.getClock(provider)

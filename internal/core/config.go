@@ -115,7 +115,10 @@ type SubscribeOptions struct {
 	IsPrivate bool
 	// Restored is the Encoded field of the last Record displayed for this feed,
 	// by this peer or before a restart. No older version is displayed.
+	// It may have been signed under another FeedID, by an earlier release.
 	Restored []byte
+	// RestoredEpoch is the Value.Epoch with which Restored was displayed.
+	RestoredEpoch uint64
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// Descriptor.Source. Zero means no cap.
 	MaxRequestsPerMinute int

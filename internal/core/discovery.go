@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -61,12 +63,12 @@ func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID)
 	if firstHop == nil {
 		return
 	}
-	w := writer{bytes: []byte{byte(prefixBits), byte(p.role)}}
+	w := wire.Writer{Bytes: []byte{byte(prefixBits), byte(p.role)}}
 	if feed != 0 {
-		w.putUvarint(p.feeds.get(feed).getHeldVersion())
+		w.PutUvarint(p.feeds.get(feed).getHeldVersion())
 	}
-	m := p.newRouted(msgFind, feed, w.bytes)
-	m.key, m.origin = key, address{p.id, p.id}
+	m := p.newRouted(msgFind, feed, w.Bytes)
+	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
 	p.sendRoutedOver(firstHop, m)
 }
 
@@ -79,7 +81,7 @@ func (p *Peer) findSelf(firstHop *link) {
 // answerFind answers at the end of the route, or earlier at a router in the
 // region that has room for the link. It reports whether the find ends here.
 func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
-	if len(m.payload) < 2 || len(m.path) == 0 || m.origin.peer == p.id {
+	if len(m.payload) < 2 || len(m.path) == 0 || m.origin.Peer == p.id {
 		return true
 	}
 	prefixBits, originRole := int(m.payload[0]), role(m.payload[1])
@@ -90,43 +92,43 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 		// A search of a large region is answered with routers that have room, if there are any.
 		closest := p.listClosest(m.key, maxFoundPeers+2)
 		hasChoice := slices.ContainsFunc(closest, func(r router) bool {
-			return isInRegion(r.peer, m.key, prefixBits) && !r.link.isFull && r.peer != m.origin.peer
+			return isInRegion(r.peer, m.key, prefixBits) && !r.link.isFull && r.peer != m.origin.Peer
 		})
 		for _, r := range closest {
-			if r.peer != m.origin.peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
+			if r.peer != m.origin.Peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
 				peers = append(peers, r.peer)
 			}
 		}
 		isOffered = !hasChoice || !p.table.isFull
-	} else if !isInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.peer, originRole, 0) {
+	} else if !isInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, originRole, 0) {
 		return false
 	}
 	if isOffered {
 		peers = append(peers, p.id)
 	}
-	w := writer{bytes: encodeFound(m.key, prefixBits, peers)}
+	w := wire.Writer{Bytes: encodeFound(m.key, prefixBits, peers)}
 	if m.feed != 0 {
-		w.putUvarint(p.updateProbingRoot(m))
+		w.PutUvarint(p.updateProbingRoot(m))
 	}
-	p.forwardRouted(p.newReply(m, msgFound, w.bytes))
+	p.forwardRouted(p.newReply(m, msgFound, w.Bytes))
 	return true
 }
 
 func encodeFound(key uint64, prefixBits int, peers []PeerID) []byte {
 	w := newWriter()
-	w.putUint64(key)
-	w.putByte(byte(prefixBits))
-	w.putPeers(peers)
-	return w.bytes
+	w.PutUint64(key)
+	w.PutByte(byte(prefixBits))
+	w.PutPeers(peers)
+	return w.Bytes
 }
 
 // handleFound dials those of the responder and its neighbors that the table needs.
-func (p *Peer) handleFound(m *routed, r *reader) {
-	key, prefixBits, peers := r.getUint64(), int(r.getByte()), r.getPeers(maxFoundPeers+1)
-	if r.hasFailed || m.mode != routeAlongPath || p.join.joinedAt == 0 {
+func (p *Peer) handleFound(m *routed, r *wire.Reader) {
+	key, prefixBits, peers := r.GetUint64(), int(r.GetByte()), r.GetPeers(maxFoundPeers+1)
+	if r.HasFailed || m.mode != routeAlongPath || p.join.joinedAt == 0 {
 		return
 	}
-	responder := m.origin.peer
+	responder := m.origin.Peer
 	path := slices.Clone(m.path)
 	slices.Reverse(path)
 	peers = slices.DeleteFunc(peers, func(peer PeerID) bool { return peer == p.id || peer == 0 })
@@ -150,7 +152,7 @@ func (p *Peer) handleFound(m *routed, r *reader) {
 		// An answer from anyone but a runner-up only shows that the lookup met a gap.
 		isRunnerUp := slices.ContainsFunc(p.listClosest(key, HolderCount), func(r router) bool { return r.peer == responder })
 		if isRunnerUp || !isClosest {
-			p.handleRootProbe(m.feed, isClosest, r.getUvarint())
+			p.handleRootProbe(m.feed, isClosest, r.GetUvarint())
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.
@@ -368,7 +370,7 @@ func (p *Peer) spreadMerge(foreign *link) {
 	for range mergeFanOut {
 		if neighbor := p.selectRandomRouter(); neighbor != foreign {
 			m := p.newRouted(msgFind, 0, []byte{prefixExact, byte(roleRouter)})
-			m.key, m.origin, m.path = uint64(neighbor.peer), address{neighbor.peer, neighbor.peer}, []PeerID{neighbor.peer}
+			m.key, m.origin, m.path = uint64(neighbor.peer), address{Peer: neighbor.peer, Gateway: neighbor.peer}, []PeerID{neighbor.peer}
 			p.sendRoutedOver(foreign, m)
 		}
 	}

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
 
 const (
 	// leaseMargin ends every lease early, to cover the error of clock estimates.
@@ -18,20 +22,20 @@ type display struct {
 
 // computeLeaseStart returns the earliest time, on the provider's clock, at which
 // a version after record can exist. It uses only signed fields.
-func computeLeaseStart(contract *Contract, record *Record) int64 {
-	start := record.AsOf
-	if record.PublishedAt != 0 {
+func computeLeaseStart(contract *Contract, current *Record) int64 {
+	start := current.AsOf
+	if current.PublishedAt != 0 {
 		interval := contract.MinInterval
-		if contract.Timing == TimingDeclared {
+		if contract.Timing == record.TimingDeclared {
 			interval = contract.Period
 		}
-		start = max(start, record.PublishedAt+(interval-contract.Jitter).Milliseconds())
+		start = max(start, current.PublishedAt+(interval-contract.Jitter).Milliseconds())
 	}
 	switch contract.Timing {
-	case TimingHint:
-		start = max(start, record.NextAt)
-	case TimingSampled:
-		start = max(start, record.AsOf+contract.Period.Milliseconds())
+	case record.TimingHint:
+		start = max(start, current.NextAt)
+	case record.TimingSampled:
+		start = max(start, current.AsOf+contract.Period.Milliseconds())
 	}
 	return start
 }
@@ -39,10 +43,10 @@ func computeLeaseStart(contract *Contract, record *Record) int64 {
 // startDisplay shows the restored value, then the one that the peer already relays if that is not older.
 func (p *Peer) startDisplay(f *feed, restored []byte) {
 	if len(restored) > 0 {
-		if record, err := p.options.VerifyRecord(f.id, f.descriptor, restored); err == nil && record.HasContent {
-			f.displayed = record
+		if current, err := p.options.VerifyRecord(f.id, f.descriptor, restored); err == nil && current.HasContent {
+			f.displayed = current
 			p.stats.DisplayCount++
-			p.host.Display(Value{Feed: f.id, Record: record, Status: StatusUnconfirmed, Origin: OriginStorage})
+			p.host.Display(Value{Feed: f.id, Record: current, Status: StatusUnconfirmed, Origin: OriginStorage})
 		}
 	}
 	p.showRecord(f, OriginPeer)
@@ -53,7 +57,7 @@ func (p *Peer) showRecord(f *feed, origin Origin) {
 	if !f.isWatched {
 		return
 	}
-	if compareRecords(f.record, f.displayed) <= 0 {
+	if f.record.Compare(f.displayed) <= 0 {
 		p.updateStatus(f)
 		return
 	}
@@ -86,7 +90,7 @@ func (p *Peer) updateAllStatuses() {
 // evaluateStatus returns f's status, and when it changes if nothing arrives.
 func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
 	status = StatusUnconfirmed
-	if f.proof != nil && compareRecords(f.displayed, f.record) == 0 {
+	if f.proof != nil && f.displayed.Compare(f.record) == 0 {
 		leaseAt, isTrusted := f.notice.leaseAt, true
 		if f.proof.AsOf != 0 {
 			clock := p.getClock(f.provider)

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func TestSilentLossOfAllLinksMarksStaleWithinTheBound(t *testing.T) {
@@ -161,10 +164,10 @@ func TestPrivateFeedSendsNothingToPeers(t *testing.T) {
 	n := newTestNetwork(t, 5)
 	descriptor := newTestDescriptor("secret-wallet")
 	id := descriptor.ComputeID("test")
-	w := writer{}
-	w.putUint64(uint64(id))
+	w := wire.Writer{}
+	w.PutUint64(uint64(id))
 	n.onPacket = func(_, _ *testTab, packet []byte) {
-		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, w.bytes) {
+		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, w.Bytes) {
 			t.Fatalf("a %s packet names the private feed", MessageNames()[packet[0]&typeMask])
 		}
 	}
@@ -324,8 +327,8 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 	f := root.peer.feeds.get(id)
 	replayed := f.record.Encoded
 	n.run(4 * time.Second)
-	members := slices.DeleteFunc(slices.Clone(f.root.members), func(m member) bool { return m.peer == root.peer.id })
-	attacker := n.findTab(members[0].peer)
+	members := slices.DeleteFunc(slices.Clone(f.root.members), func(m member) bool { return m.Peer == root.peer.id })
+	attacker := n.findTab(members[0].Peer)
 	attacker.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
 	for ; f.holding.schedule.lagCount == 0; n.run(10 * time.Millisecond) {
 		if f.root.findMember(attacker.peer.id) < 0 {
@@ -380,7 +383,7 @@ func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
 }
 
 func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
-	contract := &Contract{Timing: TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}
+	contract := &Contract{Timing: record.TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}
 	first, second := &Record{Version: 1000}, &Record{Version: 1015}
 	s := schedule{checkedAt: clockBase, publishedAfter: clockBase - 300*time.Millisecond, publishedBefore: clockBase + 80*time.Millisecond}
 	expected := s.publishedAfter + contract.Period
@@ -401,7 +404,7 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
 	n.run(30 * time.Second)
 	for _, m := range root.peer.feeds.get(id).root.members {
-		n.findTab(m.peer).peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+		n.findTab(m.Peer).peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 	}
 	requestCounts := map[uint64]int{}
 	n.respond = func(descriptor *Descriptor) FetchResult {

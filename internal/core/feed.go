@@ -5,6 +5,9 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // maxFeedCount bounds the feeds that a peer watches, relays and holds together.
@@ -107,17 +110,17 @@ func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed
 		}
 		return f
 	}
-	descriptor := decodeDescriptor(encodedDescriptor)
+	descriptor := record.DecodeDescriptor(encodedDescriptor)
 	if descriptor == nil || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
 		return nil
 	}
 	return p.addFeed(id, descriptor, false)
 }
 
-func (w *writer) putDescriptor(descriptor *Descriptor) {
-	inner := writer{bytes: make([]byte, 0, 96)}
-	descriptor.encode(&inner)
-	w.putBytes(inner.bytes)
+func putDescriptor(w *wire.Writer, descriptor *Descriptor) {
+	inner := wire.Writer{Bytes: make([]byte, 0, 96)}
+	descriptor.Encode(&inner)
+	w.PutBytes(inner.Bytes)
 }
 
 // scheduleFeed recomputes the earliest of f's timers. It follows every change to one.

@@ -5,6 +5,9 @@ import (
 	"crypto/sha256"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -29,7 +32,7 @@ type request struct {
 type report struct {
 	observation
 	seed                     ticketSeed
-	version                  uint64 // Zero without a record.
+	version                  uint64 // Zero without a fetched.
 	encoded                  []byte
 	isRepeated, isAtReplicas bool
 }
@@ -113,7 +116,7 @@ func (p *Peer) startFetch(f *feed) {
 	hasKnownVersion := f.record != nil && own.hasVersion && f.record.Version == own.seed.version
 	own.request = &request{
 		id: p.lastRequestID, feed: f, seed: own.seed, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
-		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == TimingLongPoll,
+		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll,
 	}
 	own.actAt = p.now + progressDelay
 	p.fetcher.requests = append(p.fetcher.requests, own.request)
@@ -172,14 +175,14 @@ func (p *Peer) HandleFetchResult(now Time, id RequestID, result FetchResult) {
 func (p *Peer) completeFetch(q *request, result *FetchResult) {
 	f, own := q.feed, q.feed.membership
 	defer p.scheduleFeed(f)
-	record := p.buildRecord(f, result)
+	fetched := p.buildRecord(f, result)
 	last := &report{observation: p.buildObservation(q, result), seed: q.seed}
-	if record != nil {
-		last.version, last.encoded = record.Version, record.Encoded
+	if fetched != nil {
+		last.version, last.encoded = fetched.Version, fetched.Encoded
 	} else if last.outcome <= OutcomeUnchanged || last.outcome > OutcomeRejected {
 		last.outcome = OutcomeFailed
 	}
-	if last.isHeartbeat = result.IsHeartbeat && record != nil; last.isHeartbeat {
+	if last.isHeartbeat = result.IsHeartbeat && fetched != nil; last.isHeartbeat {
 		q.heartbeatAt = p.now
 	} else {
 		p.endRequest(q)
@@ -189,19 +192,19 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 	}
 	own.lastReport = last
 	p.sendReport(f, last)
-	if record == nil {
+	if fetched == nil {
 		return
 	}
-	if record.AsOf != 0 {
-		p.sampleRecordClock(f, 0, record, last.readAt)
+	if fetched.AsOf != 0 {
+		p.sampleRecordClock(f, 0, fetched, last.readAt)
 	}
-	if compareRecords(record, f.record) > 0 {
-		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: record.Version})
+	if fetched.Compare(f.record) > 0 {
+		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: fetched.Version})
 		n := notice{checkedAt: last.sentAt, leaseAt: last.sentAt}
-		if record.AsOf != 0 {
+		if fetched.AsOf != 0 {
 			n.checkedAt = last.readAt
 		}
-		p.acceptUpdate(f, record, n, nil, OriginProvider)
+		p.acceptUpdate(f, fetched, n, nil, OriginProvider)
 	}
 }
 
@@ -234,46 +237,46 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 // record has content only if the holders may lack it.
 func (p *Peer) buildRecord(f *feed, result *FetchResult) *Record {
 	known, own := f.record, f.membership
-	record := Record{
+	fetched := Record{
 		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
 		Signature: result.Signature, HasContent: true, Content: result.Content,
 	}
 	switch {
-	case result.Outcome == OutcomeContent && len(result.Content) <= MaxContentBytes:
-		record.Hash = sha256.Sum256(result.Content)
+	case result.Outcome == OutcomeContent && len(result.Content) <= record.MaxContentBytes:
+		fetched.Hash = sha256.Sum256(result.Content)
 	case result.Outcome == OutcomeUnchanged && known != nil && (result.Version == known.Version || f.descriptor.Contract.IsUnversioned):
-		record.Hash, record.Content = known.Hash, known.Content
+		fetched.Hash, fetched.Content = known.Hash, known.Content
 	default:
 		return nil
 	}
-	if !f.descriptor.isSigned() {
-		p.orderRecord(f, &record)
-		p.signRecord(f, &record)
+	if !f.descriptor.IsSigned() {
+		p.orderRecord(f, &fetched)
+		p.signRecord(f, &fetched)
 	}
-	seed := newTicketSeed(&record, own.seed.attempt)
-	record.HasContent = !own.hasVersion || seed != own.seed || compareRecords(&record, known) > 0
-	return p.verifyRecord(f, record.Encode(), p.id)
+	seed := newTicketSeed(&fetched, own.seed.attempt)
+	fetched.HasContent = !own.hasVersion || seed != own.seed || (&fetched).Compare(known) > 0
+	return p.verifyRecord(f, fetched.Encode(), p.id)
 }
 
 // orderRecord gives changed content a later position than the known content
 // where the provider's version does not: by the time at which it was fetched.
-func (p *Peer) orderRecord(f *feed, record *Record) {
+func (p *Peer) orderRecord(f *feed, fetched *Record) {
 	known := f.record
-	if compareRecords(f.displayed, known) > 0 {
+	if f.displayed.Compare(known) > 0 {
 		known = f.displayed
 	}
 	wallClock := uint64(max(0, p.options.WallClock.Add(p.now-p.startedAt).UnixMilli()))
 	isUnversioned := f.descriptor.Contract.IsUnversioned
 	switch {
 	case known == nil && isUnversioned:
-		record.Version = max(wallClock, f.membership.seed.version+1)
-	case known == nil || (!isUnversioned && record.Version != known.Version):
-	case record.Hash == known.Hash:
-		record.Version, record.Revision = known.Version, known.Revision
+		fetched.Version = max(wallClock, f.membership.seed.version+1)
+	case known == nil || (!isUnversioned && fetched.Version != known.Version):
+	case fetched.Hash == known.Hash:
+		fetched.Version, fetched.Revision = known.Version, known.Revision
 	case isUnversioned:
-		record.Version = max(wallClock, known.Version+1, f.membership.seed.version+1)
+		fetched.Version = max(wallClock, known.Version+1, f.membership.seed.version+1)
 	default:
-		record.Revision = max(wallClock, known.Revision+1)
+		fetched.Revision = max(wallClock, known.Revision+1)
 	}
 }
 
@@ -305,10 +308,10 @@ func (p *Peer) rerouteReport(f *feed) {
 }
 
 func (p *Peer) encodeReport(f *feed, last *report) []byte {
-	w := writer{bytes: make([]byte, 0, 128)}
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	last.encode(&w, p.now)
-	w.putDescriptor(f.descriptor)
-	return w.bytes
+	putDescriptor(&w, f.descriptor)
+	return w.Bytes
 }
 
 // sendReportToReplicas also gets a result past a root that withholds it.
@@ -324,7 +327,7 @@ func (p *Peer) sendReportToReplicas(f *feed, last *report) {
 
 // sendReportTo sends a result to one holder, on a route that does not pass excluded.
 func (p *Peer) sendReportTo(f *feed, last *report, holder, excluded PeerID) {
-	m := p.newRouted(msgPublish, f.id, p.encodeReport(f, last)).addressTo(address{holder, holder})
+	m := p.newRouted(msgPublish, f.id, p.encodeReport(f, last)).addressTo(address{Peer: holder, Gateway: holder})
 	m.record, m.excluded = last.encoded, excluded
 	p.forwardRouted(m)
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 func newFuzzNetwork(t testing.TB, onPacket func(from, to *testTab, packet []byte)) (*testNetwork, *Descriptor) {
@@ -48,12 +50,12 @@ func FuzzPacket(f *testing.F) {
 func FuzzRecord(f *testing.F) {
 	f.Add((&Record{Version: 3, HasContent: true, Content: []byte("x"), Signature: make([]byte, 64)}).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		record, err := DecodeRecord(encoded)
+		decoded, err := record.Decode(encoded)
 		if err != nil {
 			return
 		}
-		again, err := DecodeRecord(record.Encode())
-		if err != nil || compareRecords(record, again) != 0 || string(again.Content) != string(record.Content) {
+		again, err := record.Decode(decoded.Encode())
+		if err != nil || decoded.Compare(again) != 0 || string(again.Content) != string(decoded.Content) {
 			t.Errorf("record %x does not survive encoding: %v", encoded, err)
 		}
 	})
@@ -62,8 +64,8 @@ func FuzzRecord(f *testing.F) {
 // Drivers store records, so this encoding must open in every release.
 func TestStoredRecordOfFormat1Opens(t *testing.T) {
 	encoded, _ := hex.DecodeString("0107002d711642b726b04401627ca9fbac32f5c8530fb1903cc4db02258717921a488101020300000178")
-	record, err := DecodeRecord(encoded)
-	if err != nil || record.Version != 7 || record.NextAt != 3 || string(record.Content) != "x" {
-		t.Errorf("DecodeRecord returned %+v, %v", record, err)
+	decoded, err := record.Decode(encoded)
+	if err != nil || decoded.Version != 7 || decoded.NextAt != 3 || string(decoded.Content) != "x" {
+		t.Errorf("record.Decode returned %+v, %v", decoded, err)
 	}
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"math"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -103,33 +105,33 @@ func blendGeometrically(current, sample, weight float64) float64 {
 
 func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	w := newWriter()
-	w.putFlags(isRequest)
+	w.PutFlags(isRequest)
 	p.encodeEstimates(&w)
 	if p.role == roleRouter && l.role == roleRouter {
 		p.encodeBudgets(&w)
 	}
-	return message{kind: msgGossip, head: w.bytes}
+	return message{kind: msgGossip, head: w.Bytes}
 }
 
-func (p *Peer) handleGossip(l *link, r *reader) {
+func (p *Peer) handleGossip(l *link, r *wire.Reader) {
 	var isRequest bool
-	if r.getFlags(&isRequest); isRequest {
+	if r.GetFlags(&isRequest); isRequest {
 		l.nextSequence++
 		p.sendUnreliable(l, p.buildGossip(l, false), l.nextSequence)
 	}
 	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
 }
 
-func (p *Peer) encodeEstimates(w *writer) {
-	w.putFloat(p.gossip.spacing)
+func (p *Peer) encodeEstimates(w *wire.Writer) {
+	w.PutFloat(p.gossip.spacing)
 	p.encodeClocks(w)
 }
 
 // mergeEstimates takes in a neighbor's estimates. isExchange means that the
 // neighbor does the same with this peer's, so that averaging conserves sums.
-func (p *Peer) mergeEstimates(l *link, r *reader, isExchange bool) {
+func (p *Peer) mergeEstimates(l *link, r *wire.Reader, isExchange bool) {
 	g := &p.gossip
-	if spacing := min(r.getFloat(), 1); spacing > 0 && l.role == roleRouter {
+	if spacing := min(r.GetFloat(), 1); spacing > 0 && l.role == roleRouter {
 		if g.spacing == 0 {
 			g.spacing = spacing
 		} else if isExchange || p.role != roleRouter {

@@ -90,7 +90,7 @@ func (p *Peer) storeRecord(f *feed, record *Record, storedAt Time) {
 	h := f.holding
 	index, isFound := h.search(record.Version)
 	if isFound {
-		if compareRecords(record, h.history[index].record) <= 0 {
+		if record.Compare(h.history[index].record) <= 0 {
 			return
 		}
 		p.heldBytes -= len(h.history[index].record.Encoded)
@@ -101,7 +101,7 @@ func (p *Peer) storeRecord(f *feed, record *Record, storedAt Time) {
 	p.heldBytes += len(record.Encoded)
 	if index == len(h.history)-1 {
 		h.supersededAt = 0
-		if compareRecords(record, h.proof) > 0 {
+		if record.Compare(h.proof) > 0 {
 			// The schedule describes an older version, so it must not be announced with this one.
 			h.proof, h.schedule.checkedAt = record, 0
 		}

@@ -2,16 +2,6 @@ package core
 
 import "time"
 
-// Time is a reading of the driver's monotonic clock. Its origin is arbitrary
-// and differs between peers; readings are not negative and never decrease.
-type Time = time.Duration
-
-// PeerID is a peer's position in the overlay. It is never zero.
-type PeerID uint64
-
-// FeedID is a feed's position in the overlay, computed by Descriptor.ComputeID.
-type FeedID uint64
-
 // LinkID names one connection of one Peer. The Peer allocates it, starting at
 // 1, and never reuses it.
 type LinkID uint32
@@ -22,9 +12,6 @@ type RequestID uint32
 // MaxPacketBytes is the size limit of a packet: the largest data channel
 // message that fits in one UDP datagram.
 const MaxPacketBytes = 1160
-
-// MaxContentBytes is the size limit of one version's content.
-const MaxContentBytes = 256 << 10
 
 // MaxDescriptionBytes is the size limit of an offer or an answer.
 const MaxDescriptionBytes = 4096
@@ -67,7 +54,7 @@ type Host interface {
 	CancelFetch(request RequestID)
 
 	// Display passes a new version of a subscribed feed to the application. The
-	// driver first stores value.Record.Encoded durably, for SubscribeOptions.Restored.
+	// driver first stores value.Record.Encoded and value.Epoch durably, for SubscribeOptions.
 	Display(value Value)
 	// SetStatus reports a change of status with no change of version.
 	SetStatus(feed FeedID, status Status)
@@ -127,16 +114,25 @@ type FetchResult struct {
 	PublishedAt int64
 	AsOf        int64 // When Version was last known to be current.
 	NextAt      int64 // Hint: the earliest publish time of the next version.
-	// Signature is the provider's Ed25519 signature of AppendStatement's output.
+	// Signature is the provider's Ed25519 signature of record.AppendStatement's output.
 	// The Peer verifies it.
 	Signature  []byte
 	RetryAfter time.Duration
+	// Age is the HTTP Age header, if HasAge. The header counts whole seconds, so the response is less than Age + 1 s old.
+	Age    time.Duration
+	HasAge bool
+	// MaxAge is the lifetime in a shared cache that Cache-Control gives, or zero.
+	MaxAge time.Duration
+	// Date is the HTTP Date header, which counts whole seconds.
+	Date int64
 }
 
 // Value is one version of a feed, as displayed.
 type Value struct {
 	Feed   FeedID
 	Record *Record
+	// Epoch counts the times that this peer abandoned the provider's numbering. (Epoch, Record.Version) never decreases.
+	Epoch  uint64
 	Status Status
 	Origin Origin
 }

@@ -3,6 +3,9 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Every holder, wherever it sits, routes the list of its versions to the root.
@@ -28,25 +31,25 @@ type knownHolder struct {
 }
 
 // putVersions writes ascending versions as runs of consecutive numbers.
-func (w *writer) putVersions(versions []uint64) {
+func putVersions(w *wire.Writer, versions []uint64) {
 	var previous uint64
 	for len(versions) > 0 {
 		length := 1
 		for length < len(versions) && versions[length] == versions[0]+uint64(length) {
 			length++
 		}
-		w.putUvarint(uint64(length))
-		w.putUvarint(versions[0] - previous)
+		w.PutUvarint(uint64(length))
+		w.PutUvarint(versions[0] - previous)
 		previous, versions = versions[length-1], versions[length:]
 	}
-	w.putUvarint(0)
+	w.PutUvarint(0)
 }
 
-func (r *reader) getVersions(limit int) []uint64 {
+func getVersions(r *wire.Reader, limit int) []uint64 {
 	var versions []uint64
 	var previous uint64
-	for length := r.getCount(limit); length > 0; length = r.getCount(limit - len(versions)) {
-		first := previous + r.getUvarint()
+	for length := r.GetCount(limit); length > 0; length = r.GetCount(limit - len(versions)) {
+		first := previous + r.GetUvarint()
 		for offset := range uint64(length) {
 			versions = append(versions, first+offset)
 		}
@@ -81,19 +84,19 @@ func (p *Peer) sendInventory(f *feed) {
 	if len(versions) == 0 {
 		return
 	}
-	w := writer{bytes: make([]byte, 0, 128)}
-	w.putDescriptor(f.descriptor)
-	w.putFlags(h.supersededAt != 0)
-	w.putVersions(versions)
-	p.sendToRoot(f, msgInventory, w.bytes, nil)
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+	putDescriptor(&w, f.descriptor)
+	w.PutFlags(h.supersededAt != 0)
+	putVersions(&w, versions)
+	p.sendToRoot(f, msgInventory, w.Bytes, nil)
 }
 
-func (p *Peer) handleInventory(m *routed, r *reader) {
-	descriptor := r.getBytes()
+func (p *Peer) handleInventory(m *routed, r *wire.Reader) {
+	descriptor := r.GetBytes()
 	var isSuperseded bool
-	r.getFlags(&isSuperseded)
-	versions := r.getVersions(maxHeldVersions)
-	if r.hasFailed || len(versions) == 0 || m.isLocal {
+	r.GetFlags(&isSuperseded)
+	versions := getVersions(r, maxHeldVersions)
+	if r.HasFailed || len(versions) == 0 || m.isLocal {
 		return
 	}
 	f := p.openFeed(m.feed, descriptor, false)
@@ -109,25 +112,25 @@ func (p *Peer) handleInventory(m *routed, r *reader) {
 		return
 	}
 	root.holders = slices.DeleteFunc(root.holders, func(k knownHolder) bool {
-		return k.peer == m.origin.peer || p.now-k.seenAt > 2*steadyInventoryInterval
+		return k.Peer == m.origin.Peer || p.now-k.seenAt > 2*steadyInventoryInterval
 	})
 	root.holders = appendBounded(root.holders, knownHolder{m.origin, p.now, versions[0], versions[len(versions)-1]}, maxKnownHolders)
 
 	var wanted []uint64
 	for _, version := range versions {
 		if index, isFound := h.search(version); isFound {
-			p.noteAcknowledgement(f, index, m.origin.peer)
+			p.noteAcknowledgement(f, index, m.origin.Peer)
 		} else {
 			wanted = append(wanted, version)
 		}
 	}
-	isReplica := slices.ContainsFunc(root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.peer })
+	isReplica := slices.ContainsFunc(root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.Peer })
 	isBehind := len(h.history) > 0 && versions[len(versions)-1] < h.getLatest().Version
 	if len(wanted) > 0 || (isBehind && !isReplica && !isSuperseded) {
 		w := newWriter()
-		w.putFlags(isBehind)
-		w.putVersions(wanted[max(0, len(wanted)-maxWanted):])
-		p.forwardRouted(p.newReply(m, msgWant, w.bytes))
+		w.PutFlags(isBehind)
+		putVersions(&w, wanted[max(0, len(wanted)-maxWanted):])
+		p.forwardRouted(p.newReply(m, msgWant, w.Bytes))
 	}
 	if isReplica {
 		var missing []uint64
@@ -142,12 +145,12 @@ func (p *Peer) handleInventory(m *routed, r *reader) {
 	}
 }
 
-func (p *Peer) handleWant(m *routed, r *reader) {
+func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	var isBehind bool
-	r.getFlags(&isBehind)
-	versions := r.getVersions(maxWanted)
+	r.GetFlags(&isBehind)
+	versions := getVersions(r, maxWanted)
 	f := p.feeds.getPublic(m.feed)
-	if r.hasFailed || f == nil || f.holding == nil {
+	if r.HasFailed || f == nil || f.holding == nil {
 		return
 	}
 	if isBehind && f.holding.supersededAt == 0 {
@@ -174,31 +177,31 @@ func (p *Peer) sendCopies(f *feed, to address, versions []uint64) {
 	for _, version := range slices.Backward(versions[max(0, len(versions)-maxWanted):]) {
 		if index, isFound := h.search(version); isFound && size < maxCopyBytes {
 			v := h.history[index]
-			w := writer{}
-			w.putDuration(p.now - v.storedAt)
-			p.sendToPeer(to, msgCopy, f.id, w.bytes, v.record.Encoded)
+			w := wire.Writer{}
+			w.PutDuration(p.now - v.storedAt)
+			p.sendToPeer(to, msgCopy, f.id, w.Bytes, v.record.Encoded)
 			size += len(v.record.Encoded)
 		}
 	}
 }
 
-func (p *Peer) handleCopy(m *routed, r *reader) {
-	age := r.getDuration()
+func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
+	age := r.GetDuration()
 	f := p.feeds.getPublic(m.feed)
-	if r.hasFailed || f == nil || f.holding == nil {
+	if r.HasFailed || f == nil || f.holding == nil {
 		return
 	}
-	if record := p.verifyRecord(f, m.record, m.origin.peer); record != nil && record.HasContent {
+	if received := p.verifyRecord(f, m.record, m.origin.Peer); received != nil && received.HasContent {
 		f.holding.urgentCount = max(f.holding.urgentCount, 1)
-		isLatest := compareRecords(record, f.holding.proof) > 0
-		_, isKnown := f.holding.search(record.Version)
-		p.storeRecord(f, record, m.stamp-min(max(age, 0), maxContractDuration))
+		isLatest := received.Compare(f.holding.proof) > 0
+		_, isKnown := f.holding.search(received.Version)
+		p.storeRecord(f, received, m.stamp-min(max(age, 0), record.MaxContractDuration))
 		if isLatest && f.root != nil {
 			p.replicate(f)
 		} else if !isKnown && f.root != nil {
 			for _, replica := range f.root.replicas {
-				if replica.link != nil && replica.link.peer != m.origin.peer {
-					p.sendCopies(f, address{replica.link.peer, replica.link.peer}, []uint64{record.Version})
+				if replica.link != nil && replica.link.peer != m.origin.Peer {
+					p.sendCopies(f, address{Peer: replica.link.peer, Gateway: replica.link.peer}, []uint64{received.Version})
 				}
 			}
 		}

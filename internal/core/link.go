@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -193,29 +195,29 @@ func (p *Peer) openLink(l *link) {
 // sendHello sends this peer's identity and role, at the start and whenever they change.
 func (p *Peer) sendHello(l *link) {
 	w := newWriter()
-	w.putByte(ProtocolVersion)
-	w.putUint64(uint64(p.id))
-	w.putByte(byte(p.role))
-	w.putUint32(p.options.Device)
+	w.PutByte(ProtocolVersion)
+	w.PutUint64(uint64(p.id))
+	w.PutByte(byte(p.role))
+	w.PutUint32(p.options.Device)
 	l.helloCount++
-	w.putUvarint(uint64(l.helloCount))
-	w.putFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull, p.options.IsMobile, p.isInRushAfterOutage())
+	w.PutUvarint(uint64(l.helloCount))
+	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull, p.options.IsMobile, p.isInRushAfterOutage())
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
-	p.sendReliable(l, message{kind: msgHello, head: w.bytes})
+	p.sendReliable(l, message{kind: msgHello, head: w.Bytes})
 }
 
-func (p *Peer) handleHello(l *link, r *reader) {
-	version, peer, remoteRole, device := r.getByte(), PeerID(r.getUint64()), role(r.getByte()), r.getUint32()
-	count := uint32(r.getUvarint())
+func (p *Peer) handleHello(l *link, r *wire.Reader) {
+	version, peer, remoteRole, device := r.GetByte(), PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
+	count := uint32(r.GetUvarint())
 	var isSpare, isEstablished, isMain, isFull, isMobile, isInRushAfterOutage bool
-	r.getFlags(&isSpare, &isEstablished, &isMain, &isFull, &isMobile, &isInRushAfterOutage)
-	if r.hasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
+	r.GetFlags(&isSpare, &isEstablished, &isMain, &isFull, &isMobile, &isInRushAfterOutage)
+	if r.HasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
 	}
-	if len(r.bytes) > 0 && l.hasHello && l.via != nil && count == 1 && l.remoteHelloCount > 0 && l.state == linkReady {
+	if len(r.Bytes) > 0 && l.hasHello && l.via != nil && count == 1 && l.remoteHelloCount > 0 && l.state == linkReady {
 		// The other side of a relayed link started over and needs this side's hello again.
 		l.remoteHelloCount = 0
 		p.sendHello(l)
@@ -239,8 +241,8 @@ func (p *Peer) handleHello(l *link, r *reader) {
 			}
 		}
 	}
-	if len(r.bytes) > 0 {
-		l.greeting = slices.Clone(r.bytes[:min(len(r.bytes), MaxPacketBytes)])
+	if len(r.Bytes) > 0 {
+		l.greeting = slices.Clone(r.Bytes[:min(len(r.Bytes), MaxPacketBytes)])
 	}
 	p.completeLink(l)
 }
@@ -252,7 +254,7 @@ func (p *Peer) completeLink(l *link) {
 	}
 	l.state, l.setup = linkReady, nil
 	p.links.setupCount--
-	p.mergeEstimates(l, &reader{bytes: l.greeting}, false)
+	p.mergeEstimates(l, &wire.Reader{Bytes: l.greeting}, false)
 	l.greeting = nil
 	p.invalidateTable()
 	if l.role == roleRouter {

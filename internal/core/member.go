@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -35,29 +37,29 @@ type round struct {
 }
 
 func (r *round) encode(stamp Time) []byte {
-	w := writer{bytes: make([]byte, 0, 96)}
-	w.putByte(byte(r.kind))
-	w.putUint32(r.id)
-	w.putUvarint(r.seed.version)
-	w.putUint64(r.seed.hash)
-	w.putUint32(r.seed.attempt)
-	w.putFlags(r.hasVersion, r.isPopular)
-	w.putDuration(r.dueAt - stamp)
-	w.putDuration(r.lead)
-	w.putPeers(r.ranked)
-	w.putPeers(r.replicas)
-	return w.bytes
+	w := wire.Writer{Bytes: make([]byte, 0, 96)}
+	w.PutByte(byte(r.kind))
+	w.PutUint32(r.id)
+	w.PutUvarint(r.seed.version)
+	w.PutUint64(r.seed.hash)
+	w.PutUint32(r.seed.attempt)
+	w.PutFlags(r.hasVersion, r.isPopular)
+	w.PutDuration(r.dueAt - stamp)
+	w.PutDuration(r.lead)
+	w.PutPeers(r.ranked)
+	w.PutPeers(r.replicas)
+	return w.Bytes
 }
 
-func decodeRound(r *reader, stamp Time) round {
-	result := round{kind: roundKind(r.getByte())}
+func decodeRound(r *wire.Reader, stamp Time) round {
+	result := round{kind: roundKind(r.GetByte())}
 	if result.kind == roundDismissed {
 		return result
 	}
-	result.id, result.seed = r.getUint32(), ticketSeed{r.getUvarint(), r.getUint64(), r.getUint32()}
-	r.getFlags(&result.hasVersion, &result.isPopular)
-	result.dueAt, result.lead = stamp+r.getDuration(), min(max(r.getDuration(), 0), time.Second)
-	result.ranked, result.replicas = r.getPeers(maxShortlistSize), r.getPeers(replicaCount)
+	result.id, result.seed = r.GetUint32(), ticketSeed{r.GetUvarint(), r.GetUint64(), r.GetUint32()}
+	r.GetFlags(&result.hasVersion, &result.isPopular)
+	result.dueAt, result.lead = stamp+r.GetDuration(), min(max(r.GetDuration(), 0), time.Second)
+	result.ranked, result.replicas = r.GetPeers(maxShortlistSize), r.GetPeers(replicaCount)
 	return result
 }
 
@@ -96,15 +98,15 @@ func (p *Peer) considerVolunteering(f *feed, level uint8, dueAt Time) {
 }
 
 func (p *Peer) sendClaim(f *feed, kind claimKind) {
-	w := writer{bytes: make([]byte, 0, 112)}
-	w.putByte(byte(kind))
+	w := wire.Writer{Bytes: make([]byte, 0, 112)}
+	w.PutByte(byte(kind))
 	var roundID uint32
 	if f.membership != nil {
 		roundID = f.membership.id
 	}
-	w.putUint32(roundID)
-	w.putDescriptor(f.descriptor)
-	p.sendToRoot(f, msgClaim, w.bytes, nil)
+	w.PutUint32(roundID)
+	putDescriptor(&w, f.descriptor)
+	p.sendToRoot(f, msgClaim, w.Bytes, nil)
 }
 
 func (p *Peer) resign(f *feed) {
@@ -119,10 +121,10 @@ func (p *Peer) resign(f *feed) {
 }
 
 // handleRound ranks the round's tickets and sets this member's timer.
-func (p *Peer) handleRound(m *routed, r *reader) {
+func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	received := decodeRound(r, m.stamp)
 	f := p.feeds.getFor(m)
-	if r.hasFailed || received.kind > roundDismissed {
+	if r.HasFailed || received.kind > roundDismissed {
 		return
 	}
 	if f == nil || !f.isWatched || (p.options.IsReceiveOnly && !p.isBuyingAlone(f)) {
@@ -142,12 +144,12 @@ func (p *Peer) handleRound(m *routed, r *reader) {
 		f.membership = &membership{}
 	}
 	own := f.membership
-	isSameRoot := own.root == m.origin.peer
+	isSameRoot := own.root == m.origin.Peer
 	if (isSameRoot && int32(received.id-own.id) < 0) || (!isSameRoot && m.stamp < own.issuedAt-holdMargin) {
 		return
 	}
 	isRepeat := isSameRoot && received.id == own.id && received.kind == roundHeld && own.mayFetch
-	own.round, own.root, own.issuedAt, own.askCount = received, m.origin.peer, m.stamp, 0
+	own.round, own.root, own.issuedAt, own.askCount = received, m.origin.Peer, m.stamp, 0
 	p.prepareToFetch(f)
 	if own.request != nil || isRepeat {
 		return
@@ -178,7 +180,7 @@ func (p *Peer) prepareToFetch(f *feed) {
 	for _, holder := range holders {
 		l := p.links.getByPeer(holder)
 		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks {
-			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{holder, holder}), offerTerms{reserve: reservePinned})
+			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{Peer: holder, Gateway: holder}), offerTerms{reserve: reservePinned})
 		}
 		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
 			l.pinnedUntil = max(own.dueAt, p.now) + pinInterval

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 func (n *testNetwork) countRequests(duration time.Duration) int {
@@ -109,7 +111,7 @@ func TestPopularFeedIsPolledMoreOften(t *testing.T) {
 	}
 	for index := range 8 {
 		descriptor := newTestDescriptor(fmt.Sprint(index))
-		descriptor.Contract = Contract{Timing: TimingNone, MaxInterval: 12 * time.Second}
+		descriptor.Contract = Contract{Timing: record.TimingNone, MaxInterval: 12 * time.Second}
 		if index == 0 {
 			n.subscribeAll(descriptor)
 		}

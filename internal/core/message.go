@@ -1,7 +1,9 @@
 package core
 
+import "github.com/fetchmesh/fetchmesh/internal/core/wire"
+
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // messageType is the low five bits of a packet's first byte.
 type messageType uint8
@@ -62,12 +64,12 @@ type message struct {
 
 func (m message) size() int { return len(m.head) + len(m.record) }
 
-func newWriter() writer { return writer{bytes: make([]byte, 0, 48)} }
+func newWriter() wire.Writer { return wire.Writer{Bytes: make([]byte, 0, 48)} }
 
 // dispatchMessage handles a complete message from a neighbor. Unknown types are
 // ignored, so that a later release can add some.
 func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
-	r := &reader{bytes: body}
+	r := &wire.Reader{Bytes: body}
 	switch kind {
 	case msgHello:
 		p.handleHello(from, r)
@@ -106,7 +108,7 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 
 // deliverRouted handles a routed message at its destination.
 func (p *Peer) deliverRouted(m *routed) {
-	r := &reader{bytes: m.payload}
+	r := &wire.Reader{Bytes: m.payload}
 	switch m.kind {
 	case msgFind:
 		p.answerFind(m, true)

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
@@ -154,7 +156,7 @@ func (tab *testTab) callAfter(delay time.Duration, handle func(now Time)) {
 func newTestDescriptor(name string) *Descriptor {
 	return &Descriptor{
 		Source: "prices", Name: name, PublicKey: testProviderKey.Public().(ed25519.PublicKey),
-		Contract: Contract{Timing: TimingDeclared, Period: 2 * time.Second},
+		Contract: Contract{Timing: record.TimingDeclared, Period: 2 * time.Second},
 	}
 }
 
@@ -171,7 +173,7 @@ func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publi
 		Version: version, Content: fmt.Appendf(nil, "%s %0*d", descriptor.Name, n.contentBytes, version),
 		PublishedAt: testEpoch + publishedAt.Milliseconds(), AsOf: testEpoch + n.now.Milliseconds(),
 	}
-	statement := AppendStatement(nil, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
+	statement := record.AppendStatement(nil, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
 	result.Signature = ed25519.Sign(testProviderKey, statement)
 	return result
 }
@@ -299,7 +301,7 @@ func (tab *testTab) Fetch(request FetchRequest) {
 
 // Display checks the integrity promise in every test.
 func (tab *testTab) Display(value Value) {
-	if previous := tab.values[value.Feed].Record; compareRecords(value.Record, previous) < 0 {
+	if previous := tab.values[value.Feed].Record; value.Record.Compare(previous) < 0 {
 		tab.network.t.Errorf("tab %d displayed version %d after %d", tab.index, value.Record.Version, previous.Version)
 	}
 	if sha256.Sum256(value.Record.Content) != value.Record.Hash {

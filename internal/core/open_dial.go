@@ -3,6 +3,8 @@ package core
 import (
 	"math/bits"
 	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // An open dial names a region of the id space and not a peer. Its offer travels
@@ -31,7 +33,7 @@ func (p *Peer) countPopulousBits() int {
 // dialRegion offers a link to any router that shares prefixBits with key.
 func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
 	m := p.newRouted(msgOffer, 0, nil)
-	m.key, m.origin = key, address{p.id, p.id}
+	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
 	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits, role: p.role}).setup.firstHop = firstHop
 }
 
@@ -47,14 +49,14 @@ func (p *Peer) acceptsNewLink(peer PeerID, peerRole role, hopCount uint8) bool {
 
 // routeOpenDial answers an open dial or passes it on.
 func (p *Peer) routeOpenDial(m *routed) {
-	r := &reader{bytes: m.payload}
+	r := &wire.Reader{Bytes: m.payload}
 	terms := decodeOfferTerms(r)
-	if r.hasFailed || len(m.path) == 0 {
+	if r.HasFailed || len(m.path) == 0 {
 		return
 	}
 	isInside := p.role == roleRouter && isInRegion(p.id, m.key, terms.prefixBits)
-	if isInside && p.acceptsNewLink(m.origin.peer, terms.role, m.hopCount) {
-		p.handleOffer(m, &reader{bytes: m.payload})
+	if isInside && p.acceptsNewLink(m.origin.Peer, terms.role, m.hopCount) {
+		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
 		return
 	}
 	var candidates []*link
@@ -68,8 +70,8 @@ func (p *Peer) routeOpenDial(m *routed) {
 		p.sendRoutedOver(candidates[p.drawIndex(len(candidates))], m)
 	case next != nil && !slices.Contains(m.path, next.peer):
 		p.sendRoutedOver(next, m)
-	case isInside && p.links.getByPeer(m.origin.peer) == nil:
-		p.handleOffer(m, &reader{bytes: m.payload})
+	case isInside && p.links.getByPeer(m.origin.Peer) == nil:
+		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
 	default:
 		p.forwardRouted(p.newAnswer(m, terms))
 	}

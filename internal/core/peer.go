@@ -6,13 +6,14 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
 	// clockBase is added to the driver's clock, so that zero means "unset" and
 	// times before the peer's start are positive.
 	clockBase = 10000 * time.Hour
-	never     = Time(1) << 62
 
 	tickInterval = time.Second
 	// pauseThreshold is the gap between calls that shows that the peer was paused.
@@ -69,7 +70,7 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 		return nil, err
 	}
 	if options.VerifyRecord == nil {
-		options.VerifyRecord = VerifyRecord
+		options.VerifyRecord = record.Verify
 	}
 	now += clockBase
 	p := &Peer{host: host, options: options, now: now, startedAt: now, tickAt: now, deadline: now}

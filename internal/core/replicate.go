@@ -1,6 +1,11 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 const maxReplicaCandidates = 16
 
@@ -46,21 +51,21 @@ func (p *Peer) selectReplicas(f *feed) bool {
 }
 
 // encodeState writes what another holder needs to take over as the root.
-func (p *Peer) encodeState(w *writer, f *feed) {
+func (p *Peer) encodeState(w *wire.Writer, f *feed) {
 	h := f.holding
-	w.putDescriptor(f.descriptor)
+	putDescriptor(w, f.descriptor)
 	h.schedule.encode(w, p.now)
-	w.putDuration(max(p.now-h.sampledAt, 0) % maxContractDuration)
-	w.putByte(h.callLevel)
-	w.putUint32(h.observationIDs[0])
+	w.PutDuration(max(p.now-h.sampledAt, 0) % record.MaxContractDuration)
+	w.PutByte(h.callLevel)
+	w.PutUint32(h.observationIDs[0])
 	members := h.members
 	if f.root != nil {
 		members = f.root.members
 	}
-	w.putByte(byte(len(members)))
+	w.PutByte(byte(len(members)))
 	for _, m := range members {
-		w.putUint64(uint64(m.peer))
-		w.putUint64(uint64(m.gateway))
+		w.PutUint64(uint64(m.Peer))
+		w.PutUint64(uint64(m.Gateway))
 	}
 }
 
@@ -74,9 +79,9 @@ func (p *Peer) replicate(f *feed) {
 		p.notifyPublisher(f)
 		return
 	}
-	w := writer{bytes: make([]byte, 0, 256)}
-	w.putUint64(uint64(f.id))
-	w.putUint32(toStamp(p.now))
+	w := wire.Writer{Bytes: make([]byte, 0, 256)}
+	w.PutUint64(uint64(f.id))
+	w.PutUint32(toStamp(p.now))
 	p.encodeState(&w, f)
 	latest := h.getLatest()
 	for index := range f.root.replicas {
@@ -84,12 +89,12 @@ func (p *Peer) replicate(f *feed) {
 		if r.link == nil {
 			continue
 		}
-		encoded := h.proof.announcement
+		encoded := h.proof.Announcement
 		if r.sent != latest {
 			encoded, r.sent = encodeWithContent(h.proof, latest), latest
 		}
 		if encoded = p.rewriteRecord(f.id, encoded); encoded != nil {
-			p.send(r.link, message{kind: msgStore, head: w.bytes, record: encoded})
+			p.send(r.link, message{kind: msgStore, head: w.Bytes, record: encoded})
 		}
 	}
 }
@@ -104,13 +109,13 @@ func (p *Peer) handOver(f *feed) {
 }
 
 func (p *Peer) encodeHandover(f *feed) (payload, record []byte) {
-	w := writer{bytes: make([]byte, 0, 256)}
+	w := wire.Writer{Bytes: make([]byte, 0, 256)}
 	p.encodeState(&w, f)
-	return w.bytes, encodeWithContent(f.holding.proof, f.holding.getLatest())
+	return w.Bytes, encodeWithContent(f.holding.proof, f.holding.getLatest())
 }
 
-func (p *Peer) handleStore(l *link, r *reader) {
-	id, stamp := FeedID(r.getUint64()), min(p.fromStamp(r.getUint32(), l.clockOffset), p.now)
+func (p *Peer) handleStore(l *link, r *wire.Reader) {
+	id, stamp := FeedID(r.GetUint64()), min(p.fromStamp(r.GetUint32(), l.clockOffset), p.now)
 	if p.role == roleRouter {
 		p.adoptState(id, r, stamp, nil, l)
 	}
@@ -118,20 +123,20 @@ func (p *Peer) handleStore(l *link, r *reader) {
 
 // adoptState stores a version and the state that came with it, from the root
 // over the link source, or from a former root. The record is encoded, or else follows the state.
-func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, source *link) {
-	descriptor := r.getBytes()
+func (p *Peer) adoptState(id FeedID, r *wire.Reader, stamp Time, encoded []byte, source *link) {
+	descriptor := r.GetBytes()
 	var s schedule
 	s.decode(r, stamp)
-	sampledAt, callLevel, observationID := stamp-r.getDuration(), r.getByte(), r.getUint32()
-	members := make([]member, min(int(r.getByte()), maxShortlistSize))
+	sampledAt, callLevel, observationID := stamp-r.GetDuration(), r.GetByte(), r.GetUint32()
+	members := make([]member, min(int(r.GetByte()), maxShortlistSize))
 	for index := range members {
-		members[index] = member{address: address{PeerID(r.getUint64()), PeerID(r.getUint64())}, isRanked: true}
+		members[index] = member{address: address{Peer: PeerID(r.GetUint64()), Gateway: PeerID(r.GetUint64())}, isRanked: true}
 	}
 	var sender PeerID
 	if source != nil {
-		encoded, sender = r.bytes, source.peer
+		encoded, sender = r.Bytes, source.peer
 	}
-	if r.hasFailed {
+	if r.HasFailed {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
@@ -144,11 +149,11 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 	}
 	isFirst := source != nil && (f.holding == nil || f.holding.source != source)
 	h := p.openHolding(f)
-	isAhead := compareRecords(record, h.proof) > 0
+	isAhead := record.Compare(h.proof) > 0
 	if record.HasContent {
 		p.storeRecord(f, record, p.now)
 	}
-	if compareRecords(record, h.getLatest()) == 0 {
+	if record.Compare(h.getLatest()) == 0 {
 		// A root keeps its own schedule, unless it missed a failed request while it was paused or cut off.
 		hasLaterBackoff := s.failure != StatusLive && s.dueAt > max(h.schedule.dueAt, p.now)+confirmationSpacing
 		isCurrent := s.checkedAt >= h.schedule.checkedAt-confirmationSpacing
@@ -166,10 +171,10 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 		}
 		h.schedule.requestCount = max(h.schedule.requestCount, s.requestCount)
 		if source != nil && record.HasContent {
-			w := writer{}
-			w.putUint64(uint64(id))
-			w.putUvarint(record.Version)
-			p.send(source, message{kind: msgStoreAck, head: w.bytes})
+			w := wire.Writer{}
+			w.PutUint64(uint64(id))
+			w.PutUvarint(record.Version)
+			p.send(source, message{kind: msgStoreAck, head: w.Bytes})
 		}
 	}
 	h.members = members
@@ -187,9 +192,9 @@ func (p *Peer) adoptState(id FeedID, r *reader, stamp Time, encoded []byte, sour
 	p.scheduleFeed(f)
 }
 
-func (p *Peer) handleStoreAck(l *link, r *reader) {
-	f, version := p.feeds.getPublic(FeedID(r.getUint64())), r.getUvarint()
-	if r.hasFailed || f == nil || f.root == nil || f.holding == nil {
+func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
+	f, version := p.feeds.getPublic(FeedID(r.GetUint64())), r.GetUvarint()
+	if r.HasFailed || f == nil || f.root == nil || f.holding == nil {
 		return
 	}
 	if index, isFound := f.holding.search(version); isFound {
@@ -218,10 +223,10 @@ func (p *Peer) noteAcknowledgement(f *feed, index int, peer PeerID) {
 
 // notifyPublisher tells the fetcher of the latest version that every available holder has it.
 func (p *Peer) notifyPublisher(f *feed) {
-	if publisher := f.root.publisher; publisher.peer != 0 {
+	if publisher := f.root.publisher; publisher.Peer != 0 {
 		f.root.publisher = address{}
-		w := writer{}
-		w.putUvarint(f.holding.proof.Version)
-		p.sendToPeer(publisher, msgStored, f.id, w.bytes, nil)
+		w := wire.Writer{}
+		w.PutUvarint(f.holding.proof.Version)
+		p.sendToPeer(publisher, msgStored, f.id, w.Bytes, nil)
 	}
 }

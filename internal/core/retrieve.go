@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // GetTimeout is the time after which a Get completes without a record.
@@ -64,10 +66,10 @@ func (p *Peer) retryGets() {
 			return true
 		}
 		if p.now >= get.retryAt && (f == nil || !f.isPrivate) && p.join.joinedAt != 0 {
-			w := writer{}
-			w.putUvarint(get.version)
-			w.putByte(get.attemptCount)
-			m := p.newRouted(msgGet, get.feed, w.bytes)
+			w := wire.Writer{}
+			w.PutUvarint(get.version)
+			w.PutByte(get.attemptCount)
+			m := p.newRouted(msgGet, get.feed, w.Bytes)
 			if m.isScattered = get.attemptCount > 0; m.isScattered && p.role != roleRouter {
 				m.origin = p.getAddress(p.random.Uint64())
 			}
@@ -97,9 +99,9 @@ func (f *feed) findVersion(version uint64) *Record {
 }
 
 func (p *Peer) answerGet(m *routed) bool {
-	r := reader{bytes: m.payload}
-	record := p.feeds.getPublic(m.feed).findVersion(r.getUvarint())
-	if r.hasFailed || record == nil {
+	r := wire.Reader{Bytes: m.payload}
+	record := p.feeds.getPublic(m.feed).findVersion(r.GetUvarint())
+	if r.HasFailed || record == nil {
 		return false
 	}
 	reply := p.newReply(m, msgGot, nil)
@@ -116,8 +118,8 @@ func (p *Peer) answerFirstGet(m *routed) bool {
 	return p.answerGet(m) && !m.isScattered
 }
 
-func (p *Peer) handleGet(m *routed, r *reader) {
-	isAnswered, version, attemptCount := p.answerGet(m), r.getUvarint(), r.getByte()
+func (p *Peer) handleGet(m *routed, r *wire.Reader) {
+	isAnswered, version, attemptCount := p.answerGet(m), r.GetUvarint(), r.GetByte()
 	f := p.feeds.getPublic(m.feed)
 	if m.mode != routeToKey || (isAnswered && !m.isScattered) {
 		return
@@ -129,7 +131,7 @@ func (p *Peer) handleGet(m *routed, r *reader) {
 		neighborCount = nearCount
 	}
 	for _, r := range p.listClosest(uint64(m.feed), neighborCount) {
-		holders = append(holders, address{r.peer, r.peer})
+		holders = append(holders, address{Peer: r.peer, Gateway: r.peer})
 	}
 	if f != nil && f.root != nil && len(f.root.holders) > 0 {
 		known := f.root.holders
@@ -168,7 +170,7 @@ func (p *Peer) listSwept(attemptCount uint8) (neighbors []address) {
 	links := p.links.all
 	for index := 0; attemptCount >= sweepAttempt && index < min(sweepCount, len(links)); index++ {
 		if l := links[(int(attemptCount)*sweepCount+index)%len(links)]; l.isUsable() {
-			neighbors = append(neighbors, address{l.peer, l.peer})
+			neighbors = append(neighbors, address{Peer: l.peer, Gateway: l.peer})
 		}
 	}
 	return neighbors
@@ -181,7 +183,7 @@ func (p *Peer) forwardGet(m *routed, holders []address) {
 	}
 }
 
-func (p *Peer) handleGot(m *routed, _ *reader) {
+func (p *Peer) handleGot(m *routed, _ *wire.Reader) {
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		if get.feed != m.feed {
 			return false

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
@@ -74,10 +76,10 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
 	requester := n.findTab(replica.table.routers[len(replica.table.routers)-1].peer).peer
-	w := writer{}
-	w.putUvarint(n.getVersion(descriptor) - 3)
-	w.putByte(1)
-	m := requester.newRouted(msgGet, id, w.bytes)
+	w := wire.Writer{}
+	w.PutUvarint(n.getVersion(descriptor) - 3)
+	w.PutByte(1)
+	m := requester.newRouted(msgGet, id, w.Bytes)
 	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.id
 	closest[1].call(func(now Time) {
 		replica.beginCall(now)

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -59,7 +61,7 @@ func (p *Peer) inheritRecord(f *feed) {
 	if f.proof == nil {
 		return
 	}
-	if f.holding == nil || compareRecords(f.record, f.holding.proof) > 0 {
+	if f.holding == nil || f.record.Compare(f.holding.proof) > 0 {
 		p.openHolding(f)
 		p.storeRecord(f, f.record, p.now)
 	}
@@ -114,9 +116,9 @@ func (f *feed) getHeldVersion() uint64 {
 
 // updateProbingRoot sends this holder's state to a root that is behind, and returns the held version.
 func (p *Peer) updateProbingRoot(probe *routed) uint64 {
-	f, r := p.feeds.getPublic(probe.feed), reader{bytes: probe.payload[2:]}
+	f, r := p.feeds.getPublic(probe.feed), wire.Reader{Bytes: probe.payload[2:]}
 	version := f.getHeldVersion()
-	if version > r.getUvarint() && uint64(probe.origin.peer)^probe.key < uint64(p.id)^probe.key {
+	if version > r.GetUvarint() && uint64(probe.origin.Peer)^probe.key < uint64(p.id)^probe.key {
 		reply := p.newReply(probe, msgHandover, nil)
 		reply.payload, reply.record = p.encodeHandover(f)
 		p.forwardRouted(reply)
@@ -217,12 +219,12 @@ func (p *Peer) computeCallLevel(f *feed) uint8 {
 
 // spreadCall sends a call for volunteers down the tree, separately from any update.
 func (p *Peer) spreadCall(f *feed, level uint8, failure Status) {
-	w := writer{}
-	w.putUint64(uint64(f.id))
-	w.putRaw([]byte{level, byte(failure)})
+	w := wire.Writer{}
+	w.PutUint64(uint64(f.id))
+	w.PutRaw([]byte{level, byte(failure)})
 	for _, c := range f.children {
 		if c.weight > 0 && c.link.isUsable() {
-			p.send(c.link, message{kind: msgCall, head: w.bytes})
+			p.send(c.link, message{kind: msgCall, head: w.Bytes})
 		}
 	}
 	if f.record == nil && f.notice.failure != failure {
@@ -234,9 +236,9 @@ func (p *Peer) spreadCall(f *feed, level uint8, failure Status) {
 	}
 }
 
-func (p *Peer) handleCall(l *link, r *reader) {
-	f, level, failure := p.feeds.getPublic(FeedID(r.getUint64())), r.getByte(), r.getFailure()
-	if !r.hasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+func (p *Peer) handleCall(l *link, r *wire.Reader) {
+	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), r.GetByte(), getFailure(r)
+	if !r.HasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
 		p.spreadCall(f, level, failure)
 		p.scheduleFeed(f)
 	}

@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 const maxHops = 24
 
@@ -14,9 +18,6 @@ const (
 	// routeAlongPath follows the path, whose last element is the target.
 	routeAlongPath
 )
-
-// address reaches a peer: a router is its own gateway, and a leaf names one of its routers.
-type address struct{ peer, gateway PeerID }
 
 // routed is a message that travels over several links, acknowledged on each.
 type routed struct {
@@ -47,50 +48,50 @@ func (m *routed) isSearch() bool {
 }
 
 func (m *routed) encode() message {
-	w := writer{bytes: make([]byte, 0, 56+8*len(m.path)+len(m.payload))}
-	hasGateway, hasKey := m.origin.gateway != m.origin.peer, m.key != uint64(m.feed)
-	w.putByte(byte(m.mode))
-	w.putFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0, m.excluded != 0)
-	w.putByte(m.hopCount)
-	w.putUint32(toStamp(m.stamp))
-	w.putUint64(uint64(m.origin.peer))
+	w := wire.Writer{Bytes: make([]byte, 0, 56+8*len(m.path)+len(m.payload))}
+	hasGateway, hasKey := m.origin.Gateway != m.origin.Peer, m.key != uint64(m.feed)
+	w.PutByte(byte(m.mode))
+	w.PutFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0, m.excluded != 0)
+	w.PutByte(m.hopCount)
+	w.PutUint32(toStamp(m.stamp))
+	w.PutUint64(uint64(m.origin.Peer))
 	for _, field := range [...]struct {
 		isPresent bool
 		value     uint64
-	}{{hasGateway, uint64(m.origin.gateway)}, {m.feed != 0, uint64(m.feed)}, {hasKey, m.key}, {m.target != 0, uint64(m.target)}, {m.excluded != 0, uint64(m.excluded)}} {
+	}{{hasGateway, uint64(m.origin.Gateway)}, {m.feed != 0, uint64(m.feed)}, {hasKey, m.key}, {m.target != 0, uint64(m.target)}, {m.excluded != 0, uint64(m.excluded)}} {
 		if field.isPresent {
-			w.putUint64(field.value)
+			w.PutUint64(field.value)
 		}
 	}
-	w.putPeers(m.path)
-	w.putBytes(m.payload)
-	return message{kind: m.kind, head: w.bytes, record: m.record}
+	w.PutPeers(m.path)
+	w.PutBytes(m.payload)
+	return message{kind: m.kind, head: w.Bytes, record: m.record}
 }
 
 // decodeRouted returns a message that owns its memory, or nil if r is malformed.
-func (p *Peer) decodeRouted(kind messageType, r *reader, clockOffset uint32) *routed {
-	r.bytes = slices.Clone(r.bytes)
-	m := &routed{kind: kind, mode: routeMode(r.getByte())}
+func (p *Peer) decodeRouted(kind messageType, r *wire.Reader, clockOffset uint32) *routed {
+	r.Bytes = slices.Clone(r.Bytes)
+	m := &routed{kind: kind, mode: routeMode(r.GetByte())}
 	var hasGateway, hasKey, hasTarget, hasFeed, hasExcluded bool
-	r.getFlags(&m.isScattered, &hasGateway, &hasKey, &hasTarget, &hasFeed, &hasExcluded)
-	m.hopCount = r.getByte()
-	m.stamp = min(p.fromStamp(r.getUint32(), clockOffset), p.now)
-	m.origin.peer = PeerID(r.getUint64())
+	r.GetFlags(&m.isScattered, &hasGateway, &hasKey, &hasTarget, &hasFeed, &hasExcluded)
+	m.hopCount = r.GetByte()
+	m.stamp = min(p.fromStamp(r.GetUint32(), clockOffset), p.now)
+	m.origin.Peer = PeerID(r.GetUint64())
 	getOptional := func(isPresent bool, fallback uint64) uint64 {
 		if isPresent {
-			return r.getUint64()
+			return r.GetUint64()
 		}
 		return fallback
 	}
-	m.origin.gateway = PeerID(getOptional(hasGateway, uint64(m.origin.peer)))
+	m.origin.Gateway = PeerID(getOptional(hasGateway, uint64(m.origin.Peer)))
 	m.feed = FeedID(getOptional(hasFeed, 0))
 	m.key = getOptional(hasKey, uint64(m.feed))
 	m.target = PeerID(getOptional(hasTarget, 0))
 	m.excluded = PeerID(getOptional(hasExcluded, 0))
-	m.path = r.getPeers(maxHops + 4)
-	m.payload = r.getBytes()
-	m.record = r.bytes
-	if r.hasFailed || m.mode > routeAlongPath || m.origin.peer == 0 || (m.mode == routeAlongPath && len(m.path) == 0) {
+	m.path = r.GetPeers(maxHops + 4)
+	m.payload = r.GetBytes()
+	m.record = r.Bytes
+	if r.HasFailed || m.mode > routeAlongPath || m.origin.Peer == 0 || (m.mode == routeAlongPath && len(m.path) == 0) {
 		return nil
 	}
 	return m
@@ -100,10 +101,10 @@ func (p *Peer) decodeRouted(kind messageType, r *reader, clockOffset uint32) *ro
 func (p *Peer) getAddress(key uint64) address {
 	if p.role != roleRouter {
 		if gateway := p.selectNextHop(key, 0); gateway != nil {
-			return address{p.id, gateway.peer}
+			return address{Peer: p.id, Gateway: gateway.peer}
 		}
 	}
-	return address{p.id, p.id}
+	return address{Peer: p.id, Gateway: p.id}
 }
 
 func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {
@@ -131,7 +132,7 @@ func (p *Peer) sendToPeer(to address, kind messageType, feed FeedID, payload, re
 }
 
 func (m *routed) addressTo(to address) *routed {
-	m.mode, m.target, m.key = routeToPeer, to.peer, uint64(to.gateway)
+	m.mode, m.target, m.key = routeToPeer, to.Peer, uint64(to.Gateway)
 	return m
 }
 
@@ -168,7 +169,7 @@ func (p *Peer) forwardRouted(m *routed) {
 	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == msgOffer || m.kind == msgAnswer) {
 		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer, which only its neighbor can reach.
 		last := len(m.path) - 1
-		m.addressTo(address{m.path[last], m.path[last]})
+		m.addressTo(address{Peer: m.path[last], Gateway: m.path[last]})
 		if m.kind == msgAnswer && m.path[last-1] != p.id {
 			m.key = uint64(m.path[last-1])
 		}
@@ -204,7 +205,7 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 	}
 	excluded := m.excluded
 	if m.isSearch() {
-		excluded = m.origin.peer
+		excluded = m.origin.Peer
 	}
 	if m.isScattered {
 		next = p.selectRandomCloser(m.key, excluded)
@@ -256,7 +257,7 @@ func (p *Peer) rerouteUnacknowledged(l *link) {
 			continue
 		}
 		consider := func(kind messageType, body []byte) {
-			if m := p.decodeRouted(kind, &reader{bytes: body}, 0); kind >= msgFind && m != nil {
+			if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, 0); kind >= msgFind && m != nil {
 				if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
 					packet.isRerouted = true
 					messages = append(messages, m)

@@ -3,6 +3,9 @@ package core
 import (
 	"cmp"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -76,31 +79,31 @@ func (s *schedule) listDurations() [8]*time.Duration {
 	return [...]*time.Duration{&s.minDelay, &s.maxDelay, &s.lastInterval, &s.learnedPeriod, &s.pollGap, &s.chargedGap, &s.lead, &s.guard}
 }
 
-func (s *schedule) encode(w *writer, stamp Time) {
+func (s *schedule) encode(w *wire.Writer, stamp Time) {
 	for _, t := range s.listTimes() {
-		w.putDuration(*t - stamp)
+		w.PutDuration(*t - stamp)
 	}
 	for _, duration := range s.listDurations() {
-		w.putDuration(*duration)
+		w.PutDuration(*duration)
 	}
-	w.putRaw([]byte{s.requestCount, s.lagCount, s.steadyCount, s.failureCount, byte(s.failure)})
-	w.putFlags(s.isPolling, s.checkedAt != 0)
-	w.putUint32(s.serial)
+	w.PutRaw([]byte{s.requestCount, s.lagCount, s.steadyCount, s.failureCount, byte(s.failure)})
+	w.PutFlags(s.isPolling, s.checkedAt != 0)
+	w.PutUint32(s.serial)
 }
 
-func (s *schedule) decode(r *reader, stamp Time) {
+func (s *schedule) decode(r *wire.Reader, stamp Time) {
 	for _, t := range s.listTimes() {
-		*t = stamp + r.getDuration()
+		*t = stamp + r.GetDuration()
 	}
 	for _, duration := range s.listDurations() {
-		*duration = max(r.getDuration(), 0)
+		*duration = max(r.GetDuration(), 0)
 	}
-	s.requestCount, s.lagCount, s.steadyCount, s.failureCount, s.failure = r.getByte(), r.getByte(), r.getByte(), r.getByte(), r.getFailure()
+	s.requestCount, s.lagCount, s.steadyCount, s.failureCount, s.failure = r.GetByte(), r.GetByte(), r.GetByte(), r.GetByte(), getFailure(r)
 	var isChecked bool
-	if r.getFlags(&s.isPolling, &isChecked); !isChecked {
+	if r.GetFlags(&s.isPolling, &isChecked); !isChecked {
 		s.checkedAt = 0
 	}
-	s.serial = r.getUint32()
+	s.serial = r.GetUint32()
 }
 
 // observeFailure backs the whole feed off. jitter is a fraction in [0, 1) that all holders share.
@@ -132,23 +135,23 @@ func (s *schedule) observeLag(o *observation) {
 
 // observeVersion narrows down when record, which follows previous, was published.
 // clock is nil where the provider reports no time.
-func (s *schedule) observeVersion(contract *Contract, previous, record *Record, o *observation, clock *providerClock) {
+func (s *schedule) observeVersion(contract *Contract, previous, current *Record, o *observation, clock *providerClock) {
 	hasPrevious := previous != nil && s.checkedAt != 0
-	if hasPrevious && (record.Version == previous.Version || (contract.IsUnversioned && record.Hash == previous.Hash)) {
+	if hasPrevious && (current.Version == previous.Version || (contract.IsUnversioned && current.Hash == previous.Hash)) {
 		// A reorg, or one content numbered by two fetchers, says nothing about when the next version is due.
 		return
 	}
 	var interval time.Duration
-	if hasPrevious && previous.PublishedAt != 0 && record.PublishedAt > previous.PublishedAt {
-		interval = time.Duration(record.PublishedAt-previous.PublishedAt) * time.Millisecond
+	if hasPrevious && previous.PublishedAt != 0 && current.PublishedAt > previous.PublishedAt {
+		interval = time.Duration(current.PublishedAt-previous.PublishedAt) * time.Millisecond
 	}
 	after, before := s.checkedAt, o.servedAt
 	if !hasPrevious {
-		after = o.sentAt - cmp.Or(contract.Period+contract.Jitter, contract.MaxInterval, maxContractDuration)
+		after = o.sentAt - cmp.Or(contract.Period+contract.Jitter, contract.MaxInterval, record.MaxContractDuration)
 	}
 	switch {
-	case clock != nil && record.PublishedAt != 0:
-		after = min(clock.toLocal(record.PublishedAt), o.servedAt)
+	case clock != nil && current.PublishedAt != 0:
+		after = min(clock.toLocal(current.PublishedAt), o.servedAt)
 		before = after
 	case interval != 0:
 		// The bounds carry over, widened by the drift of two clocks.
@@ -157,7 +160,7 @@ func (s *schedule) observeVersion(contract *Contract, previous, record *Record, 
 		if carriedAfter <= carriedBefore+contract.Jitter+periodTolerance {
 			after, before = carriedAfter, carriedBefore
 		}
-	case hasPrevious && contract.Timing == TimingDeclared:
+	case hasPrevious && contract.Timing == record.TimingDeclared:
 		after = max(after, min(s.publishedAfter+contract.Period-contract.Jitter, before))
 	}
 	if s.requestCount == 1 {
@@ -172,7 +175,7 @@ func (s *schedule) observeVersion(contract *Contract, previous, record *Record, 
 // observeInterval learns the period, and where in its jitter the version was published.
 func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
 	minDelay, maxDelay := time.Duration(0), contract.Jitter
-	if contract.Timing == TimingDeclared && interval != 0 {
+	if contract.Timing == record.TimingDeclared && interval != 0 {
 		shift := interval - interval.Round(contract.Period)
 		if low, high := max(0, s.minDelay+shift-time.Millisecond), min(contract.Jitter, s.maxDelay+shift+time.Millisecond); low <= high {
 			minDelay, maxDelay = low, high
@@ -180,7 +183,7 @@ func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
 	}
 	s.minDelay, s.maxDelay = minDelay, maxDelay
 	switch {
-	case contract.Timing != TimingNone || interval == 0:
+	case contract.Timing != record.TimingNone || interval == 0:
 		s.learnedPeriod = 0
 	case s.learnedPeriod != 0 && (interval-interval.Round(s.learnedPeriod)).Abs() <= periodTolerance:
 		if interval < s.learnedPeriod*3/2 {
@@ -198,26 +201,26 @@ func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
 }
 
 // plan sets leaseAt and dueAt after a response with record, the current version.
-func (s *schedule) plan(contract *Contract, record *Record, o *observation) {
+func (s *schedule) plan(contract *Contract, current *Record, o *observation) {
 	s.failure, s.failureCount, s.chargedGap, s.isPolling = StatusLive, 0, 0, o.isHeartbeat
 	// The next version is published between earliest and latest.
 	earliest := s.publishedAfter + contract.MinInterval - contract.Jitter
 	latest := s.publishedBefore + cmp.Or(contract.MaxInterval, 3*defaultPollGap) + contract.Jitter
 	isTimed := true
 	switch {
-	case contract.Timing == TimingSampled:
+	case contract.Timing == record.TimingSampled:
 		s.leaseAt = s.checkedAt + contract.Period
 		s.dueAt = max(s.leaseAt, o.servedAt+contract.Period/2)
 		return
-	case contract.Timing == TimingDeclared:
+	case contract.Timing == record.TimingDeclared:
 		earliest = s.publishedAfter - s.maxDelay + contract.Period
 		latest = s.publishedBefore - s.minDelay + contract.Period + contract.Jitter
-	case contract.Timing == TimingHint && record.NextAt != 0 && cmp.Or(record.PublishedAt, record.AsOf) != 0:
-		after, before, reference := s.publishedAfter, s.publishedBefore, record.PublishedAt
+	case contract.Timing == record.TimingHint && current.NextAt != 0 && cmp.Or(current.PublishedAt, current.AsOf) != 0:
+		after, before, reference := s.publishedAfter, s.publishedBefore, current.PublishedAt
 		if reference == 0 {
-			after, before, reference = s.checkedAt, s.checkedAt, record.AsOf
+			after, before, reference = s.checkedAt, s.checkedAt, current.AsOf
 		}
-		wait := time.Duration(record.NextAt-reference) * time.Millisecond
+		wait := time.Duration(current.NextAt-reference) * time.Millisecond
 		earliest, latest = after+wait, before+wait+contract.Jitter
 	default:
 		isTimed = false
@@ -226,9 +229,9 @@ func (s *schedule) plan(contract *Contract, record *Record, o *observation) {
 	switch {
 	case o.isHeartbeat:
 		s.dueAt = o.servedAt + heartbeatInterval
-	case contract.Timing == TimingLongPoll && s.requestCount <= 3:
+	case contract.Timing == record.TimingLongPoll && s.requestCount <= 3:
 		s.dueAt = max(o.servedAt, s.leaseAt-time.Second)
-	case isTimed && contract.Timing == TimingHint && s.requestCount >= 3:
+	case isTimed && contract.Timing == record.TimingHint && s.requestCount >= 3:
 		// Hints that move while the version stays are no longer followed.
 		s.dueAt = o.servedAt + getOverdueDelay(s.requestCount)
 	case o.servedAt >= latest || s.requestCount >= 5:
@@ -283,11 +286,11 @@ func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) 
 		s.dueAt = min(o.servedAt+delay, max(latest+dueMargin, o.servedAt+getOverdueDelay(2)))
 		return
 	}
-	if contract.Timing == TimingNone && s.requestCount < 4 && o.servedAt > latest+time.Second {
+	if contract.Timing == record.TimingNone && s.requestCount < 4 && o.servedAt > latest+time.Second {
 		delay = max(delay, defaultPollGap)
 	}
 	s.dueAt = o.servedAt + delay
-	if contract.Timing == TimingDeclared && s.requestCount > 2 {
+	if contract.Timing == record.TimingDeclared && s.requestCount > 2 {
 		// A skipped slot is followed by a version at the usual phase.
 		s.dueAt = latest + dueMargin + max(contract.Period, (s.dueAt-latest).Round(contract.Period))
 		if s.dueAt < o.servedAt+delay*9/10 {

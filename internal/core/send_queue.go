@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // All reliable packets share one window of unacknowledged bytes, which follows
@@ -121,11 +123,11 @@ func (p *Peer) sendBundle(queue *[]queuedMessage) bool {
 	if p.now-first.queuedAt > congestionDelay && first.link.queueDelay <= maxLinkQueueDelay {
 		p.transport.congestedAt = p.now
 	}
-	var bundle writer
+	var bundle wire.Writer
 	keptCount := index
 	for _, q := range (*queue)[index+1:] {
-		if q.link == first.link && len(bundle.bytes)+first.size()+q.size()+2*partHeaderBytes <= maxBodyBytes {
-			bundle.putPart(q.message)
+		if q.link == first.link && len(bundle.Bytes)+first.size()+q.size()+2*partHeaderBytes <= maxBodyBytes {
+			putPart(&bundle, q.message)
 		} else {
 			(*queue)[keptCount] = q
 			keptCount++
@@ -138,26 +140,26 @@ func (p *Peer) sendBundle(queue *[]queuedMessage) bool {
 	if first.link.state == linkClosed || p.now-first.queuedAt > queueTimeout {
 		return true
 	}
-	if len(bundle.bytes) > 0 {
-		var head writer
-		head.putPart(first.message)
-		first.message = message{kind: msgBundle, head: head.bytes, record: bundle.bytes}
+	if len(bundle.Bytes) > 0 {
+		var head wire.Writer
+		putPart(&head, first.message)
+		first.message = message{kind: msgBundle, head: head.Bytes, record: bundle.Bytes}
 	}
 	p.sendReliable(first.link, first.message)
 	return true
 }
 
-func (w *writer) putPart(m message) {
-	w.putByte(byte(m.kind))
-	w.putUvarint(uint64(m.size()))
-	w.putRaw(m.head)
-	w.putRaw(m.record)
+func putPart(w *wire.Writer, m message) {
+	w.PutByte(byte(m.kind))
+	w.PutUvarint(uint64(m.size()))
+	w.PutRaw(m.head)
+	w.PutRaw(m.record)
 }
 
 // forEachPart calls visit for each message in a bundle.
 func forEachPart(body []byte, visit func(kind messageType, part []byte)) {
-	for r := (reader{bytes: body}); len(r.bytes) > 0; {
-		if kind, part := messageType(r.getByte()), r.getBytes(); !r.hasFailed && kind > msgBundle {
+	for r := (wire.Reader{Bytes: body}); len(r.Bytes) > 0; {
+		if kind, part := messageType(r.GetByte()), r.GetBytes(); !r.HasFailed && kind > msgBundle {
 			visit(kind, part)
 		}
 	}

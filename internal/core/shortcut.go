@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // A route through the overlay passes relays that serve nobody else. A router with
@@ -36,13 +38,13 @@ type shortcutQuery struct {
 
 func (q shortcutQuery) encode() []byte {
 	w := newWriter()
-	w.putUvarint(uint64(q.maxWeight))
-	w.putUint64(uint64(q.ancestor))
-	return w.bytes
+	w.PutUvarint(uint64(q.maxWeight))
+	w.PutUint64(uint64(q.ancestor))
+	return w.Bytes
 }
 
-func decodeShortcutQuery(r *reader) shortcutQuery {
-	return shortcutQuery{uint32(r.getUvarint()), PeerID(r.getUint64())}
+func decodeShortcutQuery(r *wire.Reader) shortcutQuery {
+	return shortcutQuery{uint32(r.GetUvarint()), PeerID(r.GetUint64())}
 }
 
 // mayTakeShortcut reports whether this peer is more than a relay in f's tree, below a settled parent, and due for a query.
@@ -88,9 +90,9 @@ func (p *Peer) seekShortcut() {
 
 // routeShortcutQuery passes a query to the parent, or answers it where the subtree is too large.
 func (p *Peer) routeShortcutQuery(m *routed) {
-	r := &reader{bytes: m.payload}
+	r := &wire.Reader{Bytes: m.payload}
 	query, f := decodeShortcutQuery(r), p.feeds.getPublic(m.feed)
-	if r.hasFailed || f == nil || len(m.path) == 0 {
+	if r.HasFailed || f == nil || len(m.path) == 0 {
 		return
 	}
 	isEligible := f.sumWeights() <= query.maxWeight
@@ -106,11 +108,11 @@ func (p *Peer) routeShortcutQuery(m *routed) {
 }
 
 // handleShortcut dials the ancestor that a query found.
-func (p *Peer) handleShortcut(m *routed, r *reader) {
+func (p *Peer) handleShortcut(m *routed, r *wire.Reader) {
 	ancestor, f := decodeShortcutQuery(r).ancestor, p.feeds.getPublic(m.feed)
 	slices.Reverse(m.path)
 	index := slices.Index(m.path, ancestor)
-	if r.hasFailed || f == nil || f.shortcutAt <= p.now || index < 1 || !p.hasLinkCapacity(reserveShortcutAnswer) ||
+	if r.HasFailed || f == nil || f.shortcutAt <= p.now || index < 1 || !p.hasLinkCapacity(reserveShortcutAnswer) ||
 		p.links.getByPeer(ancestor) != nil || p.findUnreachable(ancestor) != nil {
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -77,19 +79,19 @@ type shortlist struct {
 }
 
 func (s *shortlist) findMember(peer PeerID) int {
-	return slices.IndexFunc(s.members, func(m member) bool { return m.peer == peer })
+	return slices.IndexFunc(s.members, func(m member) bool { return m.Peer == peer })
 }
 
 func (s *shortlist) removeMember(peer PeerID) {
-	s.members = slices.DeleteFunc(s.members, func(m member) bool { return m.peer == peer })
+	s.members = slices.DeleteFunc(s.members, func(m member) bool { return m.Peer == peer })
 }
 
 // noteResult ends the round at a fetcher's report.
 func (s *shortlist) noteResult(fetcher address, transit time.Duration) {
-	if index := s.findMember(fetcher.peer); index >= 0 {
+	if index := s.findMember(fetcher.Peer); index >= 0 {
 		s.members[index].address, s.members[index].transit = fetcher, transit
 	}
-	s.fetcher, s.isCertain, s.expiryCount = fetcher.peer, true, 0
+	s.fetcher, s.isCertain, s.expiryCount = fetcher.Peer, true, 0
 }
 
 // getRoundExpiry returns when the root stops waiting for a member to ask. The timeout doubles
@@ -113,7 +115,7 @@ func (p *Peer) removeFailedMembers(f *feed) {
 	root := f.root
 	hasFetcher := root.isRunning && root.findMember(root.fetcher) >= 0
 	root.members = slices.DeleteFunc(root.members, func(m member) bool {
-		l := p.links.getByPeer(m.peer)
+		l := p.links.getByPeer(m.Peer)
 		return l != nil && l.state == linkReady && l.health == healthUnresponsive
 	})
 	if hasFetcher && root.findMember(root.fetcher) < 0 && root.missedTurnCount < maxTurnsPerVersion/2 {
@@ -150,7 +152,7 @@ func (p *Peer) startRound(f *feed) {
 		root.members[index].isAsking = false
 	}
 	slices.SortStableFunc(root.members, func(a, b member) int {
-		return cmp.Or(-compareBools(a.isRanked, b.isRanked), cmp.Compare(drawTicket(a.peer, f.id, seed), drawTicket(b.peer, f.id, seed)))
+		return cmp.Or(-compareBools(a.isRanked, b.isRanked), cmp.Compare(drawTicket(a.Peer, f.id, seed), drawTicket(b.Peer, f.id, seed)))
 	})
 	root.roundID++
 	root.isRunning, root.rankedAt, root.dueAt = true, p.now, s.dueAt
@@ -165,7 +167,7 @@ func (p *Peer) startRound(f *feed) {
 	case kind == roundHeld:
 		root.fetcher, root.holdUntil = 0, max(s.dueAt+progressDelay+holdMargin, p.now)
 	default:
-		root.fetcher = first.peer
+		root.fetcher = first.Peer
 		root.holdUntil = max(s.dueAt-cmp.Or(s.lead, defaultLead), p.now+first.transit) + progressDelay + first.transit + holdMargin
 	}
 	payload := p.encodeRound(f, kind)
@@ -202,7 +204,7 @@ func (p *Peer) endTerms(f *feed, isPolling bool) {
 }
 
 func (p *Peer) dismiss(f *feed, to address) {
-	f.root.removeMember(to.peer)
+	f.root.removeMember(to.Peer)
 	p.sendToPeer(to, msgRound, f.id, []byte{byte(roundDismissed)}, nil)
 }
 
@@ -221,7 +223,7 @@ func (p *Peer) encodeRound(f *feed, kind roundKind) []byte {
 	}
 	for _, m := range root.members {
 		if m.isRanked || !root.members[0].isRanked {
-			r.ranked = append(r.ranked, m.peer)
+			r.ranked = append(r.ranked, m.Peer)
 		}
 	}
 	for _, replica := range root.replicas {
@@ -257,7 +259,7 @@ func (p *Peer) runShortlist(f *feed) {
 		} else if index >= 0 {
 			next := root.members[index]
 			root.members[index].isAsking = false
-			root.fetcher, root.holdUntil = next.peer, p.now+2*next.transit+progressDelay+holdMargin
+			root.fetcher, root.holdUntil = next.Peer, p.now+2*next.transit+progressDelay+holdMargin
 			p.sendToPeer(next.address, msgRound, f.id, p.encodeRound(f, roundUnanswered), nil)
 		} else if p.now >= root.getRoundExpiry() {
 			// Members that are alive register again when they ask.
@@ -273,9 +275,9 @@ func (p *Peer) runShortlist(f *feed) {
 	}
 }
 
-func (p *Peer) handleClaim(m *routed, r *reader) {
-	kind, roundID, descriptor := claimKind(r.getByte()), r.getUint32(), r.getBytes()
-	if r.hasFailed {
+func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
+	kind, roundID, descriptor := claimKind(r.GetByte()), r.GetUint32(), r.GetBytes()
+	if r.HasFailed {
 		return
 	}
 	f := p.openFeed(m.feed, descriptor, m.isLocal)
@@ -292,7 +294,7 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 	root.actAt = p.now
 	defer p.scheduleFeed(f)
 	if kind == claimResign {
-		if root.fetcher == m.origin.peer {
+		if root.fetcher == m.origin.Peer {
 			root.isRunning = root.isRunning && root.dueAt-p.now < reissueCutoff/2
 			root.holdUntil = min(root.holdUntil, max(p.now, root.dueAt))
 			if root.isRunning && root.findMember(root.fetcher) >= 0 {
@@ -300,7 +302,7 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 				root.addMissedTurn(p.now)
 			}
 		}
-		root.removeMember(m.origin.peer)
+		root.removeMember(m.origin.Peer)
 		p.feeds.hasIdle = true
 		return
 	}
@@ -309,15 +311,15 @@ func (p *Peer) handleClaim(m *routed, r *reader) {
 		if kind == claimUpload {
 			hold = uploadHold
 		}
-		if (roundID == root.roundID && (root.fetcher == m.origin.peer || kind == claimProgress)) || !root.isCertain {
-			root.fetcher = m.origin.peer
+		if (roundID == root.roundID && (root.fetcher == m.origin.Peer || kind == claimProgress)) || !root.isCertain {
+			root.fetcher = m.origin.Peer
 			root.holdUntil = max(root.holdUntil, p.now+hold)
 		}
 		return
 	}
-	index := root.findMember(m.origin.peer)
+	index := root.findMember(m.origin.Peer)
 	if index < 0 {
-		if len(root.members) >= maxShortlistSize || root.isExcluded(m.origin.peer, p.now) {
+		if len(root.members) >= maxShortlistSize || root.isExcluded(m.origin.Peer, p.now) {
 			if kind == claimAsk {
 				p.dismiss(f, m.origin)
 			}

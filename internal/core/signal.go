@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Each purpose leaves this many links free, so that the essential ones always fit.
@@ -111,8 +113,8 @@ type offerTerms struct {
 	role       role
 }
 
-func decodeOfferTerms(r *reader) offerTerms {
-	return offerTerms{r.getUvarint(), int(r.getByte()), int(r.getByte()), role(r.getByte())}
+func decodeOfferTerms(r *wire.Reader) offerTerms {
+	return offerTerms{r.GetUvarint(), int(r.GetByte()), int(r.GetByte()), role(r.GetByte())}
 }
 
 // dial starts a link whose offer travels in signal. peer is zero for an open dial.
@@ -121,9 +123,9 @@ func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	l.isOfferer = true
 	l.setup.signal = signal
 	w := newWriter()
-	w.putUvarint(uint64(l.id))
-	w.putRaw([]byte{byte(terms.reserve), byte(terms.prefixBits), byte(terms.role)})
-	signal.payload = w.bytes
+	w.PutUvarint(uint64(l.id))
+	w.PutRaw([]byte{byte(terms.reserve), byte(terms.prefixBits), byte(terms.role)})
+	signal.payload = w.Bytes
 	p.host.CreateOffer(l.id)
 	return l
 }
@@ -187,14 +189,14 @@ func (p *Peer) resolveGlare(peer PeerID) bool {
 // newAnswer returns the reply to an offer. Without a description it is a refusal.
 func (p *Peer) newAnswer(offer *routed, terms offerTerms) *routed {
 	w := newWriter()
-	w.putUvarint(terms.id)
-	return p.newReply(offer, msgAnswer, w.bytes)
+	w.PutUvarint(terms.id)
+	return p.newReply(offer, msgAnswer, w.Bytes)
 }
 
-func (p *Peer) handleOffer(m *routed, r *reader) {
+func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	terms := decodeOfferTerms(r)
-	peer, reserve := m.origin.peer, terms.reserve
-	if r.hasFailed || len(r.bytes) == 0 || len(r.bytes) > MaxDescriptionBytes || peer == p.id || !p.resolveGlare(peer) {
+	peer, reserve := m.origin.Peer, terms.reserve
+	if r.HasFailed || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes || peer == p.id || !p.resolveGlare(peer) {
 		return
 	}
 	answer := p.newAnswer(m, terms)
@@ -209,20 +211,20 @@ func (p *Peer) handleOffer(m *routed, r *reader) {
 	}
 	l := p.addLink(peer, nil)
 	l.setup.signal = answer
-	p.host.AcceptOffer(l.id, r.bytes)
+	p.host.AcceptOffer(l.id, r.Bytes)
 }
 
 // handleAnswer completes a dial.
-func (p *Peer) handleAnswer(m *routed, r *reader) {
-	l, peer := p.links.getByID(LinkID(r.getUvarint())), m.origin.peer
-	if r.hasFailed || l == nil || l.state != linkAwaitingAnswer || l.isFromTracker || peer == p.id || len(r.bytes) > MaxDescriptionBytes {
+func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
+	l, peer := p.links.getByID(LinkID(r.GetUvarint())), m.origin.Peer
+	if r.HasFailed || l == nil || l.state != linkAwaitingAnswer || l.isFromTracker || peer == p.id || len(r.Bytes) > MaxDescriptionBytes {
 		return
 	}
 	switch {
-	case l.peer == 0 && len(r.bytes) == 0:
+	case l.peer == 0 && len(r.Bytes) == 0:
 		p.closeLink(l)
 	case l.peer == peer || (l.peer == 0 && p.assignPeer(l, peer)):
-		p.acceptAnswer(l, r.bytes)
+		p.acceptAnswer(l, r.Bytes)
 	}
 }
 

@@ -1,6 +1,11 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 // A large update would wait for a link's slow start at every hop. So once its
 // announcement has been verified, its fragments are passed on as they arrive.
@@ -10,24 +15,24 @@ const minStreamedFragments = 4
 
 // startStream queues the update in a, whose first fragment has arrived, for the children.
 func (p *Peer) startStream(from *link, a *assembly) {
-	r := &reader{bytes: a.fragments[0]}
-	id := FeedID(r.getUint64())
+	r := &wire.Reader{Bytes: a.fragments[0]}
+	id := FeedID(r.GetUint64())
 	n := p.getNotice(r, from.clockOffset)
 	f := p.feeds.getPublic(id)
-	if r.hasFailed || f == nil || from != f.parent || len(f.children) == 0 || p.faults.RewriteRecord != nil {
+	if r.HasFailed || f == nil || from != f.parent || len(f.children) == 0 || p.faults.RewriteRecord != nil {
 		return
 	}
-	announcement, err := p.options.VerifyRecord(id, f.descriptor, cutAnnouncement(r.bytes))
-	if err != nil || compareRecords(announcement, f.record) <= 0 {
+	announcement, err := p.options.VerifyRecord(id, f.descriptor, record.CutAnnouncement(r.Bytes))
+	if err != nil || announcement.Compare(f.record) <= 0 {
 		return
 	}
-	var w writer
-	w.putUint64(uint64(id))
-	w.putNotice(&n)
-	if w.putRaw(r.bytes); len(w.bytes) > fragmentBytes {
+	var w wire.Writer
+	w.PutUint64(uint64(id))
+	putNotice(&w, &n)
+	if w.PutRaw(r.Bytes); len(w.Bytes) > fragmentBytes {
 		return
 	}
-	a.restated = w.bytes
+	a.restated = w.Bytes
 	for _, c := range f.children {
 		if c.link != from && c.link.isUsable() {
 			transfer := &bulkTransfer{link: c.link, feed: id, stream: a, byteCount: len(a.fragments) * fragmentBytes, message: message{kind: msgUpdate}}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // A packet is one byte of type and attempt, a 16-bit sequence number and a body.
@@ -208,7 +210,7 @@ func (p *Peer) receivePacket(l *link, packet []byte) {
 		p.handleRelay(l, kind, packet)
 	case len(packet) < headerBytes:
 	case kind == msgAck:
-		p.handleAck(l, attempt, &reader{bytes: packet[1:]})
+		p.handleAck(l, attempt, &wire.Reader{Bytes: packet[1:]})
 	case kind == msgHello || l.state == linkReady:
 		if attempt != attemptUnreliable {
 			ack := [8]byte{byte(msgAck) | attempt<<attemptShift, packet[1], packet[2]}

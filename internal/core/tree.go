@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -185,9 +187,9 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		weight = f.sumWeights()
 		f.reportedWeight = weight
 	}
-	w := writer{bytes: make([]byte, 0, 128)}
-	w.putUint64(uint64(f.id))
-	w.putUvarint(uint64(weight))
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+	w.PutUint64(uint64(f.id))
+	w.PutUvarint(uint64(weight))
 	// A backup is told which parent failed, in case it has the same one. A peer that
 	// serves only backups takes none by itself, so it passes that id on to its parent.
 	var bypassed PeerID
@@ -196,34 +198,34 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	} else if weight == 0 {
 		bypassed = f.bypassed
 	}
-	w.putFlags(f.record != nil, f.proof != nil, bypassed != 0)
+	w.PutFlags(f.record != nil, f.proof != nil, bypassed != 0)
 	if bypassed != 0 {
-		w.putUint64(uint64(bypassed))
+		w.PutUint64(uint64(bypassed))
 	}
 	if f.record != nil {
-		w.putUvarint(f.record.Version)
-		w.putUvarint(f.record.Revision)
-		w.putUint32(toStamp(f.notice.checkedAt))
+		w.PutUvarint(f.record.Version)
+		w.PutUvarint(f.record.Revision)
+		w.PutUint32(toStamp(f.notice.checkedAt))
 	}
-	w.putDescriptor(f.descriptor)
-	p.send(l, message{kind: msgSubscribe, head: w.bytes})
+	putDescriptor(&w, f.descriptor)
+	p.send(l, message{kind: msgSubscribe, head: w.Bytes})
 }
 
-func (p *Peer) handleSubscribe(l *link, r *reader) {
-	id, weight := FeedID(r.getUint64()), uint32(r.getCount(maxWeight))
+func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
+	id, weight := FeedID(r.GetUint64()), uint32(r.GetCount(maxWeight))
 	var hasRecord, hasProof, isBypass bool
 	var known Record
 	var checkedAt Time
 	var bypassed PeerID
-	if r.getFlags(&hasRecord, &hasProof, &isBypass); isBypass {
-		bypassed = PeerID(r.getUint64())
+	if r.GetFlags(&hasRecord, &hasProof, &isBypass); isBypass {
+		bypassed = PeerID(r.GetUint64())
 	}
 	if hasRecord {
-		known.Version, known.Revision = r.getUvarint(), r.getUvarint()
-		checkedAt = p.fromStamp(r.getUint32(), l.clockOffset)
+		known.Version, known.Revision = r.GetUvarint(), r.GetUvarint()
+		checkedAt = p.fromStamp(r.GetUint32(), l.clockOffset)
 	}
-	descriptor := r.getBytes()
-	if r.hasFailed || p.role != roleRouter || (weight == 0 && p.isCongested()) {
+	descriptor := r.GetBytes()
+	if r.HasFailed || p.role != roleRouter || (weight == 0 && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
@@ -238,7 +240,7 @@ func (p *Peer) handleSubscribe(l *link, r *reader) {
 	f.children = slices.Insert(f.children, index, child{l, weight})
 	if f.proof != nil && !p.transport.isUpdatePending(l, id) {
 		known.Hash = f.record.Hash
-		order := compareRecords(f.record, &known)
+		order := f.record.Compare(&known)
 		if !hasRecord || order > 0 {
 			p.sendUpdate(f, l, p.buildUpdate(f, true))
 		} else if order == 0 && (!hasProof || f.notice.checkedAt > checkedAt+confirmationSpacing) {
@@ -274,13 +276,13 @@ func (p *Peer) noteChildChange(f *feed) {
 }
 
 func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
-	w := writer{}
-	w.putUint64(uint64(id))
-	p.send(l, message{kind: msgUnsubscribe, head: w.bytes})
+	w := wire.Writer{}
+	w.PutUint64(uint64(id))
+	p.send(l, message{kind: msgUnsubscribe, head: w.Bytes})
 }
 
-func (p *Peer) handleUnsubscribe(l *link, r *reader) {
-	if f := p.feeds.getPublic(FeedID(r.getUint64())); f != nil {
+func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
+	if f := p.feeds.getPublic(FeedID(r.GetUint64())); f != nil {
 		f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
 		p.noteChildChange(f)
 	}

@@ -3,6 +3,8 @@ package core
 import (
 	"cmp"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // maxTurnsPerVersion is the cost promise's limit on the requests for one version.
@@ -36,7 +38,7 @@ func (t *turnLog) addAnsweredTurn(at Time, isNewVersion bool) {
 
 // getNextTurnTime returns when the version of the first turn must have been replaced, or zero below the limit.
 func (t *turnLog) getNextTurnTime(contract *Contract) Time {
-	if len(t.turnTimes) < maxTurnsPerVersion || contract.Timing == TimingSampled {
+	if len(t.turnTimes) < maxTurnsPerVersion || contract.Timing == record.TimingSampled {
 		return 0
 	}
 	return t.turnTimes[0] + min(cmp.Or(contract.Period, contract.MaxInterval)+contract.Jitter, time.Minute)

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -30,29 +32,29 @@ type notice struct {
 	depth uint8
 }
 
-func (w *writer) putNotice(n *notice) {
-	w.putUint32(toStamp(n.checkedAt))
-	w.putDuration(n.leaseAt - n.checkedAt)
-	w.putDuration(max(n.dueAt-n.checkedAt, 0))
-	w.putByte(byte(n.failure))
-	w.putByte(n.callLevel)
-	w.putByte(n.depth)
+func putNotice(w *wire.Writer, n *notice) {
+	w.PutUint32(toStamp(n.checkedAt))
+	w.PutDuration(n.leaseAt - n.checkedAt)
+	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
+	w.PutByte(byte(n.failure))
+	w.PutByte(n.callLevel)
+	w.PutByte(n.depth)
 }
 
-func (p *Peer) getNotice(r *reader, clockOffset uint32) notice {
-	n := notice{checkedAt: min(p.fromStamp(r.getUint32(), clockOffset), p.now)}
-	n.leaseAt = n.checkedAt + r.getDuration()
-	if delay := r.getDuration(); delay > 0 {
+func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
+	n := notice{checkedAt: min(p.fromStamp(r.GetUint32(), clockOffset), p.now)}
+	n.leaseAt = n.checkedAt + r.GetDuration()
+	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
-	n.failure, n.callLevel, n.depth = r.getFailure(), r.getByte(), min(r.getByte(), maxHops)+1
+	n.failure, n.callLevel, n.depth = getFailure(r), r.GetByte(), min(r.GetByte(), maxHops)+1
 	return n
 }
 
-func (r *reader) getFailure() Status {
-	status := Status(r.getByte())
+func getFailure(r *wire.Reader) Status {
+	status := Status(r.GetByte())
 	if status != StatusLive && (status < StatusProviderThrottled || status > StatusProviderRejected) {
-		r.fail()
+		r.Fail()
 		return StatusLive
 	}
 	return status
@@ -63,19 +65,19 @@ func encodeWithContent(proof, record *Record) []byte {
 	if proof.HasContent {
 		return proof.Encoded
 	}
-	return slices.Concat(proof.announcement, record.Encoded[len(record.announcement):])
+	return slices.Concat(proof.Announcement, record.Encoded[len(record.Announcement):])
 }
 
 // buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
 func (p *Peer) buildUpdate(f *feed, hasContent bool) message {
-	w := writer{bytes: make([]byte, 0, 24)}
-	w.putUint64(uint64(f.id))
-	w.putNotice(&f.notice)
-	encoded := f.proof.announcement
+	w := wire.Writer{Bytes: make([]byte, 0, 24)}
+	w.PutUint64(uint64(f.id))
+	putNotice(&w, &f.notice)
+	encoded := f.proof.Announcement
 	if hasContent {
 		encoded = encodeWithContent(f.proof, f.record)
 	}
-	return message{kind: msgUpdate, head: w.bytes, record: p.rewriteRecord(f.id, encoded)}
+	return message{kind: msgUpdate, head: w.Bytes, record: p.rewriteRecord(f.id, encoded)}
 }
 
 func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
@@ -115,10 +117,10 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
 	}
 }
 
-func (p *Peer) handleUpdate(l *link, r *reader) {
-	id := FeedID(r.getUint64())
+func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
+	id := FeedID(r.GetUint64())
 	n := p.getNotice(r, l.clockOffset)
-	if r.hasFailed {
+	if r.HasFailed {
 		return
 	}
 	f := p.feeds.getPublic(id)
@@ -126,12 +128,12 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 		p.sendUnsubscribe(id, l)
 		return
 	}
-	record := p.verifyRecord(f, r.bytes, l.peer)
+	record := p.verifyRecord(f, r.Bytes, l.peer)
 	if record == nil {
 		p.distrustLink(f, l)
 		return
 	}
-	order := compareRecords(record, f.record)
+	order := record.Compare(f.record)
 	if l == f.parent && order > 0 {
 		f.depth = n.depth
 	}
@@ -139,10 +141,10 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 		p.noteDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
-		w := writer{}
-		w.putUint64(uint64(id))
-		w.putRaw(record.Hash[:])
-		p.send(l, message{kind: msgPull, head: w.bytes})
+		w := wire.Writer{}
+		w.PutUint64(uint64(id))
+		w.PutRaw(record.Hash[:])
+		p.send(l, message{kind: msgPull, head: w.Bytes})
 		f.repairAt = p.now + 2*initialDeliveryDelay
 		p.scheduleFeed(f)
 		return
@@ -154,9 +156,9 @@ func (p *Peer) handleUpdate(l *link, r *reader) {
 }
 
 // handlePull sends the content with the requested hash, or the newer one that replaced it.
-func (p *Peer) handlePull(l *link, r *reader) {
-	f := p.feeds.getPublic(FeedID(r.getUint64()))
-	if r.getRaw(len(Record{}.Hash)); !r.hasFailed && f != nil && f.proof != nil && !p.transport.isUpdatePending(l, f.id) {
+func (p *Peer) handlePull(l *link, r *wire.Reader) {
+	f := p.feeds.getPublic(FeedID(r.GetUint64()))
+	if r.GetRaw(len(Record{}.Hash)); !r.HasFailed && f != nil && f.proof != nil && !p.transport.isUpdatePending(l, f.id) {
 		p.sendUpdate(f, l, p.buildUpdate(f, true))
 	}
 }
@@ -164,7 +166,7 @@ func (p *Peer) handlePull(l *link, r *reader) {
 // acceptUpdate takes in a verified record: a newer version with its content, a
 // later confirmation, or news of the next request. It forwards and displays what is new.
 func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, origin Origin) {
-	order := compareRecords(record, f.record)
+	order := record.Compare(f.record)
 	isLater := f.proof == nil || record.AsOf > f.proof.AsOf || (record.AsOf == 0 && n.checkedAt > f.notice.checkedAt+confirmationSpacing)
 	previousDueAt := f.notice.dueAt
 	switch {

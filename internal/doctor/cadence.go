@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // change is a new version, which was published between earliest and latest.
@@ -64,10 +65,10 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	if h.earlyCount > 0 {
 		c.add(LevelFail, "%d versions were published before the time in response.nextAt, so stale values would show as live", h.earlyCount)
 	}
-	if h.changedCount >= 3 && h.changedCount == len(samples)-1 && (contract.IsUnversioned || contract.Timing != core.TimingSampled) {
+	if h.changedCount >= 3 && h.changedCount == len(samples)-1 && (contract.IsUnversioned || contract.Timing != record.TimingSampled) {
 		c.add(LevelWarn, `every response was a new version: drop fields that always differ with response.omit, or use the timing mode "sampled"`)
 	}
-	if contract.Timing == core.TimingSampled {
+	if contract.Timing == record.TimingSampled {
 		c.add(LevelOK, "sampled every %v; it changed in %d of %d requests", contract.Period, h.changedCount, len(samples)-1)
 		return contract.Period
 	}
@@ -76,7 +77,7 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 		return 0
 	}
 	declaredMin, declaredMax := contract.MinInterval, contract.MaxInterval
-	if contract.Timing == core.TimingDeclared {
+	if contract.Timing == record.TimingDeclared {
 		declaredMin, declaredMax = contract.Period, contract.Period
 	}
 	if declaredMin -= contract.Jitter; declaredMax > 0 {

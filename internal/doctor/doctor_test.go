@@ -13,6 +13,7 @@ import (
 	"github.com/pion/turn/v5"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
@@ -46,7 +47,7 @@ func newFeed(t *testing.T, members string) *provider.Feed {
 func TestCadenceIsComparedWithTheContract(t *testing.T) {
 	// Each series is 30 s of samples, 500 ms apart, of a feed that changes every 2 s.
 	declare := func(period time.Duration) core.Contract {
-		return core.Contract{Timing: core.TimingDeclared, Period: period}
+		return core.Contract{Timing: record.TimingDeclared, Period: period}
 	}
 	keep := func(*sample, int) {}
 	for _, test := range []struct {
@@ -60,7 +61,7 @@ func TestCadenceIsComparedWithTheContract(t *testing.T) {
 		{declare(3 * time.Second), keep, "fail: versions came 2.001s apart, and timing declares at least 3s"},
 		{declare(time.Second), keep, "warn: versions came 1.999s apart, and timing declares at most 1s"},
 		{core.Contract{MinInterval: 4 * time.Second}, func(s *sample, _ int) { s.publishedAt = 0 }, "fail: versions came 2.5s apart"},
-		{core.Contract{Timing: core.TimingHint}, func(s *sample, _ int) { s.nextAt = s.publishedAt + 2500 }, "fail: 14 versions were published before"},
+		{core.Contract{Timing: record.TimingHint}, func(s *sample, _ int) { s.nextAt = s.publishedAt + 2500 }, "fail: 14 versions were published before"},
 		{core.Contract{}, func(s *sample, index int) { s.hash[0] = byte(index) }, "fail: content changed 45 times under one version"},
 		{core.Contract{IsUnversioned: true}, func(s *sample, index int) { s.version, s.hash[0] = 0, byte(index) }, "warn: every response was a new version"},
 		{core.Contract{}, func(s *sample, index int) { s.version -= uint64(index % 4 / 3) }, "warn: 15 of 60 responses had an older version"},

@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
@@ -144,7 +145,7 @@ func TestDiskFaultsWithholdValuesWithoutStoppingTheProtocol(t *testing.T) {
 	unblock := sync.OnceFunc(disk.gate.Unlock)
 	defer unblock()
 	stored, _ := disk.load(subscription.id)
-	record, err := core.DecodeRecord(stored)
+	record, err := record.Decode(stored)
 	if err != nil {
 		t.Fatal(err)
 	}

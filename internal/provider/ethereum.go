@@ -10,6 +10,7 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 type ethereumQuery int
@@ -83,16 +84,16 @@ func (s *Source) readBlockTiming(root section, chainID uint64) {
 		blockTime = 12 * time.Second
 	}
 	switch contract := &s.Contract; {
-	case contract.Timing == core.TimingHint || contract.Timing == core.TimingLongPoll:
+	case contract.Timing == record.TimingHint || contract.Timing == record.TimingLongPoll:
 		timing.fail("mode", "is not available from an Ethereum node, expected one of: none declared sampled")
 	case timing.object != nil:
 	case blockTime == 0:
 		root.fail("blockTimeMs", "is missing: set it, or timing, for a chain other than 1")
 	case blockTime < 2*time.Second:
-		contract.Timing, contract.Period = core.TimingSampled, 2*time.Second
+		contract.Timing, contract.Period = record.TimingSampled, 2*time.Second
 	default:
 		// Timestamps are whole seconds, and a mainnet block appears up to a third into its slot.
-		contract.Timing, contract.Period = core.TimingDeclared, blockTime
+		contract.Timing, contract.Period = record.TimingDeclared, blockTime
 		contract.Jitter = min(max(time.Second, blockTime/3), 4*time.Second).Truncate(time.Millisecond)
 	}
 }

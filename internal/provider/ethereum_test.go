@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
@@ -67,7 +68,7 @@ func TestDeploylessAndMulticall3AreTheSameFeed(t *testing.T) {
 
 func TestBlockContentIsTheSameFromEveryNode(t *testing.T) {
 	feed := newTestFeed(t, ethereumBase+`"query":"block","chainId":1`)
-	if contract := feed.Descriptor.Contract; !contract.HasReorgs || contract.Timing != core.TimingDeclared || contract.Period != 12*time.Second {
+	if contract := feed.Descriptor.Contract; !contract.HasReorgs || contract.Timing != record.TimingDeclared || contract.Period != 12*time.Second {
 		t.Errorf("got %+v", contract)
 	}
 	hash, parent := "0x"+joinWords("ab"), "0x"+joinWords("cd")

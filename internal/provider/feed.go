@@ -15,6 +15,7 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // MaxResponseBytes is the size limit of a response body or of one line of a stream.
@@ -155,7 +156,7 @@ func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
 			if result.Outcome == core.OutcomeThrottled || result.Outcome == core.OutcomeRejected {
 				outcome = result.Outcome
 			}
-		} else if len(result.Content) > core.MaxContentBytes {
+		} else if len(result.Content) > record.MaxContentBytes {
 			err = errors.New("content has " + strconv.Itoa(len(result.Content)) + " bytes, expected at most 262144")
 		} else {
 			return result, nil
@@ -182,7 +183,7 @@ func parseRetryAfter(headers []Header) time.Duration {
 // VerifySignature checks a result with content that does not pass through a
 // core.Peer. It succeeds if the source has no public key.
 func (f *Feed) VerifySignature(result core.FetchResult) error {
-	statement := core.AppendStatement(nil, f.Descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt)
+	statement := record.AppendStatement(nil, f.Descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt)
 	if key := f.Descriptor.PublicKey; len(key) != 0 && !ed25519.Verify(key, statement, result.Signature) {
 		return errors.New("response signature does not match trust.publicKey for feed " + quote(f.Descriptor.Name))
 	}

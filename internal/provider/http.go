@@ -10,6 +10,7 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // envelope is the value of `"response": "envelope"`: the format of the mock provider.
@@ -65,7 +66,7 @@ func (s *Source) readHTTP(root section) *httpFormat {
 	if f.method = strings.ToUpper(root.getString("method", f.method)); f.method != "POST" && (f.method != "GET" || f.body != nil) {
 		root.fail("method", "is "+quote(f.method)+", expected POST, or GET with no body")
 	}
-	if timing := s.readTiming(root); s.Contract.Timing == core.TimingLongPoll {
+	if timing := s.readTiming(root); s.Contract.Timing == record.TimingLongPoll {
 		f.afterParameter = escapeComponent(timing.getString("afterParameter", "after"))
 	}
 
@@ -157,9 +158,9 @@ func (f *httpFormat) checkAgainstSource(root section, s *Source) {
 		root.fail("trust.publicKey", "excludes response.select, response.omit and hasReorgs: the provider signs one content per version")
 	case isFiltered && f.encoding != encodingJSON:
 		root.fail("response.encoding", `must be "json" with response.select or response.omit`)
-	case s.Contract.Timing == core.TimingHint && f.times[2] == nil:
+	case s.Contract.Timing == record.TimingHint && f.times[2] == nil:
 		root.fail("timing.mode", `"hint" needs response.nextAt`)
-	case (s.Contract.Timing == core.TimingLongPoll || f.unchanged != nil) && f.version == nil:
+	case (s.Contract.Timing == record.TimingLongPoll || f.unchanged != nil) && f.version == nil:
 		root.fail("response.version", "is missing, and a long poll or response.unchanged needs it")
 	}
 	if !isSigned {

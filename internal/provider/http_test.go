@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 func parseTestResponse(t testing.TB, layout, body string, headers ...Header) (core.FetchResult, error) {
@@ -57,7 +58,7 @@ func TestInvalidResponsesFailWithTheirCause(t *testing.T) {
 		{`{"asOf":"t"}`, `{"t":1800000000}`, "expected the format unixMs"},
 		{`{"error":"status.error"}`, `{"status":{"error":"no credit"}}`, "no credit"},
 		{`"envelope"`, `{"version":1,"content":"!"}`, "not base64"},
-		{`{}`, `"` + strings.Repeat("x", core.MaxContentBytes) + `"`, "expected at most 262144"},
+		{`{}`, `"` + strings.Repeat("x", record.MaxContentBytes) + `"`, "expected at most 262144"},
 		{`{}`, strings.Repeat(" ", MaxResponseBytes+1), "more than 2097152"},
 	} {
 		if got, err := parseTestResponse(t, test[0], test[1]); got.Outcome != core.OutcomeFailed || got.Content != nil || err == nil || !strings.Contains(err.Error(), test[2]) {
@@ -90,7 +91,7 @@ func TestSignatureCoversTheProvidersExactBytes(t *testing.T) {
 	feed := newTestFeed(t, fmt.Sprintf(`"key":"k","scope":"public","trust":{"publicKey":"%x"},"url":"/p","feed":"eth",`+
 		`"response":{"version":"v","content":"c","signature":"s"}`, publicKey))
 	const content = `{ "price": 1 }`
-	signature := ed25519.Sign(privateKey, core.AppendStatement(nil, "eth", 5, sha256.Sum256([]byte(content)), 0, 0, 0))
+	signature := ed25519.Sign(privateKey, record.AppendStatement(nil, "eth", 5, sha256.Sum256([]byte(content)), 0, 0, 0))
 	for version, isValid := range map[int]bool{5: true, 6: false} {
 		result, err := feed.ParseResponse(Response{Status: 200, Body: fmt.Appendf(nil, `{"v":%d,"c":%s,"s":"%x"}`, version, content, signature)})
 		if err != nil || (feed.VerifySignature(result) == nil) != isValid {

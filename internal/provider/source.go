@@ -11,6 +11,7 @@ import (
 	"github.com/buger/jsonparser"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // MaxSourceBytes is the size limit of a source document.
@@ -163,12 +164,12 @@ func (s *Source) readTiming(root section) section {
 	timing := root.getSection("timing")
 	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs afterParameter")
 	contract := &s.Contract
-	contract.Timing = core.Timing(timing.getChoice("mode", "none", "declared", "hint", "long_poll", "sampled"))
+	contract.Timing = record.Timing(timing.getChoice("mode", "none", "declared", "hint", "long_poll", "sampled"))
 	contract.Period = timing.getMilliseconds("periodMs")
 	contract.Jitter = timing.getMilliseconds("jitterMs")
 	contract.MinInterval = timing.getMilliseconds("minIntervalMs")
 	contract.MaxInterval = timing.getMilliseconds("maxIntervalMs")
-	switch hasPeriod := contract.Timing == core.TimingDeclared || contract.Timing == core.TimingSampled; {
+	switch hasPeriod := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingSampled; {
 	case hasPeriod && !timing.has("periodMs"):
 		timing.fail("periodMs", "is missing")
 	case hasPeriod && contract.Period < 100*time.Millisecond:

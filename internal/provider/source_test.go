@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
@@ -83,7 +84,7 @@ func TestDescriptorIgnoresEndpointsAndCredentials(t *testing.T) {
 	const common = httpBase + `"feed":"balance/{address}","provider":"acme","response":{"version":"v"},` +
 		`"timing":{"mode":"Declared","periodMs":2000.0,"jitterMs":50},`
 	expected := &core.Descriptor{Source: "k", Name: "balance/a%2Fb", Provider: "acme", Contract: core.Contract{
-		Timing: core.TimingDeclared, Period: 2 * time.Second, Jitter: 50 * time.Millisecond,
+		Timing: record.TimingDeclared, Period: 2 * time.Second, Jitter: 50 * time.Millisecond,
 	}}
 	for _, endpoint := range []string{
 		`"url":"https://one.test/{address}?key=SECRET"`,

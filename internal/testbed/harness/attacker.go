@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -36,8 +37,8 @@ type attackedFeed struct {
 func NewRecordRewriter(source *workload.Workload, behavior scenario.Behavior, tabSeed [32]byte, stored map[core.FeedID]*core.Record) func(core.FeedID, []byte) []byte {
 	seed := sha256.Sum256(tabSeed[:])
 	a := &attacker{behavior: behavior, workload: source, key: ed25519.NewKeyFromSeed(seed[:]), feeds: map[core.FeedID]*attackedFeed{}}
-	for id, record := range stored {
-		a.feeds[id] = &attackedFeed{oldest: record}
+	for id, original := range stored {
+		a.feeds[id] = &attackedFeed{oldest: original}
 	}
 	return a.rewriteRecord
 }
@@ -53,43 +54,43 @@ func (a *attacker) rewriteRecord(id core.FeedID, encoded []byte) []byte {
 	if bytes.Equal(feed.input, encoded) {
 		return feed.output
 	}
-	record, err := core.DecodeRecord(encoded)
+	original, err := record.Decode(encoded)
 	if err != nil {
 		return encoded
 	}
-	rewritten := *record
+	rewritten := *original
 	switch a.behavior {
 	case scenario.BehaviorCorrupt:
-		rewritten.Content = flipBytes(record.Content)
+		rewritten.Content = flipBytes(original.Content)
 	case scenario.BehaviorForge:
 		a.forgeRecord(id, &rewritten)
 	case scenario.BehaviorReplay:
-		if feed.oldest == nil || (record.HasContent && !feed.oldest.HasContent) {
-			feed.oldest = record
+		if feed.oldest == nil || (original.HasContent && !feed.oldest.HasContent) {
+			feed.oldest = original
 		}
 		rewritten = *feed.oldest
-		rewritten.HasContent = record.HasContent
+		rewritten.HasContent = original.HasContent
 	}
-	feed.input, feed.output = record.Encoded, rewritten.Encode()
+	feed.input, feed.output = original.Encoded, rewritten.Encode()
 	return feed.output
 }
 
 // forgeRecord makes record the next version, with another content, its hash and the attacker's signature.
-func (a *attacker) forgeRecord(id core.FeedID, record *core.Record) {
-	record.Version++
-	record.Content = flipBytes(record.Content)
-	record.Hash = sha256.Sum256(record.Content)
+func (a *attacker) forgeRecord(id core.FeedID, original *core.Record) {
+	original.Version++
+	original.Content = flipBytes(original.Content)
+	original.Hash = sha256.Sum256(original.Content)
 	buildStatement := func(name string) []byte {
-		return core.AppendStatement(nil, name, record.Version, record.Hash, record.PublishedAt, record.AsOf, record.NextAt)
+		return record.AppendStatement(nil, name, original.Version, original.Hash, original.PublishedAt, original.AsOf, original.NextAt)
 	}
-	if len(record.Signer) == 0 {
+	if len(original.Signer) == 0 {
 		if index := slices.IndexFunc(a.workload.Feeds, func(feed workload.Feed) bool { return feed.ID == id }); index >= 0 {
-			record.Signature = ed25519.Sign(a.key, buildStatement(a.workload.Feeds[index].Descriptor.Name))
+			original.Signature = ed25519.Sign(a.key, buildStatement(a.workload.Feeds[index].Descriptor.Name))
 		}
 		return
 	}
-	statement := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buildStatement(""), uint64(id)), record.Revision)
-	record.Signer, record.Signature = a.key.Public().(ed25519.PublicKey), ed25519.Sign(a.key, statement)
+	statement := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buildStatement(""), uint64(id)), original.Revision)
+	original.Signer, original.Signature = a.key.Public().(ed25519.PublicKey), ed25519.Sign(a.key, statement)
 }
 
 func flipBytes(content []byte) []byte {

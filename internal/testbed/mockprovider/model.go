@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -102,7 +103,7 @@ func (m *Model) BuildResult(reply Reply) core.FetchResult {
 		result.Outcome, result.Content = core.OutcomeContent, content
 	}
 	if key := m.workload.ProviderKey; key != nil {
-		statement := core.AppendStatement(nil, feed.Descriptor.Name, result.Version, sha256.Sum256(content), result.PublishedAt, result.AsOf, result.NextAt)
+		statement := record.AppendStatement(nil, feed.Descriptor.Name, result.Version, sha256.Sum256(content), result.PublishedAt, result.AsOf, result.NextAt)
 		result.Signature = ed25519.Sign(key, statement)
 	}
 	return result

@@ -1,4 +1,4 @@
-// Package recordcache shares the results of core.VerifyRecord between the peers of one process.
+// Package recordcache shares the results of record.Verify between the peers of one process.
 package recordcache
 
 import (
@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // setCount bounds the cache at twice as many entries: minutes of a large mesh's records.
@@ -22,7 +23,7 @@ type entry struct {
 
 // Cache is a two-way set-associative cache that evicts the older entry of a set.
 // It is safe for concurrent use and takes no lock. Its results equal those of
-// core.VerifyRecord, but which calls return the same pointer is not deterministic.
+// record.Verify, but which calls return the same pointer is not deterministic.
 type Cache struct {
 	seed maphash.Seed
 	sets [setCount][2]atomic.Pointer[entry]
@@ -41,7 +42,7 @@ func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, enco
 		}
 	}
 	added := &entry{hash: hash, feed: feed}
-	if added.record, added.err = core.VerifyRecord(feed, descriptor, encoded); added.err == nil {
+	if added.record, added.err = record.Verify(feed, descriptor, encoded); added.err == nil {
 		added.encoded = added.record.Encoded
 	} else {
 		added.encoded = bytes.Clone(encoded)

@@ -7,25 +7,26 @@ import (
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 func TestCacheSharesOnlyIdenticalChecks(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	descriptor := &core.Descriptor{Name: "a", PublicKey: key.Public().(ed25519.PublicKey)}
-	record := core.Record{Version: 1, HasContent: true, Content: []byte("content"), Hash: sha256.Sum256([]byte("content"))}
-	record.Signature = ed25519.Sign(key, core.AppendStatement(nil, "a", 1, record.Hash, 0, 0, 0))
-	cache, encoded := New(), record.Encode()
+	signed := core.Record{Version: 1, HasContent: true, Content: []byte("content"), Hash: sha256.Sum256([]byte("content"))}
+	signed.Signature = ed25519.Sign(key, record.AppendStatement(nil, "a", 1, signed.Hash, 0, 0, 0))
+	cache, encoded := New(), signed.Encode()
 
 	first, err := cache.VerifyRecord(1, descriptor, encoded)
-	if second, _ := cache.VerifyRecord(1, descriptor, record.Encode()); err != nil || second != first {
+	if second, _ := cache.VerifyRecord(1, descriptor, signed.Encode()); err != nil || second != first {
 		t.Errorf("identical checks returned %p and %p with error %v, expected one record", first, second, err)
 	}
-	if _, err := cache.VerifyRecord(2, &core.Descriptor{Name: "b", PublicKey: descriptor.PublicKey}, encoded); !errors.Is(err, core.ErrInvalidSignature) {
+	if _, err := cache.VerifyRecord(2, &core.Descriptor{Name: "b", PublicKey: descriptor.PublicKey}, encoded); !errors.Is(err, record.ErrInvalidSignature) {
 		t.Errorf("another feed: error is %v, expected ErrInvalidSignature", err)
 	}
 	encoded[len(encoded)-1]++
 	for range 2 {
-		if _, err := cache.VerifyRecord(1, descriptor, encoded); !errors.Is(err, core.ErrHashMismatch) {
+		if _, err := cache.VerifyRecord(1, descriptor, encoded); !errors.Is(err, record.ErrHashMismatch) {
 			t.Errorf("changed content: error is %v, expected ErrHashMismatch", err)
 		}
 	}

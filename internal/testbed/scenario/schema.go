@@ -8,7 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 // Limits of a scenario.
@@ -90,7 +90,7 @@ func decodeGroup(v value) (Group, error) {
 		"jitter":        bindMilliseconds(&group.Jitter, 0, 12*time.Hour),
 		"aligned":       bindBool(&group.IsAligned),
 		"timing":        bindEnum(&group.Timing, TimingDeclared, TimingHint, TimingLongPoll, TimingNone),
-		"payload_bytes": bindLogNormal(&group.PayloadBytes, bindFloat, 1, core.MaxContentBytes),
+		"payload_bytes": bindLogNormal(&group.PayloadBytes, bindFloat, 1, record.MaxContentBytes),
 		"ranks":         bindOptionalRange(&group.Ranks, defaultRanks, 1, MaxFeedCount),
 		"watchers":      bindOptionalRange(&group.Watchers, defaultWatchers, 0, 1000),
 	}.decode(v)

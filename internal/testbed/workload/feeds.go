@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
@@ -50,7 +51,7 @@ func (w *Workload) drawFeeds() {
 		for range group.Count {
 			feed := Feed{Index: len(w.Feeds), GroupIndex: groupIndex, Group: group}
 			random := w.NewRandom("feed", uint64(feed.Index), 0)
-			feed.PayloadBytes = int(min(max(math.Round(DrawLogNormal(random, group.PayloadBytes)), 1), core.MaxContentBytes))
+			feed.PayloadBytes = int(min(max(math.Round(DrawLogNormal(random, group.PayloadBytes)), 1), record.MaxContentBytes))
 			if group.Cadence == scenario.CadencePeriodic {
 				feed.Period, feed.Jitter = ScaleToMilliseconds(random.Uint64(), group.Interval.Min, group.Interval.Max), group.Jitter
 				feed.Phase = ScaleToMilliseconds(random.Uint64(), time.Millisecond, feed.Period)
@@ -71,13 +72,13 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	contract.MaxVersionsPerSecond = uint64((time.Second + contract.MinInterval - 1) / contract.MinInterval)
 	switch feed.Group.Timing {
 	case scenario.TimingDeclared:
-		contract.Timing, contract.Period, contract.Jitter = core.TimingDeclared, feed.Period, feed.Jitter
+		contract.Timing, contract.Period, contract.Jitter = record.TimingDeclared, feed.Period, feed.Jitter
 	case scenario.TimingHint:
-		contract.Timing = core.TimingHint
+		contract.Timing = record.TimingHint
 	case scenario.TimingLongPoll:
-		contract.Timing = core.TimingLongPoll
+		contract.Timing = record.TimingLongPoll
 	case scenario.TimingNone:
-		contract.Timing = core.TimingNone
+		contract.Timing = record.TimingNone
 	}
 	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract}
 	if w.ProviderKey != nil {

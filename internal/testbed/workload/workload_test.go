@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
@@ -52,9 +53,9 @@ feeds:
     - {name: hint, count: 20, cadence: irregular, timing: hint, interval: {min: 300ms}}
 `)
 	expected := []core.Contract{
-		{Timing: core.TimingDeclared, Period: 4 * time.Second, Jitter: 50 * time.Millisecond, MinInterval: 3950 * time.Millisecond, MaxInterval: 4050 * time.Millisecond, MaxVersionsPerSecond: 1},
-		{Timing: core.TimingNone, MinInterval: 1950 * time.Millisecond, MaxInterval: 12050 * time.Millisecond, MaxVersionsPerSecond: 1},
-		{Timing: core.TimingHint, MinInterval: 300 * time.Millisecond, MaxInterval: 12 * time.Second, MaxVersionsPerSecond: 4},
+		{Timing: record.TimingDeclared, Period: 4 * time.Second, Jitter: 50 * time.Millisecond, MinInterval: 3950 * time.Millisecond, MaxInterval: 4050 * time.Millisecond, MaxVersionsPerSecond: 1},
+		{Timing: record.TimingNone, MinInterval: 1950 * time.Millisecond, MaxInterval: 12050 * time.Millisecond, MaxVersionsPerSecond: 1},
+		{Timing: record.TimingHint, MinInterval: 300 * time.Millisecond, MaxInterval: 12 * time.Second, MaxVersionsPerSecond: 4},
 	}
 	for _, feed := range w.Feeds {
 		if err := feed.Descriptor.Validate(); err != nil || feed.Descriptor.Contract != expected[feed.GroupIndex] {

@@ -1,4 +1,4 @@
-package core
+package record
 
 import (
 	"crypto/ed25519"
@@ -7,6 +7,8 @@ import (
 	"errors"
 	"strconv"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Timing is what a source declares about its publish times.
@@ -59,11 +61,18 @@ type Descriptor struct {
 	// PublicKey is the provider's Ed25519 key. Empty means trustPeers.
 	PublicKey []byte
 	Contract  Contract
+	// Endpoint is a hash of everything else that decides the provider's answer, so that
+	// peers that would get different answers do not share a feed.
+	Endpoint [EndpointBytes]byte
 }
 
+// EndpointBytes is the size of Descriptor.Endpoint.
+const EndpointBytes = 12
+
 const (
-	maxLabelBytes       = 256
-	maxContractDuration = 24 * time.Hour
+	maxLabelBytes = 256
+	// MaxContractDuration is the limit of each duration in a Contract.
+	MaxContractDuration = 24 * time.Hour
 )
 
 // Validate returns an error that names the first field that is out of range.
@@ -75,7 +84,7 @@ func (d *Descriptor) Validate() error {
 		}
 	}
 	for index, duration := range c.listDurations() {
-		if *duration < 0 || *duration > maxContractDuration || *duration%time.Millisecond != 0 {
+		if *duration < 0 || *duration > MaxContractDuration || *duration%time.Millisecond != 0 {
 			name := [...]string{"Period", "Jitter", "MinInterval", "MaxInterval"}[index]
 			return errors.New(name + " is " + duration.String() + ", expected whole milliseconds from 0s to 24h")
 		}
@@ -96,46 +105,63 @@ func (d *Descriptor) Validate() error {
 }
 
 // ComputeID returns the id of the feed in namespace.
-func (d *Descriptor) ComputeID(namespace string) FeedID {
-	var w writer
-	w.putString("fetchmesh feed 1")
-	w.putString(namespace)
-	d.encode(&w)
-	sum := sha256.Sum256(w.bytes)
-	return FeedID(binary.BigEndian.Uint64(sum[:]))
+func (d *Descriptor) ComputeID(namespace string) wire.FeedID {
+	return computeID("fetchmesh feed 2", namespace, d.Encode)
+}
+
+// ComputeFormat1ID returns the id under which release 0.1.0 stored the feed's last value.
+func (d *Descriptor) ComputeFormat1ID(namespace string) wire.FeedID {
+	return computeID("fetchmesh feed 1", namespace, d.encodeFormat1)
+}
+
+func computeID(domain, namespace string, encode func(*wire.Writer)) wire.FeedID {
+	var w wire.Writer
+	w.PutString(domain)
+	w.PutString(namespace)
+	encode(&w)
+	sum := sha256.Sum256(w.Bytes)
+	return wire.FeedID(binary.BigEndian.Uint64(sum[:]))
 }
 
 func (c *Contract) listDurations() [4]*time.Duration {
 	return [...]*time.Duration{&c.Period, &c.Jitter, &c.MinInterval, &c.MaxInterval}
 }
 
-func (d *Descriptor) isSigned() bool { return len(d.PublicKey) != 0 }
+// IsSigned reports whether the provider signs the feed's records.
+func (d *Descriptor) IsSigned() bool { return len(d.PublicKey) != 0 }
 
-func (d *Descriptor) encode(w *writer) {
-	w.putString(d.Source)
-	w.putString(d.Name)
-	w.putString(d.Provider)
-	w.putBytes(d.PublicKey)
-	w.putByte(byte(d.Contract.Timing))
-	for _, duration := range d.Contract.listDurations() {
-		w.putDuration(*duration)
-	}
-	w.putFlags(d.Contract.IsUnversioned, d.Contract.HasReorgs)
-	w.putUvarint(d.Contract.MaxVersionsPerSecond)
+// Encode writes the wire and storage form of d.
+func (d *Descriptor) Encode(w *wire.Writer) {
+	d.encodeFormat1(w)
+	w.PutRaw(d.Endpoint[:])
 }
 
-// decodeDescriptor returns a descriptor that shares no memory with encoded, or nil.
-func decodeDescriptor(encoded []byte) *Descriptor {
-	r := reader{bytes: encoded}
-	d := &Descriptor{Source: string(r.getBytes()), Name: string(r.getBytes()), Provider: string(r.getBytes())}
-	d.PublicKey = append(d.PublicKey, r.getBytes()...)
-	d.Contract.Timing = Timing(r.getByte())
+func (d *Descriptor) encodeFormat1(w *wire.Writer) {
+	w.PutString(d.Source)
+	w.PutString(d.Name)
+	w.PutString(d.Provider)
+	w.PutBytes(d.PublicKey)
+	w.PutByte(byte(d.Contract.Timing))
 	for _, duration := range d.Contract.listDurations() {
-		*duration = r.getDuration()
+		w.PutDuration(*duration)
 	}
-	r.getFlags(&d.Contract.IsUnversioned, &d.Contract.HasReorgs)
-	d.Contract.MaxVersionsPerSecond = r.getUvarint()
-	if r.hasFailed || d.Validate() != nil {
+	w.PutFlags(d.Contract.IsUnversioned, d.Contract.HasReorgs)
+	w.PutUvarint(d.Contract.MaxVersionsPerSecond)
+}
+
+// DecodeDescriptor returns a descriptor that shares no memory with encoded, or nil.
+func DecodeDescriptor(encoded []byte) *Descriptor {
+	r := wire.Reader{Bytes: encoded}
+	d := &Descriptor{Source: string(r.GetBytes()), Name: string(r.GetBytes()), Provider: string(r.GetBytes())}
+	d.PublicKey = append(d.PublicKey, r.GetBytes()...)
+	d.Contract.Timing = Timing(r.GetByte())
+	for _, duration := range d.Contract.listDurations() {
+		*duration = r.GetDuration()
+	}
+	r.GetFlags(&d.Contract.IsUnversioned, &d.Contract.HasReorgs)
+	d.Contract.MaxVersionsPerSecond = r.GetUvarint()
+	copy(d.Endpoint[:], r.GetRaw(EndpointBytes))
+	if r.HasFailed || d.Validate() != nil {
 		return nil
 	}
 	return d

@@ -1,0 +1,170 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// recordFormat is the first byte of an encoded record. Drivers store encoded
+// records, so every later release must decode this format.
+const recordFormat = 1
+
+// MaxUnixMilliseconds bounds provider times, so that they fit in a time.Duration.
+const MaxUnixMilliseconds = 1 << 42
+
+// MaxContentBytes is the size limit of one version's content.
+const MaxContentBytes = 256 << 10
+
+// Errors of Decode and Verify.
+var (
+	ErrMalformedRecord  = errors.New("record is malformed")
+	ErrHashMismatch     = errors.New("record content does not match its hash")
+	ErrInvalidSignature = errors.New("record signature is invalid")
+)
+
+// Record is a signed announcement of one version, with or without its content.
+// A decoded Record is immutable. Times are Unix milliseconds on the provider's clock, or zero.
+type Record struct {
+	Version uint64
+	// Revision orders different contents under one Version by fetch time.
+	Revision    uint64
+	Hash        [sha256.Size]byte
+	PublishedAt int64
+	AsOf        int64
+	NextAt      int64
+	// Signer is the fetching peer's public key, or empty if the provider signed.
+	Signer     []byte
+	Signature  []byte
+	HasContent bool
+	Content    []byte
+	// Encoded is the wire and storage form. The other slices point into it.
+	Encoded []byte
+
+	// Announcement is the encoding without the content.
+	Announcement []byte
+}
+
+// AppendStatement appends the bytes that a provider signs: the text
+// "fetchmesh statement 1", a zero byte, then version, publishedAt, asOf and
+// nextAt as big-endian 64-bit integers, the content's SHA-256, and name.
+func AppendStatement(buffer []byte, name string, version uint64, hash [sha256.Size]byte, publishedAt, asOf, nextAt int64) []byte {
+	w := wire.Writer{Bytes: append(buffer, "fetchmesh statement 1\x00"...)}
+	for _, value := range [...]uint64{version, uint64(publishedAt), uint64(asOf), uint64(nextAt)} {
+		w.PutUint64(value)
+	}
+	w.PutRaw(hash[:])
+	return append(w.Bytes, name...)
+}
+
+// BuildPeerStatement returns the bytes that a fetching peer signs under trustPeers.
+func (r *Record) BuildPeerStatement(feed wire.FeedID) []byte {
+	w := wire.Writer{Bytes: AppendStatement(nil, "", r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)}
+	w.PutUint64(uint64(feed))
+	w.PutUint64(r.Revision)
+	return w.Bytes
+}
+
+// Encode returns the encoding of r's fields. It does not read r.Encoded.
+func (r *Record) Encode() []byte {
+	w := wire.Writer{Bytes: make([]byte, 0, 176+len(r.Content))}
+	w.PutByte(recordFormat)
+	w.PutUvarint(r.Version)
+	w.PutUvarint(r.Revision)
+	w.PutRaw(r.Hash[:])
+	for _, value := range [...]int64{r.PublishedAt, r.AsOf, r.NextAt} {
+		w.PutUvarint(uint64(value))
+	}
+	w.PutBytes(r.Signer)
+	w.PutBytes(r.Signature)
+	if r.HasContent {
+		w.PutBytes(r.Content)
+	}
+	return w.Bytes
+}
+
+// Decode parses a copy of encoded without checking its hash or signature.
+func Decode(encoded []byte) (*Record, error) {
+	record := &Record{Encoded: bytes.Clone(encoded)}
+	r := wire.Reader{Bytes: record.Encoded}
+	record.decodeAnnouncement(&r)
+	record.Announcement = record.Encoded[:len(encoded)-len(r.Bytes)]
+	if record.HasContent = len(r.Bytes) > 0; record.HasContent {
+		record.Content = r.GetBytes()
+	}
+	if r.HasFailed || len(r.Bytes) > 0 || len(record.Content) > MaxContentBytes {
+		return nil, ErrMalformedRecord
+	}
+	return record, nil
+}
+
+// CutAnnouncement returns the announcement at the start of a partial encoding.
+func CutAnnouncement(partial []byte) []byte {
+	r := wire.Reader{Bytes: partial}
+	new(Record).decodeAnnouncement(&r)
+	return partial[:len(partial)-len(r.Bytes)]
+}
+
+func (r *Record) decodeAnnouncement(source *wire.Reader) {
+	if source.GetByte() != recordFormat {
+		source.Fail()
+	}
+	r.Version, r.Revision = source.GetUvarint(), source.GetUvarint()
+	copy(r.Hash[:], source.GetRaw(sha256.Size))
+	for _, field := range [...]*int64{&r.PublishedAt, &r.AsOf, &r.NextAt} {
+		value := source.GetUvarint()
+		if value > MaxUnixMilliseconds {
+			source.Fail()
+		}
+		*field = int64(value)
+	}
+	r.Signer, r.Signature = source.GetBytes(), source.GetBytes()
+}
+
+// Verify decodes a copy of encoded and checks its hash and its signature.
+// The result depends only on feed and encoded.
+func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	record, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if record.HasContent && sha256.Sum256(record.Content) != record.Hash {
+		return nil, ErrHashMismatch
+	}
+	key, statement := record.Signer, []byte(nil)
+	if descriptor.IsSigned() {
+		if record.Revision != 0 || len(record.Signer) != 0 {
+			return nil, ErrInvalidSignature
+		}
+		key = descriptor.PublicKey
+		statement = AppendStatement(nil, descriptor.Name, record.Version, record.Hash, record.PublishedAt, record.AsOf, record.NextAt)
+	} else {
+		statement = record.BuildPeerStatement(feed)
+	}
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, statement, record.Signature) {
+		return nil, ErrInvalidSignature
+	}
+	return record, nil
+}
+
+// Compare orders records totally by version, revision and hash. A nil
+// record precedes all others; equal records have the same content.
+func (r *Record) Compare(other *Record) int {
+	switch {
+	case r == other:
+		return 0
+	case r == nil:
+		return -1
+	case other == nil:
+		return 1
+	case r.Version != other.Version:
+		return cmp.Compare(r.Version, other.Version)
+	case r.Revision != other.Revision:
+		return cmp.Compare(r.Revision, other.Revision)
+	}
+	return bytes.Compare(r.Hash[:], other.Hash[:])
+}
