@@ -15,10 +15,7 @@ const (
 	backupDelay          = 900 * time.Millisecond
 	maxRepairInterval    = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
-	backupInterval = 15 * time.Second
-	// One repair is allowed per repairCost, with a burst of maxRepairDebt, so that repairs cannot overload a late mesh.
-	repairCost       = 700 * time.Millisecond
-	maxRepairDebt    = 3 * time.Second
+	backupInterval   = 15 * time.Second
 	distrustInterval = 60 * time.Second
 )
 
@@ -54,11 +51,10 @@ func (p *Peer) repairFeed(f *feed) {
 			l.pingedAt = p.now
 			p.sendReliable(l, message{kind: msgPing})
 		}
-	case p.isCongested() || p.repairDebtUntil-p.now > maxRepairDebt:
+	case p.isCongested() || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(backupDelay)
 		return
 	default:
-		p.repairDebtUntil = max(p.repairDebtUntil, p.now) + repairCost
 		p.sendSubscribe(f, l)
 		if f.starvedAt = p.now; f.membership != nil && p.options.Config.Delivery == DeliveryStandingPull {
 			p.sendReportToReplicas(f, f.membership.lastReport)
