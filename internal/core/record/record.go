@@ -10,9 +10,13 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// recordFormat is the first byte of an encoded record. Drivers store encoded
-// records, so every later release must decode this format.
-const recordFormat = 1
+// The first byte of an encoded record. Drivers store encoded records, so every
+// later release must decode both formats.
+const (
+	// formatFirstEpoch has no Epoch field: its epoch is zero.
+	formatFirstEpoch = 1
+	formatLaterEpoch = 2
+)
 
 // MaxUnixMilliseconds bounds provider times, so that they fit in a time.Duration.
 const MaxUnixMilliseconds = 1 << 42
@@ -30,6 +34,9 @@ var (
 // Record is a signed announcement of one version, with or without its content.
 // A decoded Record is immutable. Times are Unix milliseconds on the provider's clock, or zero.
 type Record struct {
+	// Epoch counts the times that the mesh abandoned the provider's numbering. The
+	// fetcher signs it, so it is zero in a record that the provider signed.
+	Epoch   uint64
 	Version uint64
 	// Revision orders different contents under one Version by fetch time.
 	Revision    uint64
@@ -66,13 +73,21 @@ func (r *Record) BuildPeerStatement(feed wire.FeedID) []byte {
 	w := wire.Writer{Bytes: AppendStatement(nil, "", r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)}
 	w.PutUint64(uint64(feed))
 	w.PutUint64(r.Revision)
+	if r.Epoch != 0 {
+		w.PutUint64(r.Epoch)
+	}
 	return w.Bytes
 }
 
 // Encode returns the encoding of r's fields. It does not read r.Encoded.
 func (r *Record) Encode() []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 176+len(r.Content))}
-	w.PutByte(recordFormat)
+	if r.Epoch == 0 {
+		w.PutByte(formatFirstEpoch)
+	} else {
+		w.PutByte(formatLaterEpoch)
+		w.PutUvarint(r.Epoch)
+	}
 	w.PutUvarint(r.Version)
 	w.PutUvarint(r.Revision)
 	w.PutRaw(r.Hash[:])
@@ -110,7 +125,11 @@ func CutAnnouncement(partial []byte) []byte {
 }
 
 func (r *Record) decodeAnnouncement(source *wire.Reader) {
-	if source.GetByte() != recordFormat {
+	format := source.GetByte()
+	if format == formatLaterEpoch {
+		r.Epoch = source.GetUvarint()
+	}
+	if format != formatFirstEpoch && r.Epoch == 0 {
 		source.Fail()
 	}
 	r.Version, r.Revision = source.GetUvarint(), source.GetUvarint()
@@ -137,7 +156,7 @@ func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, 
 	}
 	key, statement := record.Signer, []byte(nil)
 	if descriptor.IsSigned() {
-		if record.Revision != 0 || len(record.Signer) != 0 {
+		if record.Epoch != 0 || record.Revision != 0 || len(record.Signer) != 0 {
 			return nil, ErrInvalidSignature
 		}
 		key = descriptor.PublicKey
@@ -151,8 +170,19 @@ func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, 
 	return record, nil
 }
 
-// Compare orders records totally by version, revision and hash. A nil
-// record precedes all others; equal records have the same content.
+// getSignedTime returns PublishedAt if the provider signed it, and otherwise zero.
+func (r *Record) getSignedTime() int64 {
+	if len(r.Signer) != 0 || len(r.Signature) == 0 {
+		return 0
+	}
+	return r.PublishedAt
+}
+
+// Compare orders one feed's records totally by epoch, version, revision and hash.
+// Where the provider signs, its publish time takes the place of the epoch, so that
+// no peer can start one. A later record can thus have a lower Version, and one
+// Version can occur in several epochs. A nil record precedes all others; equal
+// records have the same content.
 func (r *Record) Compare(other *Record) int {
 	switch {
 	case r == other:
@@ -161,6 +191,10 @@ func (r *Record) Compare(other *Record) int {
 		return -1
 	case other == nil:
 		return 1
+	case r.Epoch != other.Epoch:
+		return cmp.Compare(r.Epoch, other.Epoch)
+	case r.getSignedTime() != other.getSignedTime():
+		return cmp.Compare(r.getSignedTime(), other.getSignedTime())
 	case r.Version != other.Version:
 		return cmp.Compare(r.Version, other.Version)
 	case r.Revision != other.Revision:
