@@ -120,8 +120,8 @@ type SubscribeOptions struct {
 	// RestoredEpoch is the Value.Epoch with which Restored was displayed.
 	RestoredEpoch uint64
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
-	// Descriptor.Source. Zero means no cap.
-	MaxRequestsPerMinute int
+	// Descriptor.Source. It may be a fraction. Zero means no cap.
+	MaxRequestsPerMinute float64
 }
 
 // Faults makes a peer deviate from the protocol, for fault injection.

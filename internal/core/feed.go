@@ -31,7 +31,7 @@ type feed struct {
 	root       *rootState  // Set while no neighbor is closer to the feed.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt          Time
-	maxRequestsPerMinute int
+	maxRequestsPerMinute float64
 }
 
 type feedEntry struct {

@@ -44,16 +44,9 @@ type connection struct {
 	roundTrip        time.Duration // The fastest recent one, or zero.
 }
 
-// requestWindow holds the times of one source's requests in the last minute.
-type requestWindow struct {
-	source string
-	times  []Time
-}
-
 type fetcherState struct {
 	requests    []*request
 	connections []connection
-	windows     []requestWindow
 }
 
 func (p *Peer) getConnection(f *feed) *connection {
@@ -80,26 +73,6 @@ func (p *Peer) preconnect(f *feed) {
 		p.useConnection(c)
 		p.host.Preconnect(f.id)
 	}
-}
-
-// takeRequestToken reports whether the source's per-minute cap allows a request, and counts it if so.
-func (p *Peer) takeRequestToken(f *feed) bool {
-	if f.maxRequestsPerMinute <= 0 {
-		return true
-	}
-	s := &p.fetcher
-	index := slices.IndexFunc(s.windows, func(w requestWindow) bool { return w.source == f.descriptor.Source })
-	if index < 0 {
-		index = len(s.windows)
-		s.windows = append(s.windows, requestWindow{source: f.descriptor.Source})
-	}
-	w := &s.windows[index]
-	w.times = slices.DeleteFunc(w.times, func(t Time) bool { return p.now-t > time.Minute })
-	if len(w.times) >= f.maxRequestsPerMinute {
-		return false
-	}
-	w.times = append(w.times, p.now)
-	return true
 }
 
 func (p *Peer) startFetch(f *feed) {

@@ -54,6 +54,7 @@ type Peer struct {
 	join               joinState
 	gossip             gossipState
 	fetcher            fetcherState
+	caps               requestCaps
 	gets               []*pendingGet
 	lastRequestID      RequestID
 	repairDebtUntil    Time

@@ -122,7 +122,7 @@ func hashName(name string) string {
 
 // BuildSubscribeOptions returns the options for core.Peer.Subscribe.
 func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
-	return core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute}
+	return core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: float64(f.Source.MaxRequestsPerMinute)}
 }
 
 // BuildRequest returns the HTTP request for fetch. The zero fetch asks for the current version.

@@ -1,0 +1,154 @@
+package core
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// minCapFraction is the smallest fraction of a request per minute that earns a token. The period of a smaller one would overflow Time.
+const minCapFraction = 1e-7
+
+// requestCap allows perMinute requests a minute, on average over many peers.
+// The whole part is a sliding window. The fraction f is one extra token every
+// 1/f minutes, at a random phase, which expires after a minute: a new or idle
+// peer holds that token with a probability of at most f.
+type requestCap struct {
+	perMinute float64
+	times     []Time // The requests of the last minute that the whole part paid for.
+	extraAt   Time   // When the next unused extra token becomes valid.
+}
+
+type sourceCap struct {
+	source string
+	requestCap
+}
+
+// requestCaps holds the caps that a peer enforces on itself, whatever the mesh asks of it.
+type requestCaps struct {
+	tabWide *requestCap // Nil without a cap.
+	sources []*sourceCap
+}
+
+// getExtraPeriod returns the time between extra tokens, or zero if there are none.
+func (c *requestCap) getExtraPeriod() time.Duration {
+	if _, fraction := math.Modf(c.perMinute); fraction >= minCapFraction {
+		return time.Duration(float64(time.Minute) / fraction)
+	}
+	return 0
+}
+
+// setLimit changes the cap and keeps the window. phase is uniform in [0, 1).
+func (c *requestCap) setLimit(now Time, perMinute, phase float64) {
+	c.perMinute = perMinute
+	c.extraAt = now + time.Duration(phase*float64(c.getExtraPeriod()))
+}
+
+// hasExtraToken also skips the extra tokens that have expired.
+func (c *requestCap) hasExtraToken(now Time) bool {
+	period := c.getExtraPeriod()
+	if period == 0 {
+		return false
+	}
+	if overdue := now - c.extraAt - time.Minute; overdue >= 0 {
+		c.extraAt += (overdue/period + 1) * period
+	}
+	return now >= c.extraAt
+}
+
+func (c *requestCap) countWholeTokens(now Time) int {
+	c.times = slices.DeleteFunc(c.times, func(sentAt Time) bool { return now-sentAt >= time.Minute })
+	return int(c.perMinute) - len(c.times)
+}
+
+// hasToken reports whether a request would leave reservedCount whole tokens. A nil cap has no limit.
+func (c *requestCap) hasToken(now Time, reservedCount int) bool {
+	return c == nil || c.countWholeTokens(now) > reservedCount || c.hasExtraToken(now)
+}
+
+// charge counts a request. Without a token it uses up the next extra one.
+func (c *requestCap) charge(now Time) {
+	switch {
+	case c == nil:
+	case c.hasExtraToken(now) || (c.countWholeTokens(now) <= 0 && c.getExtraPeriod() != 0):
+		c.extraAt = min(c.extraAt, now+c.getExtraPeriod()) + c.getExtraPeriod()
+	default:
+		c.times = append(c.times, now)
+	}
+}
+
+func (s *requestCaps) findSource(source string) *requestCap {
+	for _, c := range s.sources {
+		if c.source == source {
+			return &c.requestCap
+		}
+	}
+	return nil
+}
+
+// getRequestCaps returns the caps that apply to f. Each may be nil.
+func (p *Peer) getRequestCaps(f *feed) (source, tabWide *requestCap) {
+	if f.maxRequestsPerMinute > 0 {
+		if source = p.caps.findSource(f.descriptor.Source); source == nil {
+			added := &sourceCap{source: f.descriptor.Source}
+			added.setLimit(p.now, f.maxRequestsPerMinute, p.drawFraction())
+			p.caps.sources, source = append(p.caps.sources, added), &added.requestCap
+		}
+	}
+	if !f.isPrivate {
+		tabWide = p.caps.tabWide
+	}
+	return source, tabWide
+}
+
+// hasRequestToken reports whether the caps allow a request for f now. A source's
+// cap of 2 or more keeps its last token for the application's own requests.
+func (p *Peer) hasRequestToken(f *feed) bool {
+	source, tabWide := p.getRequestCaps(f)
+	reservedCount := 0
+	if source != nil && source.perMinute >= 2 {
+		reservedCount = 1
+	}
+	return source.hasToken(p.now, reservedCount) && tabWide.hasToken(p.now, 0)
+}
+
+// takeRequestToken counts a request for f if the caps allow it, and reports whether they do.
+func (p *Peer) takeRequestToken(f *feed) bool {
+	if !p.hasRequestToken(f) {
+		return false
+	}
+	source, tabWide := p.getRequestCaps(f)
+	source.charge(p.now)
+	tabWide.charge(p.now)
+	return true
+}
+
+// SetRequestCap caps the peer's requests for all public feeds together. perMinute
+// may be a fraction or zero; positive infinity removes the cap.
+func (p *Peer) SetRequestCap(now Time, perMinute float64) {
+	if !p.beginCall(now) {
+		return
+	}
+	if math.IsInf(perMinute, 1) {
+		p.caps.tabWide = nil
+	} else {
+		if p.caps.tabWide == nil {
+			p.caps.tabWide = &requestCap{}
+		}
+		p.caps.tabWide.setLimit(p.now, perMinute, p.drawFraction())
+	}
+	p.finishCall()
+}
+
+// ChargeRequest counts a request that the driver sent by itself against the cap of
+// the Descriptor.Source named source and, if isTabWide, against that of SetRequestCap.
+func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
+	if !p.beginCall(now) {
+		return
+	}
+	p.caps.findSource(source).charge(p.now)
+	if isTabWide {
+		p.caps.tabWide.charge(p.now)
+	}
+	p.finishCall()
+}
