@@ -132,4 +132,6 @@ type Faults struct {
 	// forwards, and withholds the message by returning nil. It must not modify
 	// encoded. It may be nil.
 	RewriteRecord func(feed FeedID, encoded []byte) []byte
+	// IsOverspending makes the peer send whatever its roles allow to make other peers pay as often as possible.
+	IsOverspending bool
 }

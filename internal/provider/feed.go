@@ -135,6 +135,17 @@ func (f *Feed) BuildRequest(fetch core.FetchRequest) Request {
 	return request
 }
 
+// ClassifyErrorStatus returns the outcome of a response whose HTTP status is not 2xx.
+func ClassifyErrorStatus(status int) core.Outcome {
+	switch {
+	case status == 429 || status == 418: // Binance answers 418 to clients that ignore 429.
+		return core.OutcomeThrottled
+	case status >= 400 && status < 500 && status != 408 && status != 425:
+		return core.OutcomeRejected
+	}
+	return core.OutcomeFailed
+}
+
 // ParseResponse classifies a complete response. The result is always valid for
 // core.Peer.HandleFetchResult; the error explains an unsuccessful Outcome.
 func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
@@ -143,11 +154,7 @@ func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
 	switch status := response.Status; {
 	case status < 200 || status > 299:
 		err = errors.New("provider returned HTTP " + strconv.Itoa(status))
-		if status == 429 || status == 418 { // Binance answers 418 to clients that ignore 429.
-			outcome = core.OutcomeThrottled
-		} else if status >= 400 && status < 500 && status != 408 && status != 425 {
-			outcome = core.OutcomeRejected
-		}
+		outcome = ClassifyErrorStatus(status)
 	case len(response.Body) > MaxResponseBytes:
 		err = errors.New("response has more than 2097152 bytes")
 	default:

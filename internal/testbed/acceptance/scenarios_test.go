@@ -1,8 +1,11 @@
 package acceptance
 
 import (
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -23,6 +26,42 @@ var tabCountsByScenario = map[string][]int{
 	"peak":           {30, 300},
 }
 
+// swarmOnlyScenario overloads a real processor, which the simulator does not model.
+const swarmOnlyScenario = "overload"
+
+// listSimulatedScenarios returns the name of every scenario but swarmOnlyScenario and those that need batches.
+func listSimulatedScenarios(t *testing.T) (names []string) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.yaml"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("%s has no scenario (error: %v)", scenarioDirectory, err)
+	}
+	for _, path := range paths {
+		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+		if _, err := scenario.Load(path, scenario.Overrides{}); name != swarmOnlyScenario && !errors.Is(err, scenario.ErrBatchesUnsupported) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// checkTargets compares report with the scenario's targets outside "speed".
+func checkTargets(t *testing.T, name string, report *check.Report) {
+	t.Helper()
+	text, readErr := os.ReadFile(filepath.Join(scenarioDirectory, "targets.json"))
+	targets, targetsErr := scenario.ParseTargets(text, name+".yaml", false)
+	encoded, encodeErr := json.Marshal(report)
+	decoded, decodeErr := scenario.ParseReport(encoded)
+	if err := errors.Join(readErr, targetsErr, encodeErr, decodeErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, target := range targets {
+		if actual := target.FindValue(decoded); !target.IsMet(actual) {
+			t.Errorf("%s is %v, expected %s %v", target.Key, actual, target.Comparison, target.Bound)
+		}
+	}
+}
+
 func runScenarioFile(t *testing.T, name string, tabCount int) *check.Report {
 	t.Helper()
 	source, err := scenario.Load(filepath.Join(scenarioDirectory, name+".yaml"), scenario.Overrides{TabCount: &tabCount})
@@ -34,12 +73,7 @@ func runScenarioFile(t *testing.T, name string, tabCount int) *check.Report {
 
 func TestScenariosHoldThePromises(t *testing.T) {
 	t.Parallel()
-	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.yaml"))
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("%s has no scenario (error: %v)", scenarioDirectory, err)
-	}
-	for _, path := range paths {
-		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
+	for _, name := range listSimulatedScenarios(t) {
 		tabCounts, isListed := tabCountsByScenario[name]
 		if *tabCountOverride > 0 {
 			tabCounts = []int{*tabCountOverride}
@@ -50,7 +84,12 @@ func TestScenariosHoldThePromises(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/tabs=%d", name, tabCount), func(t *testing.T) {
 				t.Parallel()
 				report := runScenarioFile(t, name, tabCount)
-				checkPromises(t, report)
+				if name == "islands" {
+					// Its 4 s of latency makes probes late, so its targets allow some and replace promises_held.
+					checkTargets(t, name, report)
+				} else {
+					checkPromises(t, report)
+				}
 				checkAtLeast(t, "retrieval_probes", float64(report.RetrievalProbes), 1)
 				if name == "peak" {
 					checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)

@@ -32,7 +32,7 @@ const (
 	KindSubscribe
 	// KindUnsubscribe uses Tab and Feed.
 	KindUnsubscribe
-	// KindDisplay uses Tab, Feed, Version, Status, Hash, HasWrongAnnouncement and IsOwnFetch.
+	// KindDisplay uses Tab, Feed, Epoch, Version, Status, Hash, HasWrongAnnouncement and IsOwnFetch.
 	KindDisplay
 	// KindStatus uses Tab, Feed and Status.
 	KindStatus
@@ -89,18 +89,18 @@ type Event struct {
 	// IsOwnFetch means that the tab itself received the displayed version from the provider.
 	IsOwnFetch bool
 	// Tab is never reused. Feed is an index that counts from 0.
-	Tab, Feed   int
-	PreviousTab int
-	Version     uint64
-	Hash        Hash
-	HTTPStatus  int
-	Elapsed     time.Duration
-	Class, NAT  string
-	Group       string
-	Rank        int
-	Side        int
-	Holders     []int
-	Probe       *ProbeConditions
+	Tab, Feed      int
+	PreviousTab    int
+	Epoch, Version uint64
+	Hash           Hash
+	HTTPStatus     int
+	Elapsed        time.Duration
+	Class, NAT     string
+	Group          string
+	Rank           int
+	Side           int
+	Holders        []int
+	Probe          *ProbeConditions
 }
 
 // ProbeConditions is what decides whether a failed or slow probe is a violation.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,9 +31,10 @@ type Tab struct {
 
 func (t *Tab) isCounted() bool { return !t.isPaused && !t.isMisbehaving && !t.isBlocked }
 
-// watch is one feed of one tab. It outlives the subscription, to keep highestVersion.
+// watch is one feed of one tab. It outlives the subscription, to keep highestEpoch and highestVersion.
 type watch struct {
-	highestVersion uint64
+	// highestEpoch and highestVersion are the highest displayed pair, ordered by epoch first.
+	highestEpoch, highestVersion uint64
 	// countFrom is when pairs and watched time start to count.
 	countFrom int64
 	// accruedUntil is when watched time was last added.
@@ -138,7 +140,7 @@ func (t *Tab) subscribe(now int64, feed int) *watch {
 		return w
 	}
 	*w = watch{
-		highestVersion: w.highestVersion, countFrom: now + freshnessBound, requestedAt: now, status: statusLoading,
+		highestEpoch: w.highestEpoch, highestVersion: w.highestVersion, countFrom: now + freshnessBound, requestedAt: now, status: statusLoading,
 		isSubscribed: true, isInitial: !t.isConnected, isAwaitingValue: t.isCounted(), isAwaitingLive: t.isCounted(),
 	}
 	if now-t.openedAt <= initialSubscriptionDelay {
@@ -151,6 +153,7 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 	f := s.observer.getFeed(event.Feed)
 	index, isPublished := f.findVersion(event.Version)
 	isPublished = isPublished && f.versions[index].publishedAt <= now
+	isRegression := cmp.Or(cmp.Compare(event.Epoch, w.highestEpoch), cmp.Compare(event.Version, w.highestVersion)) < 0
 	if !tab.isMisbehaving {
 		sample := Sample{TimeMicroseconds: now, Tab: tab.id, Feed: event.Feed, Version: event.Version}
 		switch log := &s.violations[hashMismatch]; {
@@ -161,8 +164,8 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 		case f.versions[index].hash != event.Hash:
 			log.add(sample, "the content differs from what the provider published")
 		}
-		if event.Version < w.highestVersion {
-			s.violations[versionRegression].add(sample, "the tab had displayed version %d", w.highestVersion)
+		if isRegression {
+			s.violations[versionRegression].add(sample, "the tab had displayed version %d of epoch %d", w.highestVersion, w.highestEpoch)
 		}
 	}
 	s.checkFreshness(tab, w, now, event.Feed, false)
@@ -181,7 +184,9 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 	if int32(index) != w.newerIndex {
 		w.newerIndex, w.hasStaleViolation = int32(index), false
 	}
-	w.highestVersion = max(w.highestVersion, event.Version)
+	if !isRegression {
+		w.highestEpoch, w.highestVersion = event.Epoch, event.Version
+	}
 	s.setStatus(tab, w, now, event)
 }
 

@@ -54,6 +54,7 @@ type traceLine struct {
 	PreviousTab       json.RawMessage  `json:"previous_tab"`
 	Feed              json.RawMessage  `json:"feed"`
 	Version           *uint64          `json:"version"`
+	Epoch             uint64           `json:"epoch"`
 	Hash              *string          `json:"hash"`
 	Stale             *bool            `json:"stale"`
 	Reason            string           `json:"reason"`
@@ -230,7 +231,7 @@ func (n *traceNames) parseEvent(text []byte) (Event, error) {
 	}
 	event := Event{
 		Time: time.Duration(*line.Time) * time.Microsecond, Kind: Kind(kind), Class: line.Class, NAT: line.NAT,
-		Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
+		Epoch: line.Epoch, Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
 		HasWrongAnnouncement: line.WrongAnnouncement, IsOK: line.OK != nil && *line.OK, IsReload: isPresent(line.PreviousTab),
 	}
 	if required&keyTab != 0 {

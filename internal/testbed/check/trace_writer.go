@@ -73,6 +73,9 @@ func (w *TraceWriter) addSpecificKeys(event *Event) {
 			w.addInteger("previous_tab", int64(event.PreviousTab))
 		}
 	case KindDisplay:
+		if event.Epoch != 0 {
+			w.addValue("epoch", event.Epoch)
+		}
 		if event.HasWrongAnnouncement {
 			w.addBoolean("wrong_announcement", true)
 		}

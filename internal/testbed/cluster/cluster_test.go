@@ -19,6 +19,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -246,7 +247,7 @@ func TestDeclaredFeedsHaveTheWorkloadsIDs(t *testing.T) {
 	for _, text := range []string{"", "provider: {signed: false}"} {
 		source := buildWorkload(t, "tabs: {count: 1}\n"+text)
 		for index := range source.Feeds {
-			feed, err := buildFeed(&source.Feeds[index], "http://127.0.0.1:1", 0)
+			feed, err := mockprovider.DeclareFeed(&source.Feeds[index], "http://127.0.0.1:1", "?tab=0")
 			if err != nil || feed.Descriptor.ComputeID(workload.Namespace) != source.Feeds[index].ID {
 				t.Fatalf("feed %d: got %+v and error %v, expected %+v", index, feed, err, source.Feeds[index].Descriptor)
 			}

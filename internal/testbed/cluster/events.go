@@ -55,11 +55,17 @@ func (s *supervisor) applyEvent(index, slot int) {
 		s.pauseTab(tab)
 		s.scheduleAt(event.End, func() { s.resumeTab(tab) })
 	case scenario.EventMisbehave:
-		tab.isMisbehaving, tab.interruptedAt = true, s.clock.getTime()
-		s.recordTabEvent(tab, check.Event{Kind: check.KindMisbehave})
-		fallthrough
+		s.recordMisbehavior(tab)
 	case scenario.EventFlashSubscribe, scenario.EventClockJump:
 		tab.sendCommand(command{Kind: commandApplyEvent, EventIndex: index})
+	}
+}
+
+// recordMisbehavior exempts tab from the report if a misbehave event affects its slot now.
+func (s *supervisor) recordMisbehavior(tab *supervisedTab) {
+	if now := s.clock.getTime(); !tab.isMisbehaving && len(s.Workload.ListBehaviors(tab.Slot, now)) > 0 {
+		tab.isMisbehaving, tab.interruptedAt = true, now
+		s.recordTabEvent(tab, check.Event{Kind: check.KindMisbehave})
 	}
 }
 

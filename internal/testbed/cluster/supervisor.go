@@ -184,6 +184,7 @@ func (s *supervisor) openTab(slot int, previous *supervisedTab) {
 	}
 	if err == nil {
 		s.recordTabEvent(tab, opening)
+		s.recordMisbehavior(tab)
 		tab.process, err = startProcess(s.TabCommand, &tabConfig{
 			Scenario: s.Workload.Scenario, Config: s.Config, EpochMilliseconds: s.Start.UnixMilli(),
 			Slot: slot, Generation: generation, Feeds: tab.feeds,

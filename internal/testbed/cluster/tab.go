@@ -170,7 +170,7 @@ func (t *tab) observeEvent(event core.Event, _ *provider.Feed) {
 }
 
 func (t *tab) retrieveVersion(probe command) {
-	feed, err := buildFeed(&t.workload.Feeds[probe.Feed], t.config.ProviderURL, t.id)
+	feed, err := t.declareFeed(probe.Feed)
 	var record *core.Record
 	if err == nil {
 		record, err = t.node.Get(context.Background(), feed, probe.Version)

@@ -4,12 +4,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // crashPhases maps the core's events to the phases of crash_winners that they mark.
@@ -19,15 +18,13 @@ var crashPhases = map[core.EventKind]scenario.Phase{core.EventFetched: scenario.
 type faultState struct {
 	// updateMutex orders the calls of updateFaults.
 	updateMutex sync.Mutex
-	// misbehavior is the latest misbehave event that selected the tab.
-	misbehavior atomic.Pointer[workload.Event]
 	// verdicts receives each commandContinue, and is closed at the end of input.
 	verdicts chan struct{}
 }
 
 func (t *tab) scheduleFaults() {
 	for _, event := range t.workload.Events {
-		if event.Type == scenario.EventEstimateError {
+		if event.Type == scenario.EventEstimateError || (event.Type == scenario.EventMisbehave && event.HasSlot(t.Slot)) {
 			t.clock.scheduleAt(event.Start, t.updateFaults)
 			t.clock.scheduleAt(event.End, t.updateFaults)
 		}
@@ -38,15 +35,7 @@ func (t *tab) scheduleFaults() {
 func (t *tab) updateFaults() {
 	t.faults.updateMutex.Lock()
 	defer t.faults.updateMutex.Unlock()
-	var faults core.Faults
-	now := t.clock.getTime()
-	if event := findActiveEvent(t.workload, scenario.EventEstimateError, now); event != nil {
-		faults.EstimateFactor = event.Factor
-	}
-	if event := t.faults.misbehavior.Load(); event != nil && now < event.End {
-		faults.RewriteRecord = harness.NewRecordRewriter(t.workload, event.Behavior, t.Seed, nil)
-	}
-	t.node.SetFaults(faults)
+	t.node.SetFaults(harness.BuildFaults(t.workload, &t.Tab, t.clock.getTime(), nil))
 }
 
 // offerCrash draws whether a crash_winners event hits the tab at phase. If so, it
@@ -61,13 +50,14 @@ func (t *tab) offerCrash(phase scenario.Phase) {
 	}
 }
 
-// buildFetchHook returns node.Feed.Fetch. It is nil unless an event crashes winners
-// before their request, because the node does not preconnect for a feed that has one.
+// buildFetchHook returns node.Feed.Fetch. It is nil unless an event crashes winners before
+// their request or delays this tab, because the node does not preconnect for a feed that has one.
 func (t *tab) buildFetchHook() func(*http.Request) (*http.Response, error) {
 	for _, event := range t.workload.Events {
-		if event.Phase == scenario.PhaseBeforeFetch {
+		if event.Phase == scenario.PhaseBeforeFetch || (event.Behavior == scenario.BehaviorDelay && event.HasSlot(t.Slot)) {
 			return func(request *http.Request) (*http.Response, error) {
 				t.offerCrash(scenario.PhaseBeforeFetch)
+				time.Sleep(t.conditioner.network.GetSendDelay(t.clock.getTime(), t.Slot))
 				return hookedClient.Do(request)
 			}
 		}

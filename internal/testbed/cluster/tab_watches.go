@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -30,8 +32,9 @@ type watch struct {
 	status       core.Status
 }
 
-func buildFeed(feed *workload.Feed, providerURL string, tabID int) (*provider.Feed, error) {
-	return mockprovider.DeclareFeed(feed, providerURL, fmt.Sprintf("?tab=%d", tabID))
+func (t *tab) declareFeed(feed int) (*provider.Feed, error) {
+	query := url.Values{"tab": {strconv.Itoa(t.id)}, "class": {t.Class.Name}}
+	return mockprovider.DeclareFeed(&t.workload.Feeds[feed], t.config.ProviderURL, "?"+query.Encode())
 }
 
 // subscribe starts to watch feed, unless the tab already does.
@@ -43,7 +46,7 @@ func (t *tab) subscribe(feed int) {
 	}
 	t.sendEvent(check.Event{Kind: check.KindSubscribe, Feed: feed})
 	w := &watch{feed: feed}
-	declared, err := buildFeed(&t.workload.Feeds[feed], t.config.ProviderURL, t.id)
+	declared, err := t.declareFeed(feed)
 	if err == nil {
 		w.subscription, err = t.node.Subscribe(node.Feed{Feed: declared, Fetch: t.buildFetchHook()})
 	}
@@ -117,9 +120,5 @@ func (t *tab) applyEvent(event *workload.Event) {
 		t.subscribe(event.Feeds[0])
 	case scenario.EventClockJump:
 		t.clockOffset.Add(int64(event.Offset))
-	case scenario.EventMisbehave:
-		t.faults.misbehavior.Store(event)
-		t.updateFaults()
-		t.clock.scheduleAt(event.End, t.updateFaults)
 	}
 }

@@ -80,7 +80,7 @@ func (c *conditioner) enqueuePacket(size int) (delay time.Duration, isQueued boo
 		return 0, false
 	}
 	c.usage.queueDelays = append(c.usage.queueDelays, queueDelay)
-	return c.uplink.Enqueue(now, size+ipHeaderBytes) - now, true
+	return c.uplink.Enqueue(now, size+ipHeaderBytes) - now + c.network.GetSendDelay(now, c.local.slot), true
 }
 
 // canLink reports whether remote is a tab of the scenario that the local tab can link with.

@@ -14,6 +14,7 @@ type subscription struct {
 	id core.FeedID
 	// stored is the last displayed record, or nil.
 	stored    *core.Record
+	epoch     uint64
 	feed      int32
 	isWatched bool
 }
@@ -55,7 +56,7 @@ func (s *Slot) subscribe(index int) {
 	entry.isWatched = true
 	var options core.SubscribeOptions
 	if entry.stored != nil {
-		options.Restored = entry.stored.Encoded
+		options.Restored, options.RestoredEpoch = entry.stored.Encoded, entry.epoch
 	}
 	s.observe(check.Event{Kind: check.KindSubscribe, Feed: index})
 	if _, err := s.Peer.Subscribe(s.GetPeerTime(), feed.Descriptor, options); err != nil {
@@ -103,11 +104,11 @@ func (s *Slot) Display(value core.Value) {
 	if !entry.isWatched {
 		panic(fmt.Errorf("the peer displayed feed %d, to which it is not subscribed", entry.feed))
 	}
-	entry.stored = record
+	entry.stored, entry.epoch = record, value.Epoch
 	s.DisplayedBytes += int64(len(record.Content))
 	hash := s.Recorder.hashContent(int(entry.feed), record)
 	s.observe(check.Event{
-		Kind: check.KindDisplay, Feed: int(entry.feed), Version: record.Version, Status: value.Status,
+		Kind: check.KindDisplay, Feed: int(entry.feed), Epoch: value.Epoch, Version: record.Version, Status: value.Status,
 		Hash: hash, HasWrongAnnouncement: hash != record.Hash, IsOwnFetch: value.Origin == core.OriginProvider,
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // sleepThreshold is the forward jump of the wall clock from which drivers call Peer.HandleSleep.
@@ -72,29 +73,41 @@ func (s *Slot) findSide() (side int) {
 	return side
 }
 
-// updateFaults applies the estimate_error and misbehave events that are active.
-func (s *Slot) updateFaults() {
-	var faults core.Faults
-	events := s.harness.Workload.Events
-	for index := range events {
-		switch event := &events[index]; {
-		case !event.IsActive(s.Now):
-		case event.Type == scenario.EventEstimateError:
+// BuildFaults returns the faults of tab from the estimate_error and misbehave events that are active
+// at now. stored is as for NewRecordRewriter. The delay behavior belongs to package linkmodel.
+func BuildFaults(source *workload.Workload, tab *workload.Tab, now time.Duration, stored map[core.FeedID]*core.Record) (faults core.Faults) {
+	for index := range source.Events {
+		if event := &source.Events[index]; event.Type == scenario.EventEstimateError && event.IsActive(now) {
 			faults.EstimateFactor = event.Factor
-		case event.Type == scenario.EventMisbehave && event.HasSlot(s.Index):
-			stored := map[core.FeedID]*core.Record{}
-			for _, entry := range s.subscriptions {
-				stored[entry.id] = entry.stored
-			}
-			faults.RewriteRecord = NewRecordRewriter(s.harness.Workload, event.Behavior, s.tab.Seed, stored)
 		}
 	}
-	if faults.RewriteRecord != nil && !s.isMisbehaving {
+	for _, behavior := range source.ListBehaviors(tab.Slot, now) {
+		switch behavior {
+		case scenario.BehaviorDelay:
+		case scenario.BehaviorOverspend:
+			faults.IsOverspending = true
+		default:
+			faults.RewriteRecord = NewRecordRewriter(source, behavior, tab.Seed, stored)
+		}
+	}
+	return faults
+}
+
+// updateFaults applies the estimate_error and misbehave events that are active.
+func (s *Slot) updateFaults() {
+	var stored map[core.FeedID]*core.Record
+	if len(s.harness.Workload.ListBehaviors(s.Index, s.Now)) > 0 {
+		stored = map[core.FeedID]*core.Record{}
+		for _, entry := range s.subscriptions {
+			stored[entry.id] = entry.stored
+		}
+	}
+	if stored != nil && !s.isMisbehaving {
 		// The observer ends the tab's probes when it starts to misbehave.
 		s.isMisbehaving, s.probes = true, nil
 		s.observe(check.Event{Kind: check.KindMisbehave})
 	}
-	s.Peer.SetFaults(faults)
+	s.Peer.SetFaults(BuildFaults(s.harness.Workload, &s.tab, s.Now, stored))
 }
 
 // CrashWinner crashes the tab if a crash_winners event selects it at phase, and

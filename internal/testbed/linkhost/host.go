@@ -112,26 +112,35 @@ func (h *Host) getPath(remote Address) linkmodel.Path {
 	return h.network.GetPath(h.slot.Now, int(h.address.Slot), int(remote.Slot))
 }
 
+func (h *Host) getSendDelay() time.Duration { return h.network.GetSendDelay(h.slot.Now, h.slot.Index) }
+
 // GetServerPath returns the current path to the provider and the tracker.
 func (h *Host) GetServerPath() linkmodel.Path {
 	return h.network.GetServerPath(h.slot.Now, h.slot.Index)
 }
 
+// getSetupPath is GetServerPath for whole round trips, each of which has one packet of this tab.
+func (h *Host) getSetupPath() linkmodel.Path {
+	path := h.GetServerPath()
+	path.Latency += h.getSendDelay() / 2
+	return path
+}
+
 // DrawServerArrival sends a TCP message of payloadBytes that can leave from readyAt on, and returns when it arrives.
 func (h *Host) DrawServerArrival(stream *linkmodel.Stream, readyAt time.Duration, payloadBytes int) time.Duration {
 	path, departure := h.GetServerPath(), max(h.Uplink.EnqueueSegments(h.slot.Now, payloadBytes), readyAt)
-	return stream.DrawArrival(departure, payloadBytes, &path, &h.Random)
+	return stream.DrawArrival(departure+h.getSendDelay(), payloadBytes, &path, &h.Random)
 }
 
 // DrawTrackerHandshake starts a connection to the tracker, and returns when its upgrade request can leave.
 func (h *Host) DrawTrackerHandshake() time.Duration {
-	path := h.GetServerPath()
+	path := h.getSetupPath()
 	return h.Uplink.Enqueue(h.slot.Now, linkmodel.TLSHandshakeBytes) + path.DrawFlights(2*linkmodel.WebSocketRoundTripCount-2, &h.Random)
 }
 
 // UseProviderConnection opens the connection if it is cold, and returns when a request can leave.
 func (h *Host) UseProviderConnection() time.Duration {
-	path, roundTripCount := h.GetServerPath(), h.harness.Workload.Scenario.Provider.ColdConnectionRoundTrips
+	path, roundTripCount := h.getSetupPath(), h.harness.Workload.Scenario.Provider.ColdConnectionRoundTrips
 	return h.providerConnection.Use(h.slot.Now, roundTripCount, &h.Uplink, &path, &h.Random)
 }
 

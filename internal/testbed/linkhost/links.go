@@ -103,6 +103,8 @@ func (h *Host) AcceptAnswer(id core.LinkID, encoded []byte) {
 		return
 	}
 	l.remote, l.remoteID = answer.author, answer.linkID
+	// The two sides send the flights before the last one alternately.
+	path.Latency += (h.getSendDelay() + h.network.GetSendDelay(h.slot.Now, int(l.remote.Slot))) / 2
 	arrival := departure + path.DrawFlights(linkmodel.HandshakeFlightCount-1, &h.Random)
 	h.scheduler.SendLinkEvent(l.remote, Event{Time: arrival, Kind: KindHandshake, LinkID: l.remoteID})
 }
@@ -117,7 +119,7 @@ func (h *Host) CloseLink(id core.LinkID) {
 		path := h.getPath(l.remote)
 		_, isLost := l.model.Admit(h.slot.Now, 0, &h.Uplink, &path, &h.Random)
 		if departure := h.Uplink.Enqueue(h.slot.Now, linkmodel.PacketOverheadBytes); !isLost {
-			h.scheduler.SendLinkEvent(l.remote, Event{Time: departure + path.GetMaxLatency(), Kind: KindClose, LinkID: l.remoteID})
+			h.scheduler.SendLinkEvent(l.remote, Event{Time: departure + h.getSendDelay() + path.GetMaxLatency(), Kind: KindClose, LinkID: l.remoteID})
 		}
 	}
 	h.removeLink(l)
@@ -157,7 +159,7 @@ func (h *Host) transmit(l *link, packet []byte, isLost bool, path *linkmodel.Pat
 		return
 	}
 	if departure := h.Uplink.Enqueue(h.slot.Now, len(packet)+linkmodel.PacketOverheadBytes); !isLost && !path.IsCut {
-		h.scheduler.SendLinkEvent(l.remote, Event{Time: departure + path.DrawLatency(&h.Random), Kind: KindPacket, LinkID: l.remoteID, Payload: packet})
+		h.scheduler.SendLinkEvent(l.remote, Event{Time: departure + h.getSendDelay() + path.DrawLatency(&h.Random), Kind: KindPacket, LinkID: l.remoteID, Payload: packet})
 	}
 }
 
@@ -219,7 +221,7 @@ func (h *Host) completeHandshake(l *link) {
 	if path.IsCut {
 		return
 	}
-	openAt := h.slot.Now + h.Uplink.GetQueueDelay(h.slot.Now) + path.DrawFlights(1, &h.Random)
+	openAt := h.slot.Now + h.Uplink.GetQueueDelay(h.slot.Now) + h.getSendDelay() + path.DrawFlights(1, &h.Random)
 	h.Uplink.Enqueue(h.slot.Now, linkmodel.HandshakeBytes)
 	h.scheduler.ScheduleLinkEvent(Event{Time: openAt, Kind: KindOpen, LinkID: l.id})
 	h.scheduler.SendLinkEvent(l.remote, Event{Time: openAt, Kind: KindOpen, LinkID: l.remoteID})

@@ -17,6 +17,9 @@ import (
 // minLatency is the floor of every one-way latency.
 const minLatency = time.Millisecond
 
+// MisbehaviorDelay is how late the packets of a tab with the delay behavior leave.
+const MisbehaviorDelay = 3 * time.Second
+
 // Path is the state of the network between two endpoints at one time.
 type Path struct {
 	Latency, Jitter time.Duration
@@ -54,6 +57,7 @@ type Network struct {
 	workload     *workload.Workload
 	base         Path
 	degradations []degradation
+	delays       []*workload.Event
 	partitions   []*workload.Event
 }
 
@@ -65,6 +69,10 @@ func NewNetwork(source *workload.Workload) *Network {
 		switch event := &source.Events[index]; event.Type {
 		case scenario.EventPartition:
 			n.partitions = append(n.partitions, event)
+		case scenario.EventMisbehave:
+			if event.Behavior == scenario.BehaviorDelay {
+				n.delays = append(n.delays, event)
+			}
 		case scenario.EventNetwork:
 			isAffected := make([]bool, len(source.Slots))
 			for _, target := range event.Targets {
@@ -102,6 +110,16 @@ func (n *Network) GetPath(now time.Duration, fromSlot, toSlot int) Path {
 
 // GetServerPath returns the path between a slot's tab and the provider or the tracker.
 func (n *Network) GetServerPath(now time.Duration, slot int) Path { return n.GetPath(now, slot, slot) }
+
+// GetSendDelay returns how long the tab of slot holds back a packet that it sends at now.
+func (n *Network) GetSendDelay(now time.Duration, slot int) time.Duration {
+	for _, event := range n.delays {
+		if event.IsActive(now) && event.HasSlot(slot) {
+			return MisbehaviorDelay
+		}
+	}
+	return 0
+}
 
 // ListPartitions returns the partition events.
 func (n *Network) ListPartitions() []*workload.Event { return n.partitions }

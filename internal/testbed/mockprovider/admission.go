@@ -9,8 +9,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
-// RetryAfter is the Retry-After of a throttled request.
-const RetryAfter = time.Second
+// The Retry-After of a request over the rate limit, and of one whose class has provider_status 429.
+const (
+	RetryAfter      = time.Second
+	ClassRetryAfter = time.Minute
+)
 
 // admission is the token bucket of the rate limit.
 type admission struct {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
@@ -78,19 +79,15 @@ func (m *Model) ComputeHash(feed int, version uint64) [sha256.Size]byte {
 // BuildResult returns reply as a driver passes it to the core. It builds the
 // content and signs, so it is the expensive step of a request.
 func (m *Model) BuildResult(reply Reply) core.FetchResult {
-	switch reply.Status {
-	case http.StatusOK, http.StatusNotModified:
-	case http.StatusTooManyRequests:
-		return core.FetchResult{Outcome: core.OutcomeThrottled, RetryAfter: RetryAfter}
-	default:
-		return core.FetchResult{Outcome: core.OutcomeFailed}
+	if reply.Status != http.StatusOK && reply.Status != http.StatusNotModified {
+		return core.FetchResult{Outcome: provider.ClassifyErrorStatus(reply.Status), RetryAfter: reply.RetryAfter}
 	}
 	feed, current := &m.workload.Feeds[reply.Feed], m.timelines[reply.Feed].getStateAt(reply.readAt)
 	result := core.FetchResult{
 		Outcome:     core.OutcomeUnchanged,
 		IsHeartbeat: reply.IsHeartbeat,
 		Version:     current.version,
-		PublishedAt: m.convertToUnixMilliseconds(current.publishedAt),
+		PublishedAt: m.convertToUnixMilliseconds(current.reportedAt),
 	}
 	if m.workload.Scenario.Provider.ReportsTime {
 		result.AsOf = m.convertToUnixMilliseconds(reply.readAt)

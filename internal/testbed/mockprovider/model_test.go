@@ -5,8 +5,10 @@ import (
 	"compress/flate"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"math"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -215,5 +217,43 @@ func BenchmarkRequest(b *testing.B) {
 	m := buildModel(b, "", Options{})
 	for index := 0; b.Loop(); index++ {
 		fetchResult(m, index%2000, time.Duration(index%600)*time.Second)
+	}
+}
+
+func TestPublishDelayAndMissedPeriods(t *testing.T) {
+	const period, warmup, duration = 12 * time.Second, 30 * time.Second, 10 * time.Minute
+	for seed := range 20 {
+		m := buildModel(t, fmt.Sprintf(`{seed: %d, warmup: %v, duration: %v, feeds: {groups: [{count: 2, aligned: true, interval: {min: 12s, max: 12s},
+			jitter: 4s, publish_delay: {min: 1500ms, max: 3500ms}, missed_fraction: 0.09}]}}`, seed, warmup, duration), Options{Epoch: testEpoch})
+		var missedStarts [2][]time.Duration
+		for feed := range missedStarts {
+			for start := m.workload.Feeds[feed].Phase; start < 2*duration; start += period {
+				before, after := fetchResult(m, feed, start+1499*time.Millisecond), fetchResult(m, feed, start+3500*time.Millisecond)
+				if before.Version != m.GetVersion(feed, start) {
+					t.Fatalf("seed %d: the period at %v has a version before publish_delay.min", seed, start)
+				} else if after.Version == before.Version {
+					missedStarts[feed] = append(missedStarts[feed], start)
+				} else if expected := testEpoch.Add(start).UnixMilli(); after.PublishedAt != expected {
+					t.Fatalf("seed %d: published_at is %d, expected the start of the period, %d", seed, after.PublishedAt, expected)
+				}
+			}
+		}
+		if missed := missedStarts[0]; len(missed) != 5 || missed[0] < warmup || missed[4] >= warmup+duration || !slices.Equal(missed, missedStarts[1]) {
+			t.Errorf("seed %d: the missed periods start at %v, expected the same 5 of the 50 measured ones in both feeds", seed, missedStarts)
+		}
+	}
+}
+
+func TestClassStatusAnswersEveryRequest(t *testing.T) {
+	m := buildModel(t, testScenario, Options{})
+	for status, expected := range map[int]core.FetchResult{
+		http.StatusTooManyRequests: {Outcome: core.OutcomeThrottled, RetryAfter: time.Minute},
+		http.StatusUnauthorized:    {Outcome: core.OutcomeRejected},
+		http.StatusBadGateway:      {Outcome: core.OutcomeFailed},
+	} {
+		reply := m.Respond(Request{ClassStatus: status}, http.StatusOK)[0]
+		if actual := m.BuildResult(reply); reply.Status != status || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("provider_status %d: got status %d and %+v, expected %+v", status, reply.Status, actual, expected)
+		}
 	}
 }

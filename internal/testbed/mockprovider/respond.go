@@ -24,6 +24,8 @@ type Request struct {
 	// KnownVersion and HasKnownVersion are as in core.FetchRequest. Only long_poll feeds use them.
 	KnownVersion    uint64
 	HasKnownVersion bool
+	// ClassStatus is the scenario.Class.ProviderStatus of the tab. Such a request bypasses Admit.
+	ClassStatus int
 }
 
 // Reply is a response or a heartbeat. Model.BuildResult completes it.
@@ -31,8 +33,10 @@ type Reply struct {
 	Feed int
 	// SentAt is when the reply leaves the provider.
 	SentAt time.Duration
-	// Status is 200 with content, 304 for "unchanged", 429, 500 or 503.
-	Status      int
+	// Status is 200 with content, 304 for "unchanged", or an error.
+	Status int
+	// RetryAfter is zero unless Status is 429.
+	RetryAfter  time.Duration
 	IsHeartbeat bool
 	// Version is zero unless Status is 200 or 304.
 	Version uint64
@@ -50,8 +54,14 @@ func (m *Model) Respond(request Request, admission int) []Reply {
 	isFailed, isLagging := random.Float64() < provider.ErrorFraction, random.Float64() < provider.LaggingFraction
 
 	reply := Reply{Feed: request.Feed, SentAt: request.ArrivedAt + delay, Status: admission, readAt: request.ArrivedAt}
-	if admission == http.StatusOK && isFailed {
+	retryAfter := RetryAfter
+	if request.ClassStatus != 0 {
+		reply.Status, retryAfter = request.ClassStatus, ClassRetryAfter
+	} else if admission == http.StatusOK && isFailed {
 		reply.Status = http.StatusInternalServerError
+	}
+	if reply.Status == http.StatusTooManyRequests {
+		reply.RetryAfter = retryAfter
 	}
 	if reply.Status != http.StatusOK {
 		return []Reply{reply}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -146,7 +147,7 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 
 	isInOutage, rateLimit, outageStarted := s.controls.getState(request.ArrivedAt)
 	admission := http.StatusServiceUnavailable
-	if !isInOutage {
+	if !isInOutage && request.ClassStatus == 0 {
 		admission = s.model.admitAtRate(request.ArrivedAt, min(rateLimit, s.model.workload.Scenario.Provider.RateLimit))
 	}
 	for index, reply := range s.model.Respond(request, admission) {
@@ -166,7 +167,7 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 		case reply.Version != 0:
 			s.writeResult(writer, request, s.model.BuildResult(reply))
 		case index == 0 && reply.Status != StatusAbandoned:
-			s.writeFailure(writer, reply.Status)
+			s.writeFailure(writer, reply)
 			return
 		default:
 			// A heartbeat has sent status 200, so only a broken connection can report the failure.
@@ -185,6 +186,14 @@ func (s *Server) parseRequest(httpRequest *http.Request, request *Request) (int,
 	request.Feed = index
 	if size := len(query.Get("tab")); size > maxTabBytes {
 		return http.StatusBadRequest, fmt.Errorf("tab has %d bytes, expected at most %d", size, maxTabBytes)
+	}
+	if name := query.Get("class"); name != "" {
+		classes := s.model.workload.Scenario.Tabs.Classes
+		classIndex := slices.IndexFunc(classes, func(class scenario.Class) bool { return class.Name == name })
+		if classIndex < 0 {
+			return http.StatusBadRequest, fmt.Errorf("class is %.60q, expected the name of one of the scenario's tab classes", name)
+		}
+		request.ClassStatus = classes[classIndex].ProviderStatus
 	}
 	if after := query.Get("after"); after != "" {
 		if request.KnownVersion, err = strconv.ParseUint(after, 10, 64); err != nil {
@@ -222,15 +231,15 @@ func (s *Server) writeResult(writer http.ResponseWriter, request Request, result
 	}
 }
 
-func (s *Server) writeFailure(writer http.ResponseWriter, status int) {
-	if status == http.StatusTooManyRequests {
-		writer.Header().Set("Retry-After", strconv.Itoa(int(RetryAfter.Seconds())))
+func (s *Server) writeFailure(writer http.ResponseWriter, reply Reply) {
+	if reply.Status == http.StatusTooManyRequests {
+		writer.Header().Set("Retry-After", strconv.Itoa(int(reply.RetryAfter.Seconds())))
 		if s.options.HasOpaqueThrottle {
 			writer.Header().Del("Access-Control-Allow-Origin")
 			writer.Header().Del("Access-Control-Expose-Headers")
 		}
 	}
-	http.Error(writer, http.StatusText(status), status)
+	http.Error(writer, http.StatusText(reply.Status), reply.Status)
 }
 
 // writeJSON writes body as one line.

@@ -1,6 +1,7 @@
 package mockprovider
 
 import (
+	"cmp"
 	"sort"
 	"sync"
 	"time"
@@ -13,11 +14,13 @@ import (
 const checkpointTickCount = 32
 
 // state is a feed between two ticks. A tick is a scheduled publication, which a
-// feed_quiet event may suppress.
+// feed_quiet event or the group's missed_fraction may suppress.
 type state struct {
 	version     uint64
 	publishedAt time.Duration
-	tickCount   uint64
+	// reportedAt is the publish time in responses: the start of the period if the group has a publish_delay.
+	reportedAt time.Duration
+	tickCount  uint64
 	// nextDueAt is the time of the next tick before jitter, and nextTickAt after it.
 	nextDueAt, nextTickAt time.Duration
 }
@@ -43,7 +46,7 @@ func newTimeline(source *workload.Workload, feed *workload.Feed) *timeline {
 	if feed.Period == 0 {
 		dueAt = workload.ScaleToMilliseconds(source.ComputeHash("first publish", uint64(feed.Index), 0), time.Millisecond, gap)
 	}
-	t.checkpoints = []state{{version: 1, publishedAt: dueAt - gap, nextDueAt: dueAt, nextTickAt: dueAt + t.drawJitter(0)}}
+	t.checkpoints = []state{{version: 1, publishedAt: dueAt - gap, reportedAt: dueAt - gap, nextDueAt: dueAt, nextTickAt: dueAt + t.drawJitter(0)}}
 	return t
 }
 
@@ -56,18 +59,22 @@ func (t *timeline) drawGap(tick uint64) time.Duration {
 }
 
 func (t *timeline) drawJitter(tick uint64) time.Duration {
-	return workload.ScaleToMilliseconds(t.workload.ComputeHash("jitter", uint64(t.feed.Index), tick), 0, t.feed.Jitter)
+	lateness := cmp.Or(t.feed.Group.PublishDelay, &scenario.Range[time.Duration]{Max: t.feed.Jitter})
+	return workload.ScaleToMilliseconds(t.workload.ComputeHash("jitter", uint64(t.feed.Index), tick), lateness.Min, lateness.Max)
 }
 
 // applyTick returns the state after current's next tick.
 func (t *timeline) applyTick(current state) state {
-	isQuiet := false
+	isQuiet := t.workload.IsPeriodMissed(t.feed, current.nextDueAt)
 	for _, event := range t.quietEvents {
 		isQuiet = isQuiet || event.IsActive(current.nextTickAt)
 	}
 	if !isQuiet {
 		current.version++
-		current.publishedAt = current.nextTickAt
+		current.publishedAt, current.reportedAt = current.nextTickAt, current.nextTickAt
+		if t.feed.Group.PublishDelay != nil {
+			current.reportedAt = current.nextDueAt
+		}
 	}
 	current.tickCount++
 	current.nextDueAt += t.drawGap(current.tickCount)

@@ -152,6 +152,20 @@ func bindInteger(target *int, low, high int) decoder {
 	})
 }
 
+// bindErrorStatus stores zero for a null or "none".
+func bindErrorStatus(target *int) decoder {
+	decode := bindScalar(target, "none or an HTTP status from 400 to 599", func(text string) (int, bool) {
+		status, err := strconv.Atoi(text)
+		return status, strings.EqualFold(text, "none") || (err == nil && status >= 400 && status <= 599)
+	})
+	return func(v value) error {
+		if v.isNull() {
+			return nil
+		}
+		return decode(v)
+	}
+}
+
 func bindSeed(target *uint64) decoder {
 	expected := fmt.Sprintf("an integer from 0 to %d", uint64(math.MaxUint64))
 	return bindScalar(target, expected, func(text string) (uint64, bool) {
@@ -264,12 +278,12 @@ func bindRange[T int | time.Duration](target *Range[T], bind func(*T, T, T) deco
 }
 
 // bindOptionalRange leaves *target nil for a null.
-func bindOptionalRange(target **Range[int], defaults Range[int], low, high int) decoder {
+func bindOptionalRange[T int | time.Duration](target **Range[T], defaults Range[T], bind func(*T, T, T) decoder, low, high T) decoder {
 	return func(v value) error {
 		if v.isNull() {
 			return nil
 		}
 		*target = &defaults
-		return bindRange(*target, bindInteger, low, high)(v)
+		return bindRange(*target, bind, low, high)(v)
 	}
 }

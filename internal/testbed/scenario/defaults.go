@@ -44,8 +44,9 @@ var defaultGroup = Group{
 }
 
 var (
-	defaultRanks    = Range[int]{Min: 30, Max: 600}
-	defaultWatchers = Range[int]{Min: 1, Max: 3}
+	defaultRanks        = Range[int]{Min: 30, Max: 600}
+	defaultWatchers     = Range[int]{Min: 1, Max: 3}
+	defaultPublishDelay = Range[time.Duration]{Min: time.Second, Max: 3 * time.Second}
 )
 
 // listDefaultGroups returns the groups of scenarios/peak.yaml.

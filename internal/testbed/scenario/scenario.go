@@ -56,6 +56,8 @@ type Class struct {
 	NAT        NAT
 	IsHidden   bool
 	IsMobile   bool
+	// ProviderStatus is the HTTP status of every response to the class, or zero.
+	ProviderStatus int
 }
 
 // Network describes every link. Latency is one way.
@@ -103,6 +105,10 @@ type Group struct {
 	IsAligned    bool
 	Timing       Timing
 	PayloadBytes LogNormal[float64]
+	// MissedFraction is the share of the measured periods that have no version.
+	MissedFraction float64
+	// PublishDelay is the real lateness of a publication. It is nil if that is uniform up to Jitter.
+	PublishDelay *Range[time.Duration]
 	// Ranks and Watchers may be nil.
 	Ranks    *Range[int]
 	Watchers *Range[int]
@@ -156,10 +162,12 @@ type Behavior string
 
 // The behaviors.
 const (
-	BehaviorCorrupt  Behavior = "corrupt"
-	BehaviorForge    Behavior = "forge"
-	BehaviorReplay   Behavior = "replay"
-	BehaviorWithhold Behavior = "withhold"
+	BehaviorCorrupt   Behavior = "corrupt"
+	BehaviorForge     Behavior = "forge"
+	BehaviorReplay    Behavior = "replay"
+	BehaviorWithhold  Behavior = "withhold"
+	BehaviorDelay     Behavior = "delay"
+	BehaviorOverspend Behavior = "overspend"
 )
 
 // Event is one fault or change of load. Fields that Type does not use are zero.

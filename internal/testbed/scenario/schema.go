@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -26,6 +28,9 @@ const (
 	maxRateLimit       = 1e9
 	fractionsTolerance = 1e-6
 )
+
+// ErrBatchesUnsupported is wrapped by the error for a batch_limit above 1.
+var ErrBatchesUnsupported = errors.New("requests that name several feeds are not supported")
 
 func (s *Scenario) decode(v value) error {
 	return fields{
@@ -70,29 +75,33 @@ func (s *Scenario) decode(v value) error {
 func decodeClass(v value) (Class, error) {
 	class := defaultClass
 	err := fields{
-		"name":        bindName(&class.Name),
-		"fraction":    bindFraction(&class.Fraction),
-		"upload_kbps": bindFloat(&class.UploadKbps, 1, 1e8),
-		"nat":         bindEnum(&class.NAT, NATOpen, NATCone, NATSymmetric, NATBlocked),
-		"hidden":      bindBool(&class.IsHidden),
-		"mobile":      bindBool(&class.IsMobile),
+		"name":            bindName(&class.Name),
+		"fraction":        bindFraction(&class.Fraction),
+		"upload_kbps":     bindFloat(&class.UploadKbps, 1, 1e8),
+		"nat":             bindEnum(&class.NAT, NATOpen, NATCone, NATSymmetric, NATBlocked),
+		"hidden":          bindBool(&class.IsHidden),
+		"mobile":          bindBool(&class.IsMobile),
+		"provider_status": bindErrorStatus(&class.ProviderStatus),
 	}.decode(v)
 	return class, err
 }
 
 func decodeGroup(v value) (Group, error) {
-	group := defaultGroup
+	group, batchLimit := defaultGroup, 1
 	err := fields{
-		"name":          bindName(&group.Name),
-		"count":         bindInteger(&group.Count, 1, MaxFeedCount),
-		"cadence":       bindEnum(&group.Cadence, CadencePeriodic, CadenceIrregular),
-		"interval":      bindRange(&group.Interval, bindMilliseconds, 100*time.Millisecond, 12*time.Hour),
-		"jitter":        bindMilliseconds(&group.Jitter, 0, 12*time.Hour),
-		"aligned":       bindBool(&group.IsAligned),
-		"timing":        bindEnum(&group.Timing, TimingDeclared, TimingHint, TimingLongPoll, TimingNone),
-		"payload_bytes": bindLogNormal(&group.PayloadBytes, bindFloat, 1, record.MaxContentBytes),
-		"ranks":         bindOptionalRange(&group.Ranks, defaultRanks, 1, MaxFeedCount),
-		"watchers":      bindOptionalRange(&group.Watchers, defaultWatchers, 0, 1000),
+		"name":            bindName(&group.Name),
+		"count":           bindInteger(&group.Count, 1, MaxFeedCount),
+		"cadence":         bindEnum(&group.Cadence, CadencePeriodic, CadenceIrregular),
+		"interval":        bindRange(&group.Interval, bindMilliseconds, 100*time.Millisecond, 12*time.Hour),
+		"jitter":          bindMilliseconds(&group.Jitter, 0, 12*time.Hour),
+		"publish_delay":   bindOptionalRange(&group.PublishDelay, defaultPublishDelay, bindMilliseconds, 0, 12*time.Hour),
+		"missed_fraction": bindFraction(&group.MissedFraction),
+		"batch_limit":     bindInteger(&batchLimit, 1, MaxFeedCount),
+		"aligned":         bindBool(&group.IsAligned),
+		"timing":          bindEnum(&group.Timing, TimingDeclared, TimingHint, TimingLongPoll, TimingNone),
+		"payload_bytes":   bindLogNormal(&group.PayloadBytes, bindFloat, 1, record.MaxContentBytes),
+		"ranks":           bindOptionalRange(&group.Ranks, defaultRanks, bindInteger, 1, MaxFeedCount),
+		"watchers":        bindOptionalRange(&group.Watchers, defaultWatchers, bindInteger, 0, 1000),
 	}.decode(v)
 	isPeriodic := group.Cadence == CadencePeriodic
 	switch {
@@ -101,6 +110,14 @@ func decodeGroup(v value) (Group, error) {
 		err = v.getChild("timing").newError("declared requires cadence periodic; expected hint, long_poll or none")
 	case !isPeriodic && group.IsAligned:
 		err = v.getChild("aligned").newError("true requires cadence periodic")
+	case !isPeriodic && group.PublishDelay != nil:
+		err = v.getChild("publish_delay").newError("requires cadence periodic")
+	case !isPeriodic && group.MissedFraction != 0:
+		err = v.getChild("missed_fraction").newError("requires cadence periodic")
+	case group.PublishDelay != nil && group.PublishDelay.Max > group.Jitter:
+		err = v.getChild("publish_delay").getChild("max").newError("got %v, expected at most jitter %v", group.PublishDelay.Max, group.Jitter)
+	case batchLimit > 1:
+		err = fmt.Errorf("%w: %w", v.getChild("batch_limit").newError("got %d, expected 1", batchLimit), ErrBatchesUnsupported)
 	case isPeriodic && group.Jitter >= group.Interval.Min:
 		err = v.getChild("jitter").newError("got %v, expected less than interval.min %v", group.Jitter, group.Interval.Min)
 	case group.Ranks != nil && group.Watchers != nil:
@@ -151,7 +168,7 @@ func decodeEvent(v value) (Event, error) {
 	addField("offset", event.Offset != 0, bindDuration(&event.Offset, -maxSession, maxSession))
 	addField("rate_limit", event.RateLimit != 0, bindFloat(&event.RateLimit, 0, maxRateLimit))
 	addField("factor", event.Factor != 0, bindFloat(&event.Factor, 1e-6, 1e6))
-	addField("behavior", event.Behavior != "", bindEnum(&event.Behavior, BehaviorCorrupt, BehaviorForge, BehaviorReplay, BehaviorWithhold))
+	addField("behavior", event.Behavior != "", bindEnum(&event.Behavior, BehaviorCorrupt, BehaviorForge, BehaviorReplay, BehaviorWithhold, BehaviorDelay, BehaviorOverspend))
 	if err := accepted.decode(v); err != nil || event.Fractions == nil {
 		return event, err
 	}

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -14,7 +16,7 @@ const speedKey = "speed"
 
 // Target is one bound on one key of a report.
 type Target struct {
-	// Key is a dotted path into the report.
+	// Key is a dotted path into the report. timeline[START:END].PATH names PATH in each of those intervals.
 	Key string
 	// Comparison is "max", "min" or "equals".
 	Comparison string
@@ -70,10 +72,39 @@ func decodeJSON(text []byte, target any) error {
 	return json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), target)
 }
 
-// FindValue returns the value of t.Key in report, or nil.
+var timelineKeyPattern = regexp.MustCompile(`^timeline\[(\d{1,9}):(\d{0,9})\]\.(.+)$`)
+
+// FindValue returns the value of t.Key in report, or nil. For a range of the timeline, it
+// is the value that is worst for t, and nil if the range is empty or an interval lacks the key.
 func (t Target) FindValue(report map[string]any) any {
-	var current any = report
-	for key := range strings.SplitSeq(t.Key, ".") {
+	match := timelineKeyPattern.FindStringSubmatch(t.Key)
+	if match == nil {
+		return findPath(report, t.Key)
+	}
+	intervals, _ := report["timeline"].([]any)
+	if end, err := strconv.Atoi(match[2]); err == nil {
+		intervals = intervals[:min(end, len(intervals))]
+	}
+	start, _ := strconv.Atoi(match[1]) // The pattern admits only valid numbers.
+	var worst any
+	for _, interval := range intervals[min(start, len(intervals)):] {
+		actual := findPath(interval, match[3])
+		if actual == nil {
+			return nil
+		}
+		isWorse := !Target{Comparison: t.Comparison, Bound: worst}.IsMet(actual)
+		if t.Comparison == "equals" {
+			isWorse = !t.IsMet(actual)
+		}
+		if worst == nil || isWorse {
+			worst = actual
+		}
+	}
+	return worst
+}
+
+func findPath(current any, path string) any {
+	for key := range strings.SplitSeq(path, ".") {
 		object, _ := current.(map[string]any)
 		current = object[key]
 	}

@@ -102,7 +102,10 @@ func (p *provider) handleEvent(e *event) {
 func (p *provider) admitRequest(key connectionKey, e *event) {
 	request := e.detail.request
 	request.ArrivedAt = p.now
-	admission := p.model.Admit(p.now)
+	admission := 0
+	if request.ClassStatus == 0 {
+		admission = p.model.Admit(p.now)
+	}
 	open := &openRequest{arrivedAt: p.now, replies: p.model.Respond(request, admission)}
 	open.isHeld = admission == http.StatusOK && request.HasKnownVersion &&
 		p.simulation.workload.Feeds[request.Feed].Group.Timing == scenario.TimingLongPoll && request.KnownVersion >= p.model.GetVersion(request.Feed, p.now)

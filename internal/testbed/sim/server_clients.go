@@ -47,7 +47,9 @@ func (t *tab) Fetch(request core.FetchRequest) {
 		panic(fmt.Errorf("the peer fetched feed %x, which the workload does not have", request.Feed))
 	}
 	t.provider.requests = append(t.provider.requests, request.ID)
-	fields := &detail{request: mockprovider.Request{Feed: feed, Key: uint64(t.Index), KnownVersion: request.KnownVersion, HasKnownVersion: request.HasKnownVersion}}
+	fields := &detail{request: mockprovider.Request{
+		Feed: feed, Key: uint64(t.Index), KnownVersion: request.KnownVersion, HasKnownVersion: request.HasKnownVersion, ClassStatus: t.GetClass().ProviderStatus,
+	}}
 	t.sendToServer(&s.provider.service, &t.provider.stream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes,
 		event{kind: eventRequest, id: uint32(request.ID), detail: fields})
 }

@@ -61,7 +61,7 @@ func (t *tab) Fetch(request core.FetchRequest) {
 	if !t.IsAlive() || t.CrashWinner(scenario.PhaseBeforeFetch) {
 		return
 	}
-	h, id := t.worker.host, t.id
+	h, id, class := t.worker.host, t.id, t.GetClass().Name
 	index, isFound := h.harness.GetFeedIndex(request.Feed)
 	if !isFound {
 		panic(fmt.Errorf("the peer fetched feed %x, which the workload does not have", request.Feed))
@@ -79,16 +79,17 @@ func (t *tab) Fetch(request core.FetchRequest) {
 	t.sendToServer(&t.provider.upstream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes, func() {
 		go func() {
 			defer cancel()
-			t.performRequest(ctx, id, h.feeds[index], request)
+			t.performRequest(ctx, id, class, h.feeds[index], request)
 		}()
 	})
 }
 
 // performRequest runs on its own goroutine.
-func (t *tab) performRequest(ctx context.Context, id int, feed *provider.Feed, request core.FetchRequest) {
+func (t *tab) performRequest(ctx context.Context, id int, class string, feed *provider.Feed, request core.FetchRequest) {
 	sendRequest := func(httpRequest *http.Request) (*http.Response, error) {
 		query := httpRequest.URL.Query()
 		query.Set("tab", strconv.Itoa(id))
+		query.Set("class", class)
 		httpRequest.URL.RawQuery = query.Encode()
 		return t.worker.host.httpClient.Do(httpRequest)
 	}

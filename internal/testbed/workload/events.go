@@ -115,3 +115,13 @@ func selectFraction(random *rand.Rand, candidates []int, fraction float64) []int
 	slices.Sort(selected)
 	return selected
 }
+
+// ListBehaviors returns the behaviors of the misbehave events that affect slot at now, in the order of their starts.
+func (w *Workload) ListBehaviors(slot int, now time.Duration) (behaviors []scenario.Behavior) {
+	for index := range w.Events {
+		if event := &w.Events[index]; event.Type == scenario.EventMisbehave && event.IsActive(now) && event.HasSlot(slot) {
+			behaviors = append(behaviors, event.Behavior)
+		}
+	}
+	return behaviors
+}
