@@ -1,0 +1,350 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// MaxRequestsPerVersion limits the requests that return one version in 10 minutes.
+	// A new or quiet feed may also exceed the average by that many.
+	MaxRequestsPerVersion = 8
+	// updateIncome is what an update adds to the balance.
+	updateIncome cost = 146
+	// updateReserve is the further income per update that is usable in proportion
+	// to the share, so that a feed has some left when its share returns to 1.
+	updateReserve cost = 2
+	maxEntryCount      = 2 * MaxRequestsPerVersion
+	// entryLifetime exceeds costWindow by the error of a request's time.
+	entryLifetime = costWindow + 3*time.Second
+	// timeTolerance is how much two peers' times for one request may differ.
+	timeTolerance = 150 * time.Millisecond
+	// initialMeanInterval is the first of the samples of Ledger.meanInterval.
+	initialMeanInterval = 20 * time.Second
+	maxIntervalSamples  = 32
+	maxUpdateCount      = 1 << 12
+)
+
+// AnswerKind is what a request returned.
+type AnswerKind uint8
+
+// The kinds of answers. A request that timed out may have returned a version, and has no answer.
+const (
+	unsettled AnswerKind = iota
+	// AnswerNew is a newer version, or any sample of a record.TimingSampled feed.
+	AnswerNew
+	// AnswerSame is the current version, or one that is not accepted yet.
+	AnswerSame
+	// AnswerOlder is a version before the current one.
+	AnswerOlder
+	// AnswerFailed is an error or a throttle.
+	AnswerFailed
+)
+
+// Answer is the result of a request. Only Kind applies unless it is AnswerNew.
+type Answer struct {
+	Kind AnswerKind
+	// UpdateCount is the number of versions since the previous one that was found.
+	UpdateCount int
+	// PublishedAfter is the earliest time at which the version can have been published.
+	PublishedAfter wire.Time
+	// Transfer is the number of requests that the provider's other feeds give to this one, or take if negative.
+	Transfer float64
+}
+
+type entry struct {
+	at   wire.Time
+	id   uint32
+	cost cost
+	kind AnswerKind
+}
+
+// Ledger counts one feed's requests and updates. The zero value is that of a new feed.
+type Ledger struct {
+	window window
+	// entries are the requests since the one that found the current version.
+	entries    [maxEntryCount]entry
+	entryCount int
+	// foundAt is when the current version was found, or the first request was made.
+	foundAt wire.Time
+	// removedAt is the time of the latest entry that was removed. Its cost is still in window.
+	removedAt wire.Time
+	// previousCount is the number of requests that may have returned the previous version.
+	previousCount int
+	meanInterval  time.Duration
+	// sampleCount is the number of samples in meanInterval: zero until a version is found.
+	sampleCount int
+}
+
+func computeCost(share float64) cost {
+	return cost(math.Ceil(float64(requestCost) / min(max(share, 1.0/MaxRequestsPerVersion), 1)))
+}
+
+func computeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
+
+// getLongestInterval returns the time within which the contract says that a version is replaced, or zero.
+func getLongestInterval(contract *record.Contract) time.Duration {
+	switch {
+	case contract.Timing == record.TimingDeclared || contract.Timing == record.TimingSampled:
+		return contract.Period + contract.Jitter
+	case contract.MaxInterval != 0:
+		return contract.MaxInterval + contract.Jitter
+	}
+	return 0
+}
+
+// AddRequest counts a request before it is sent, once for each id.
+func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
+	if l.findEntry(id) == nil {
+		l.start(at)
+		l.window.add(at, -computeCost(share))
+		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
+	}
+}
+
+func (l *Ledger) start(at wire.Time) {
+	if l.window.usedCount == 0 {
+		l.window.advance(at)
+		l.foundAt, l.removedAt, l.meanInterval = at, at-entryLifetime, initialMeanInterval
+	}
+}
+
+func (l *Ledger) findEntry(id uint32) *entry {
+	for index := range l.entries[:l.entryCount] {
+		if l.entries[index].id == id {
+			return &l.entries[index]
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) removeEntries(isRemoved func(entry) bool) {
+	l.entryCount = len(slices.DeleteFunc(l.entries[:l.entryCount], func(e entry) bool {
+		if !isRemoved(e) {
+			return false
+		}
+		l.removedAt = max(l.removedAt, e.at)
+		return true
+	}))
+}
+
+// addEntry makes room by removing the oldest failure, or else the oldest entry of the least certain kind.
+func (l *Ledger) addEntry(added entry) {
+	// A failure is listed only so that a repeated message about it is recognized.
+	l.removeEntries(func(e entry) bool {
+		return added.at-e.at > entryLifetime || (e.kind == AnswerFailed && added.at-e.at > bucketLength/4)
+	})
+	for _, kind := range [...]AnswerKind{AnswerFailed, unsettled, AnswerOlder, AnswerSame, AnswerNew} {
+		if index := slices.IndexFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind == kind }); index >= 0 && l.entryCount == maxEntryCount {
+			id := l.entries[index].id
+			l.removeEntries(func(e entry) bool { return e.id == id })
+		}
+	}
+	l.entries[l.entryCount] = added
+	l.entryCount++
+}
+
+// Settle records the answer to a request, once for each id. at is when the provider answered.
+func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
+	if l.findEntry(id) == nil && l.window.usedCount > 0 && at <= l.removedAt+timeTolerance {
+		return
+	}
+	l.AddRequest(id, at, 1)
+	e := l.findEntry(id)
+	if e.kind != unsettled {
+		return
+	}
+	e.at, e.kind = at, answer.Kind
+	if answer.Kind != AnswerNew {
+		return
+	}
+	l.previousCount = 0
+	for _, other := range l.entries[:l.entryCount] {
+		if other.id != id && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
+			l.previousCount++
+		}
+	}
+	l.removeEntries(func(other entry) bool {
+		return other.id != id && (other.kind != unsettled || other.at < answer.PublishedAfter-timeTolerance-time.Second)
+	})
+	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
+	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
+	l.window.add(at, cost(updateCount)*updateIncome+cost(math.Round(transfer*float64(requestCost))))
+	if l.sampleCount > 0 && updateCount > 0 {
+		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
+		l.meanInterval += (max(at-l.foundAt, 0) - time.Duration(updateCount)*l.meanInterval) / time.Duration(l.sampleCount)
+	}
+	l.foundAt, l.sampleCount = at, min(max(l.sampleCount, 1), maxIntervalSamples)
+}
+
+// Merge takes in another peer's ledger for the same version. The result allows no request that l
+// refused. A request that l lists as unsettled therefore becomes a failure only through Settle.
+func (l *Ledger) Merge(other *Ledger, now wire.Time) {
+	if l.window.usedCount == 0 {
+		*l = *other
+		return
+	}
+	if other.window.usedCount == 0 {
+		return
+	}
+	// Both windows must have the cost of the same requests before they are compared.
+	completed := other.window
+	for _, e := range l.entries[:l.entryCount] {
+		if other.findEntry(e.id) == nil && e.at > other.removedAt+timeTolerance {
+			completed.add(e.at, -e.cost)
+		}
+	}
+	for _, e := range other.entries[:other.entryCount] {
+		l.mergeEntry(e, now)
+	}
+	l.window.merge(completed, now, l.getInitialBucket())
+	l.previousCount = max(l.previousCount, other.previousCount)
+}
+
+func (l *Ledger) mergeEntry(e entry, now wire.Time) {
+	if own := l.findEntry(e.id); own != nil {
+		if own.kind == unsettled && (e.kind == AnswerNew || e.kind == AnswerSame) {
+			own.kind = AnswerSame
+		}
+		return
+	}
+	isCounted := e.at <= l.removedAt+timeTolerance
+	if l.entryCount == maxEntryCount || (isCounted && (e.kind == AnswerFailed || e.at < l.foundAt)) {
+		return
+	}
+	e.at = min(e.at, now)
+	if !isCounted {
+		l.window.add(e.at, -e.cost)
+	}
+	l.addEntry(e)
+}
+
+// GetNextRequestTime returns the first time from now on at which a peer with share may
+// make a request, unless the ledger changes. It returns wire.Never for a share under 1/8.
+func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, share float64) wire.Time {
+	if computeVersionLimit(share) < 1 {
+		return wire.Never
+	}
+	if l.window.usedCount == 0 {
+		return now
+	}
+	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
+	// The steps are fixed in time, so that the result does not depend on when it is asked for.
+	const step = 250 * time.Millisecond
+	for l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share) {
+		at += step - ((at-l.foundAt)%step+step)%step
+	}
+	return at
+}
+
+// getVersionLimitEnd returns the time from which fewer than limit requests can have returned any one version.
+func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.Time {
+	longest := getLongestInterval(contract)
+	if contract.Timing == record.TimingSampled {
+		limit = MaxRequestsPerVersion
+	}
+	confirmedAt, lastAt := l.foundAt-entryLifetime, l.foundAt
+	for _, e := range l.entries[:l.entryCount] {
+		if lastAt = max(lastAt, e.at); e.kind == AnswerNew || e.kind == AnswerSame {
+			confirmedAt = max(confirmedAt, e.at)
+		}
+	}
+	var currentBuffer, olderBuffer [maxEntryCount]wire.Time
+	current, older, unansweredCount := currentBuffer[:0], olderBuffer[:0], 0
+	for _, e := range l.entries[:l.entryCount] {
+		switch {
+		case e.kind == AnswerFailed:
+		case e.kind == AnswerOlder:
+			older = append(older, e.at+entryLifetime)
+		case e.kind == unsettled && e.at > confirmedAt && longest != 0:
+			current = append(current, e.at+min(longest+timeTolerance, entryLifetime))
+		default:
+			current = append(current, e.at+entryLifetime)
+			if e.at > confirmedAt {
+				unansweredCount++
+			}
+		}
+	}
+	end := max(getLimitEnd(current, limit), getLimitEnd(older, limit))
+	if len(older) > 0 && len(older)+l.previousCount >= limit {
+		// A replica that is one version behind returns the previous one until the current one is replaced.
+		end = max(end, l.foundAt+l.getReplacementTime(contract))
+	}
+	if excess := unansweredCount - MaxRequestsPerVersion/2; excess >= 0 {
+		// Only an answer can show that the version was replaced, so the remaining requests are spread out.
+		end = max(end, lastAt+2*time.Second<<(2*min(excess, 3)))
+	}
+	return end
+}
+
+// getLimitEnd returns the time from which fewer than limit of expiries lie ahead. It sorts expiries.
+func getLimitEnd(expiries []wire.Time, limit int) wire.Time {
+	if len(expiries) < limit {
+		return -wire.Never
+	}
+	slices.Sort(expiries)
+	return expiries[len(expiries)-limit]
+}
+
+// getReplacementTime returns the time after which a version that is still current is overdue.
+func (l *Ledger) getReplacementTime(contract *record.Contract) time.Duration {
+	if longest := getLongestInterval(contract); longest != 0 {
+		return min(longest, costWindow)
+	}
+	return min(2*l.getMeanInterval(), costWindow)
+}
+
+func (l *Ledger) getMeanInterval() time.Duration { return max(l.meanInterval, 50*time.Millisecond) }
+
+// getInitialBucket returns the balance of a bucket with one request per update.
+func (l *Ledger) getInitialBucket() cost {
+	return cost(int64(updateIncome-requestCost) * int64(bucketLength) / int64(l.getMeanInterval()))
+}
+
+func (l *Ledger) getBalance(at wire.Time) cost { return l.window.getBalance(at, l.getInitialBucket()) }
+
+// getAllowance returns how far a request may overdraw the balance: by the income of
+// the updates that it is expected to find. A quiet feed keeps that debt, up to the limit.
+func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share float64) cost {
+	const limit = MaxRequestsPerVersion * requestCost
+	if l.sampleCount == 0 || at-l.foundAt >= costWindow {
+		return limit
+	}
+	reserve := float64(requestCost) + float64(updateReserve)*float64(costWindow)/float64(l.getMeanInterval())
+	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
+	return min(cost(reserve*min(share, 1))+cost(overdueCount)*updateIncome, limit)
+}
+
+// Encode writes l with its times relative to stamp.
+func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
+	if l.window.encode(w, stamp); l.window.usedCount == 0 {
+		return
+	}
+	for _, duration := range [...]time.Duration{stamp - l.foundAt, stamp - l.removedAt, l.meanInterval} {
+		w.PutDuration(duration)
+	}
+	w.PutRaw([]byte{byte(l.previousCount), byte(l.sampleCount), byte(l.entryCount)})
+	for _, e := range l.entries[:l.entryCount] {
+		w.PutUint32(e.id)
+		w.PutDuration(stamp - e.at)
+		w.PutUvarint(uint64(e.cost-requestCost)<<3 | uint64(e.kind))
+	}
+}
+
+// Decode reads what Encode wrote. stamp is the same instant on the reader's clock.
+func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
+	*l = Ledger{}
+	if l.window.decode(r, stamp); l.window.usedCount == 0 {
+		return
+	}
+	l.foundAt, l.removedAt, l.meanInterval = getPastTime(r, stamp), getPastTime(r, stamp), min(max(r.GetDuration(), 0), record.MaxContractDuration)
+	l.previousCount, l.sampleCount, l.entryCount = r.GetCount(maxEntryCount), r.GetCount(maxIntervalSamples), r.GetCount(maxEntryCount)
+	for index := range l.entryCount {
+		id, at, packed := r.GetUint32(), getPastTime(r, stamp), r.GetCount(int(MaxRequestsPerVersion*requestCost)<<3)
+		l.entries[index] = entry{at: at, id: id, cost: requestCost + cost(packed>>3), kind: min(AnswerKind(packed&7), AnswerFailed)}
+	}
+}

@@ -1,0 +1,121 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const testPeriod = 5 * time.Second
+
+var declaredContract = record.Contract{Timing: record.TimingDeclared, Period: testPeriod}
+
+// punctualFeed requests each version of declaredContract as soon as its ledger allows.
+type punctualFeed struct {
+	ledger  Ledger
+	now     wire.Time
+	version int
+}
+
+// run returns the number of requests in duration, and the time until the first one that was delayed.
+func (f *punctualFeed) run(duration time.Duration, share float64) (requestCount int, liveTime time.Duration) {
+	start := f.now
+	liveTime = duration
+	for {
+		due := max(wire.Time(f.version+1)*testPeriod, f.now)
+		at := f.ledger.GetNextRequestTime(due, &declaredContract, share)
+		if at > due {
+			liveTime = min(liveTime, due-start)
+		}
+		if at > start+duration {
+			f.now = start + duration
+			return requestCount, liveTime
+		}
+		version := int(at / testPeriod)
+		f.ledger.AddRequest(uint32(version), at, share)
+		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, UpdateCount: version - f.version, PublishedAfter: wire.Time(version) * testPeriod})
+		f.now, f.version = at, version
+		requestCount++
+	}
+}
+
+func copyThroughWire(t *testing.T, l *Ledger, stamp wire.Time, clockError time.Duration) *Ledger {
+	t.Helper()
+	var w wire.Writer
+	l.Encode(&w, stamp)
+	r, decoded := wire.Reader{Bytes: w.Bytes}, &Ledger{}
+	if decoded.Decode(&r, stamp+clockError); r.HasFailed || len(r.Bytes) != 0 {
+		t.Fatalf("decoding %x failed or left %d bytes", w.Bytes, len(r.Bytes))
+	}
+	return decoded
+}
+
+func TestShareLimitsHowLongAFeedStaysLive(t *testing.T) {
+	for _, test := range []struct {
+		share            float64
+		minLive, maxLive time.Duration
+	}{{1, costWindow, costWindow}, {0.7, costWindow, costWindow}, {0.3, 100 * time.Second, 150 * time.Second}, {0.12, 0, testPeriod}} {
+		for _, age := range []time.Duration{160 * time.Second, time.Hour} {
+			var f punctualFeed
+			f.run(age, 1)
+			requestCount, liveTime := f.run(costWindow, test.share)
+			if liveTime < test.minLive || liveTime > test.maxLive {
+				t.Errorf("share %v at age %v: live for %v, expected %v to %v", test.share, age, liveTime, test.minLive, test.maxLive)
+			}
+			if limit := 1.5 * test.share * float64(costWindow/testPeriod); float64(requestCount) > limit {
+				t.Errorf("share %v at age %v: %d requests, expected at most %v", test.share, age, requestCount, limit)
+			}
+		}
+	}
+}
+
+func TestFeedIsLiveWhenItsShareReturns(t *testing.T) {
+	for split := time.Minute; split < 25*time.Minute; split += 37 * time.Second {
+		var f punctualFeed
+		f.run(time.Hour, 1)
+		f.run(split, 0.3)
+		f.run(testPeriod, 1)
+		if _, liveTime := f.run(2*costWindow, 1); liveTime != 2*costWindow {
+			t.Errorf("after a split of %v: a request was delayed after %v", split, liveTime)
+		}
+	}
+}
+
+func TestUnansweredRequestsCountUntilTheVersionIsReplaced(t *testing.T) {
+	for _, test := range []struct {
+		contract record.Contract
+		minSpan  time.Duration
+		maxSpan  time.Duration
+	}{{declaredContract, testPeriod, 2 * testPeriod}, {record.Contract{}, costWindow, costWindow + 3*time.Minute}} {
+		var f punctualFeed
+		f.run(time.Hour, 1)
+		var times []wire.Time
+		for id := range uint32(12) {
+			f.now = f.ledger.GetNextRequestTime(f.now+100*time.Millisecond, &test.contract, 1)
+			f.ledger.AddRequest(1e6+id, f.now, 1)
+			times = append(times, f.now)
+		}
+		if span := times[MaxRequestsPerVersion] - times[0]; span < test.minSpan || span > test.maxSpan {
+			t.Errorf("contract %+v: 9 requests in %v, expected %v to %v", test.contract, span, test.minSpan, test.maxSpan)
+		}
+	}
+}
+
+func TestMergeCountsEachRequestOnce(t *testing.T) {
+	var f punctualFeed
+	f.run(time.Hour+59*time.Second, 1)
+	first, second := f.ledger, f.ledger
+	first.AddRequest(1, f.now, 1)
+	second.AddRequest(2, f.now, 0.5)
+	expected := f.ledger.getBalance(f.now) - 3*requestCost
+	for index := range 200 {
+		clockError := time.Duration(index%7-3) * 30 * time.Millisecond
+		first.Merge(copyThroughWire(t, &second, f.now, clockError), f.now)
+		second.Merge(copyThroughWire(t, &first, f.now, clockError), f.now)
+	}
+	if first.getBalance(f.now) != expected || second.getBalance(f.now) != expected {
+		t.Errorf("balances are %d and %d, expected %d", first.getBalance(f.now), second.getBalance(f.now), expected)
+	}
+}
