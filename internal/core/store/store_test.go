@@ -1,0 +1,326 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const testRetention = 10 * time.Minute
+
+func newRecord(id ID, contentBytes int) *record.Record {
+	content := fmt.Appendf(make([]byte, contentBytes), "%v", id)
+	source := record.Record{Epoch: id.Epoch, Version: id.Version, Revision: id.Revision, Hash: sha256.Sum256(content), HasContent: true, Content: content}
+	decoded, err := record.Decode(source.Encode())
+	if err != nil {
+		panic(err)
+	}
+	return decoded
+}
+
+// testPeer is a store, its storage and its clock.
+type testPeer struct {
+	*Store
+	now       wire.Time
+	runCount  uint64
+	disk      map[Key][]byte
+	histories map[wire.FeedID]*History
+}
+
+func newTestPeer() *testPeer {
+	p := &testPeer{disk: map[Key][]byte{}}
+	p.restart(time.Hour)
+	return p
+}
+
+func (p *testPeer) getHistory(feed wire.FeedID) *History {
+	if p.histories[feed] == nil {
+		p.histories[feed] = p.Open(feed, &record.Descriptor{Source: "prices"})
+	}
+	return p.histories[feed]
+}
+
+// restart starts a run whose clock reads now.
+func (p *testPeer) restart(now wire.Time) {
+	p.runCount++
+	p.now, p.histories = now, map[wire.FeedID]*History{}
+	p.Store = New(Options{Retention: testRetention, HasStorage: true, Run: p.runCount})
+	var entries []Entry
+	for _, key := range slices.SortedFunc(maps.Keys(p.disk), func(a, b Key) int { return bytes.Compare(a[:], b[:]) }) {
+		entries = append(entries, Entry{key, p.disk[key]})
+	}
+	p.Restore(now, entries, func(feed wire.FeedID, _ []byte) *History { return p.getHistory(feed) })
+}
+
+func (p *testPeer) apply(batch *Batch) {
+	for _, key := range batch.Deletes {
+		delete(p.disk, key)
+	}
+	for _, entry := range batch.Puts {
+		p.disk[entry.Key] = entry.Value
+	}
+}
+
+// flush completes all writes, including the delayed ones.
+func (p *testPeer) flush() {
+	for p.GetWriteTime() != wire.Never {
+		p.now = max(p.now, p.GetWriteTime())
+		if batch := p.StartWrite(p.now); batch != nil {
+			p.apply(batch)
+			p.FinishWrite(p.now, true)
+		}
+	}
+}
+
+func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
+	type feedVersion struct {
+		feed wire.FeedID
+		id   ID
+	}
+	for seed := range uint64(60) {
+		random, p := rand.New(rand.NewPCG(seed, 0)), newTestPeer()
+		var elapsed time.Duration // True time, which includes the time between runs.
+		var batch *Batch
+		var latest [3]ID
+		supersededAt := map[feedVersion]time.Duration{}
+		var acknowledged []feedVersion
+		for step := range 1200 {
+			delay := time.Duration(random.IntN(4000)) * time.Millisecond
+			elapsed, p.now = elapsed+delay, p.now+delay
+			feed := wire.FeedID(random.IntN(len(latest)))
+			switch draw := random.IntN(100); {
+			case draw < 45:
+				id := latest[feed]
+				if draw >= 8 {
+					supersededAt[feedVersion{feed, ID{id.Epoch, id.Version, 0}}] = elapsed
+				}
+				switch {
+				case draw < 8:
+					id.Revision++
+				case draw < 9:
+					id = ID{Epoch: id.Epoch + 1}
+				default:
+					id = ID{id.Epoch, id.Version + 1 + random.Uint64N(2), 0}
+				}
+				latest[feed] = id
+				p.getHistory(feed).Add(newRecord(id, 0), p.now)
+			case draw < 60:
+				p.getHistory(feed).DropExpired(p.now)
+			case draw < 98 && batch != nil:
+				// A write that is reported as failed may have been applied.
+				isSuccess := random.IntN(5) > 0
+				if isSuccess || random.IntN(2) == 0 {
+					p.apply(batch)
+				}
+				for _, written := range p.FinishWrite(p.now, isSuccess) {
+					acknowledged = append(acknowledged, feedVersion{written.History.Feed(), GetID(written.Record)})
+				}
+				batch = nil
+			case draw >= 98:
+				if batch != nil && random.IntN(2) == 0 {
+					p.apply(batch)
+				}
+				elapsed, batch = elapsed+time.Duration(random.IntN(60))*time.Second, nil
+				p.restart(time.Hour + time.Duration(random.Int64N(int64(100*time.Hour))))
+			}
+			if batch == nil {
+				batch = p.StartWrite(p.now)
+			}
+			acknowledged = slices.DeleteFunc(acknowledged, func(v feedVersion) bool {
+				at, isSuperseded := supersededAt[feedVersion{v.feed, ID{v.id.Epoch, v.id.Version, 0}}]
+				return isSuperseded && elapsed >= at+testRetention
+			})
+			for _, v := range acknowledged {
+				if p.getHistory(v.feed).Get(v.id) == nil {
+					t.Fatalf("seed %d, step %d: the acknowledged version %+v is lost", seed, step, v)
+				}
+			}
+		}
+		if len(acknowledged) == 0 {
+			t.Fatalf("seed %d: no version was acknowledged", seed)
+		}
+		if batch != nil {
+			p.FinishWrite(p.now, false)
+		}
+		p.restart(time.Hour)
+		p.now += testRetention
+		for _, h := range p.histories {
+			h.DropExpired(p.now)
+		}
+		p.flush()
+		if len(p.disk) > 2*len(latest) {
+			t.Errorf("seed %d: storage has %d entries after the retention, expected about one per feed", seed, len(p.disk))
+		}
+	}
+}
+
+func TestVersionIsDurableOnlyAfterItsWrite(t *testing.T) {
+	p := newTestPeer()
+	h := p.getHistory(1)
+	h.Add(newRecord(ID{Version: 1}, 0), p.now)
+	p.StartWrite(p.now)
+	h.Add(newRecord(ID{Version: 2}, 0), p.now)
+	h.Add(newRecord(ID{Version: 3}, 0), p.now)
+	if ids := h.ListDurable(MaxVersionCount); len(ids) != 0 || p.StartWrite(p.now) != nil {
+		t.Fatalf("versions %v are durable, or a second write has started, during the first write", ids)
+	}
+	p.FinishWrite(p.now, true)
+	if ids := h.ListDurable(MaxVersionCount); !slices.Equal(ids, []ID{{Version: 1}}) {
+		t.Errorf("versions %v are durable, expected version 1", ids)
+	}
+	if batch := p.StartWrite(p.now); len(batch.Puts) != 2 {
+		t.Errorf("the second write has %d puts, expected 2", len(batch.Puts))
+	}
+}
+
+func TestFullStorageGetsItsDeletesWithoutPuts(t *testing.T) {
+	p := newTestPeer()
+	h := p.getHistory(1)
+	h.Add(newRecord(ID{Version: 1}, 0), p.now)
+	p.flush()
+	h.Add(newRecord(ID{Version: 2}, 0), p.now)
+	p.StartWrite(p.now)
+	p.FinishWrite(p.now, false)
+	if p.StartWrite(p.now) != nil {
+		t.Error("a failed write is repeated without a delay")
+	}
+	p.now += testRetention
+	h.DropExpired(p.now)
+	if batch := p.StartWrite(p.now); len(batch.Deletes) != 1 || len(batch.Puts) != 0 {
+		t.Fatalf("the write has %d deletes and %d puts, expected 1 and 0", len(batch.Deletes), len(batch.Puts))
+	}
+	p.FinishWrite(p.now, true)
+	if p.flush(); !h.Get(ID{Version: 2}).IsDurable() {
+		t.Error("version 2 is not durable after storage has recovered")
+	}
+}
+
+func TestDamagedEntryIsDeletedAndOthersAreRestored(t *testing.T) {
+	p := newTestPeer()
+	p.getHistory(1).Add(newRecord(ID{Version: 1}, 0), p.now)
+	p.getHistory(1).Add(newRecord(ID{Version: 2}, 0), p.now)
+	p.flush()
+	key := buildKey(1, ID{Version: 2})
+	value := p.disk[key]
+	for index := range value {
+		flipped := slices.Clone(value)
+		flipped[index] ^= 1
+		for _, damaged := range [][]byte{flipped, value[:index]} {
+			p.disk[key] = damaged
+			p.restart(time.Hour)
+			p.flush()
+			if ids := p.getHistory(1).ListDurable(MaxVersionCount); !slices.Equal(ids, []ID{{Version: 1}}) || len(p.disk) != 1 {
+				t.Fatalf("with damage at byte %d, versions %v are restored and %d entries remain, expected only version 1", index, ids, len(p.disk))
+			}
+		}
+	}
+}
+
+func TestFindPrefersTheLatestEpochAndRevision(t *testing.T) {
+	p := newTestPeer()
+	h := p.getHistory(1)
+	for _, id := range []ID{{2, 5, 7}, {0, 5, 9}, {0, 900, 0}, {2, 5, 3}, {3, 1, 0}} {
+		h.Add(newRecord(id, 0), p.now)
+	}
+	for version, expected := range map[uint64]ID{5: {2, 5, 7}, 900: {0, 900, 0}, 1: {3, 1, 0}} {
+		if found := GetID(h.Find(version)); found != expected {
+			t.Errorf("Find(%d) returned %v, expected %v", version, found, expected)
+		}
+	}
+	if h.Find(6) != nil {
+		t.Error("Find(6) returned a record, expected nil")
+	}
+}
+
+func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
+	p := newTestPeer()
+	h := p.getHistory(1)
+	h.Add(newRecord(ID{Version: 1}, 0), p.now)
+	p.now += 1000 * time.Hour
+	h.MarkSuperseded(p.now)
+	if h.DropExpired(p.now + testRetention - 1); h.GetLatest() == nil {
+		t.Fatal("the version expired before its retention")
+	}
+	if h.DropExpired(p.now + testRetention); !p.IsEmpty() {
+		t.Error("the version is kept after its retention")
+	}
+}
+
+func TestFloorDropsOnlyRestoredVersionsThatHaveExpiredElsewhere(t *testing.T) {
+	returning, current := newTestPeer(), newTestPeer()
+	for version := range uint64(4) {
+		returning.getHistory(1).Add(newRecord(ID{Version: version}, 0), returning.now)
+	}
+	returning.flush()
+	other := current.getHistory(1)
+	other.Add(newRecord(ID{Version: 2}, 0), current.now)
+	if floor := other.GetFloor(current.now + testRetention - 1); floor != (ID{}) {
+		t.Errorf("the floor is %v within the retention, expected none", floor)
+	}
+	for _, expectedCount := range []int{4, 2} {
+		h := returning.getHistory(1)
+		if h.DropRestored(other.GetFloor(current.now + testRetention)); len(h.Versions()) != expectedCount {
+			t.Errorf("%d versions remain, expected %d", len(h.Versions()), expectedCount)
+		}
+		returning.restart(time.Hour)
+	}
+}
+
+func TestLimitsEvictTheOldestVersionsOfTheLargestFeed(t *testing.T) {
+	s := New(Options{Retention: testRetention})
+	small, large := s.Open(1, nil), s.Open(2, nil)
+	content := newRecord(ID{}, record.MaxContentBytes-100)
+	for version := range uint64(MaxVersionCount + 10) {
+		small.Add(newRecord(ID{Version: version}, 0), time.Hour)
+		if version < 500 {
+			added := *content
+			added.Version = version
+			large.Add(&added, time.Hour)
+		}
+	}
+	if first := small.Versions()[0]; first.Record.Version != 10 || !first.IsDurable() {
+		t.Errorf("the small feed starts at version %d, durable: %t; expected 10 and true", first.Record.Version, first.IsDurable())
+	}
+	if s.size > MaxBytes || s.size < MaxBytes-len(content.Encoded) || large.GetLatest().Version != 499 {
+		t.Errorf("the store has %d bytes up to version %d, expected about %d up to 499", s.size, large.GetLatest().Version, MaxBytes)
+	}
+	if s.GetWriteTime() != wire.Never {
+		t.Error("a store without storage has a write")
+	}
+}
+
+func TestIDsSurviveEncodingAndRespectTheLimit(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		ids := []ID{{Version: random.Uint64() >> 1}}
+		for range random.IntN(100) {
+			last := ids[len(ids)-1]
+			ids = append(ids, [...]ID{
+				{last.Epoch, last.Version + 1, 0}, {last.Epoch, last.Version + 1, last.Revision},
+				{last.Epoch, last.Version + 2000, random.Uint64N(3)}, {last.Epoch + 1, random.Uint64N(9), 0},
+			}[random.IntN(4)])
+		}
+		var w wire.Writer
+		PutIDs(&w, ids)
+		r := wire.Reader{Bytes: w.Bytes}
+		if decoded := ReadIDs(&r, len(ids)); r.HasFailed || !slices.Equal(decoded, ids) {
+			t.Fatalf("seed %d: decoded %v, expected %v", seed, decoded, ids)
+		}
+		r = wire.Reader{Bytes: w.Bytes}
+		if ReadIDs(&r, len(ids)-1); !r.HasFailed {
+			t.Fatalf("seed %d: %d ids were accepted over the limit", seed, len(ids))
+		}
+		last := ids[len(ids)-1]
+		if !Contains(ids, ID{last.Epoch, last.Version, 0}) || Contains(ids, ID{last.Epoch, last.Version, last.Revision + 1}) {
+			t.Fatalf("seed %d: Contains does not follow the order of revisions at %v", seed, last)
+		}
+	}
+}
