@@ -3,12 +3,11 @@
 package cluster
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
 func TestDatagramsWaitForUplinkAndLatencyAndRespectNATs(t *testing.T) {
@@ -74,7 +73,7 @@ func TestConnectionsPayForSetupAndCanBeDropped(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = plain.Close() })
-	listener := newDelayedListener(plain, scenario.Network{Latency: latency}, 2)
+	listener := newDelayedListener(plain, buildWorkload(t, fmt.Sprintf("network: {latency: %v, jitter: 0s, loss: 0}\ntabs: {count: 1}", latency)), newClock(time.Now().UnixMilli()), 2)
 	go func() {
 		if server, err := listener.Accept(); err == nil {
 			_, _ = io.Copy(server, server)

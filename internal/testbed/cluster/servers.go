@@ -53,7 +53,7 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 			recorder.countAffected(scenario.EventProviderThrottle, 1)
 		}
 	}})
-	signaling := newDelayedListener(trackerListener, source.Scenario.Network, trackerSetupRoundTrips)
+	signaling := newDelayedListener(trackerListener, source, clock, trackerSetupRoundTrips)
 	signaling.isRefusing = func() bool {
 		isInOutage := findActiveEvent(source, scenario.EventSignalingOutage, clock.getTime()) != nil
 		if isInOutage {
@@ -82,7 +82,7 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 		},
 	}
 	go func() {
-		results <- provider.Serve(ctx, newDelayedListener(providerListener, source.Scenario.Network, source.Scenario.Provider.ColdConnectionRoundTrips))
+		results <- provider.Serve(ctx, newDelayedListener(providerListener, source, clock, source.Scenario.Provider.ColdConnectionRoundTrips))
 	}()
 	go func() { results <- started.tracker.Serve(ctx, signaling) }()
 	return started, nil

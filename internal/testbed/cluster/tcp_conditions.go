@@ -2,12 +2,13 @@ package cluster
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 const (
@@ -20,7 +21,8 @@ const (
 // the connections that it accepts, so that tabs use their HTTP clients unchanged.
 type delayedListener struct {
 	net.Listener
-	path            linkmodel.Path
+	network         *linkmodel.Network
+	clock           clock
 	setupRoundTrips int
 	// isRefusing is asked about each new connection.
 	isRefusing func() bool
@@ -37,12 +39,17 @@ type pipeConnection struct {
 
 func (c pipeConnection) RemoteAddr() net.Addr { return c.remote }
 
-func newDelayedListener(listener net.Listener, network scenario.Network, setupRoundTrips int) *delayedListener {
+func newDelayedListener(listener net.Listener, source *workload.Workload, clock clock, setupRoundTrips int) *delayedListener {
 	return &delayedListener{
 		Listener: listener, setupRoundTrips: setupRoundTrips,
-		path:       linkmodel.Path{Latency: network.Latency, Jitter: network.Jitter, Loss: network.Loss},
+		network: linkmodel.NewNetwork(source), clock: clock,
 		isRefusing: func() bool { return false }, connections: map[net.Conn]bool{},
 	}
+}
+
+func (l *delayedListener) drawFlights(flightCount int, random *rand.PCG) time.Duration {
+	path := l.network.GetBasePath(l.clock.getTime())
+	return path.DrawFlights(flightCount, random)
 }
 
 func (l *delayedListener) Accept() (net.Conn, error) {
@@ -56,7 +63,7 @@ func (l *delayedListener) Accept() (net.Conn, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connections[client] = true
-	establishedAt := time.Now().Add(l.path.DrawFlights(2*l.setupRoundTrips, newGenerator()))
+	establishedAt := time.Now().Add(l.drawFlights(2*l.setupRoundTrips, newGenerator()))
 	server, relay := net.Pipe()
 	go l.relaySegments(relay, client, establishedAt)
 	go func() {
@@ -92,7 +99,7 @@ func (l *delayedListener) relaySegments(destination, source net.Conn, establishe
 		for err := error(nil); err == nil; {
 			var size int
 			size, err = source.Read(buffer)
-			segments <- segment{bytes.Clone(buffer[:size]), time.Now().Add(max(time.Until(establishedAt), 0) + l.path.DrawFlights(1, random))}
+			segments <- segment{bytes.Clone(buffer[:size]), time.Now().Add(max(time.Until(establishedAt), 0) + l.drawFlights(1, random))}
 		}
 	}()
 	for next := range segments {

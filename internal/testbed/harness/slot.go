@@ -82,6 +82,9 @@ func (s *Slot) IsAlive() bool { return s.Peer != nil && !s.isCrashing }
 // IsPaused reports whether the tab must get no timers and no messages.
 func (s *Slot) IsPaused() bool { return s.pauseCount > 0 }
 
+// IsMisbehaving reports whether a misbehave event has affected the current tab.
+func (s *Slot) IsMisbehaving() bool { return s.isMisbehaving }
+
 // IsCounted reports whether the slot has a tab that counts in pairs and may be probed.
 func (s *Slot) IsCounted() bool {
 	return s.IsAlive() && !s.IsPaused() && !s.isMisbehaving && s.tab.Class.NAT != scenario.NATBlocked

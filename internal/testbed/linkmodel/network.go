@@ -26,6 +26,11 @@ type Path struct {
 	Loss, LossBurst float64
 	// IsCut means that a partition separates the endpoints.
 	IsCut bool
+
+	// A retransmission looks up the loss rate of its own time. network is nil for a constant path.
+	network          *Network
+	now              time.Duration
+	fromSlot, toSlot int32
 }
 
 // GetRoundTrip returns the mean round-trip time.
@@ -97,6 +102,7 @@ func (n *Network) GetMinLatency() time.Duration {
 // affect either slot, the one that started last applies.
 func (n *Network) GetPath(now time.Duration, fromSlot, toSlot int) Path {
 	path := n.base
+	path.network, path.now, path.fromSlot, path.toSlot = n, now, int32(fromSlot), int32(toSlot)
 	for _, event := range n.degradations {
 		if event.IsActive(now) && (event.isAffected[fromSlot] || event.isAffected[toSlot]) {
 			path.Latency, path.Loss = event.Latency, event.Loss
@@ -106,6 +112,11 @@ func (n *Network) GetPath(now time.Duration, fromSlot, toSlot int) Path {
 		path.IsCut = path.IsCut || (event.IsActive(now) && event.GetSide(fromSlot) != event.GetSide(toSlot))
 	}
 	return path
+}
+
+// GetBasePath returns the path that no event affects, as of now.
+func (n *Network) GetBasePath(now time.Duration) Path {
+	return (&Network{workload: n.workload, base: n.base}).GetPath(now, 0, 0)
 }
 
 // GetServerPath returns the path between a slot's tab and the provider or the tracker.

@@ -26,25 +26,37 @@ const ProviderIdleTimeout = 60 * time.Second
 const (
 	// retransmissionDelay is what a lost segment costs besides a round trip.
 	retransmissionDelay = 200 * time.Millisecond
-	// maxRetransmissionCount bounds the retransmissions of one segment, for a loss rate near 1.
-	maxRetransmissionCount = 1000
-	initialSegmentCount    = 10
+	// lossEndMargin covers the time for which a driver runs on after the measurement.
+	lossEndMargin       = time.Minute
+	initialSegmentCount = 10
 )
 
 // DrawFlights returns the duration of flightCount consecutive one-way trips of a
 // reliable exchange. Each lost packet costs a round trip plus 200 ms.
 func (p *Path) DrawFlights(flightCount int, random *rand.PCG) (duration time.Duration) {
 	for range flightCount {
-		duration += p.DrawLatency(random) + p.drawRetransmissions(random)
+		duration += p.DrawLatency(random) + p.drawRetransmissions(p.now+duration, random)
 	}
 	return duration
 }
 
-func (p *Path) drawRetransmissions(random *rand.PCG) (duration time.Duration) {
-	for count := 0; count < maxRetransmissionCount && drawUniform(random) < p.Loss; count++ {
+// drawRetransmissions returns the time that a segment first sent at sentAt loses. Each attempt
+// has the loss rate of its own time, and one after the end of the run succeeds.
+func (p *Path) drawRetransmissions(sentAt time.Duration, random *rand.PCG) (duration time.Duration) {
+	for drawUniform(random) < p.getLoss(sentAt+duration) {
 		duration += p.GetRoundTrip() + retransmissionDelay
 	}
 	return duration
+}
+
+func (p *Path) getLoss(at time.Duration) float64 {
+	switch {
+	case p.network == nil:
+		return p.Loss
+	case at > p.network.workload.MeasureEnd+lossEndMargin:
+		return 0
+	}
+	return p.network.GetPath(at, int(p.fromSlot), int(p.toSlot)).Loss
 }
 
 func countSegments(payloadBytes int) int { return max((payloadBytes+segmentBytes-1)/segmentBytes, 1) }
@@ -66,7 +78,8 @@ type Stream struct{ lastArrival time.Duration }
 func (s *Stream) DrawArrival(departure time.Duration, payloadBytes int, path *Path, random *rand.PCG) time.Duration {
 	arrival, segmentCount := departure+path.DrawLatency(random), countSegments(payloadBytes)
 	for range segmentCount {
-		arrival += path.drawRetransmissions(random)
+		lostTime := path.drawRetransmissions(departure, random)
+		departure, arrival = departure+lostTime, arrival+lostTime
 	}
 	for window := initialSegmentCount; segmentCount > window; window *= 2 {
 		arrival, segmentCount = arrival+path.GetRoundTrip(), segmentCount-window

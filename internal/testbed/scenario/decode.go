@@ -182,6 +182,18 @@ func bindDuration(target *time.Duration, low, high time.Duration) decoder {
 	})
 }
 
+func bindDurationOrZero(target *time.Duration, low, high time.Duration) decoder {
+	return func(v value) error {
+		if bindDuration(target, 0, 0)(v) == nil {
+			return nil
+		}
+		if err := bindDuration(target, low, high)(v); err != nil {
+			return fmt.Errorf("%w, or 0s for never", err)
+		}
+		return nil
+	}
+}
+
 // bindMilliseconds is bindDuration for values that become part of a core.Contract.
 func bindMilliseconds(target *time.Duration, low, high time.Duration) decoder {
 	return func(v value) error {

@@ -114,6 +114,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		"network: {loss: nan}":                                       "line 1: network.loss:",
 		"network: {loss: 0,02}":                                      `line 1: network: unknown key "02"`,
 		"network: {latency: 80}":                                     "line 1: network.latency: got \"80\", expected a duration with a unit",
+		"tabs: {resubscribe_interval: 1ns}":                          `tabs.resubscribe_interval: got "1ns", expected a duration with a unit (ms, s, m or h) from 100ms`,
 		"tabs: {count: 150.000}":                                     "line 1: tabs.count:",
 		"tabs: {count: }":                                            "line 1: tabs.count: got no value",
 		"tabs: [1]":                                                  "line 1: tabs: got a list, expected a mapping",

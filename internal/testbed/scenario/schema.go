@@ -22,7 +22,9 @@ const (
 	// MaxDuration bounds warmup, duration and the times of events.
 	MaxDuration = 30 * 24 * time.Hour
 
-	minDuration        = time.Second
+	minDuration = time.Second
+	// minInterval bounds what repeats, so that the work of a run is in proportion to its length.
+	minInterval        = 100 * time.Millisecond
 	maxSession         = 10 * 365 * 24 * time.Hour
 	maxLatency         = time.Minute
 	maxRateLimit       = 1e9
@@ -44,7 +46,7 @@ func (s *Scenario) decode(v value) error {
 			"session":              bindLogNormal(&s.Tabs.Session, bindDuration, time.Second, maxSession),
 			"crash_fraction":       bindFraction(&s.Tabs.CrashFraction),
 			"reload_fraction":      bindFraction(&s.Tabs.ReloadFraction),
-			"resubscribe_interval": bindDuration(&s.Tabs.ResubscribeInterval, 0, maxSession),
+			"resubscribe_interval": bindDurationOrZero(&s.Tabs.ResubscribeInterval, minInterval, maxSession),
 			"clock_skew":           bindDuration(&s.Tabs.ClockSkew, 0, maxSession),
 			"classes":              bindList(&s.Tabs.Classes, 1, decodeClass),
 		}.decode,
@@ -92,7 +94,7 @@ func decodeGroup(v value) (Group, error) {
 		"name":            bindName(&group.Name),
 		"count":           bindInteger(&group.Count, 1, MaxFeedCount),
 		"cadence":         bindEnum(&group.Cadence, CadencePeriodic, CadenceIrregular),
-		"interval":        bindRange(&group.Interval, bindMilliseconds, 100*time.Millisecond, 12*time.Hour),
+		"interval":        bindRange(&group.Interval, bindMilliseconds, minInterval, 12*time.Hour),
 		"jitter":          bindMilliseconds(&group.Jitter, 0, 12*time.Hour),
 		"publish_delay":   bindOptionalRange(&group.PublishDelay, defaultPublishDelay, bindMilliseconds, 0, 12*time.Hour),
 		"missed_fraction": bindFraction(&group.MissedFraction),

@@ -41,6 +41,9 @@ type Options struct {
 	Trace io.Writer
 	// OnSecond is called after each simulated second, while no tab runs. It may be nil.
 	OnSecond func(Snapshot)
+
+	// checkPeer is core.Peer.CheckInvariants, except in tests.
+	checkPeer func(*core.Peer) error
 }
 
 // Snapshot is the state of a run between two windows. It is valid during Options.OnSecond.
@@ -92,11 +95,14 @@ type simulation struct {
 }
 
 // Run simulates source and returns its report. It fails on an invalid
-// Options.Config, a cancelled ctx, an error of Options.Trace, or a panic in a tab.
+// Options.Config, a cancelled ctx, an error of Options.Trace, a panic in a tab, or a violated invariant.
 func Run(ctx context.Context, source *scenario.Scenario, options Options) (*check.Report, error) {
 	options.Config = cmp.Or(options.Config, core.DefaultConfig())
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
+	}
+	if options.checkPeer == nil {
+		options.checkPeer = (*core.Peer).CheckInvariants
 	}
 	s := newSimulation(workload.New(source), options)
 	for s.now < s.workload.MeasureEnd {
@@ -208,8 +214,13 @@ func (s *simulation) runWindow() error {
 		return nil
 	}
 	s.harness.Observer.SetSignalingConnections(start, s.tracker.maxConnectionCount)
-	if s.options.OnSecond != nil && s.now%time.Second == 0 {
-		s.options.OnSecond(s.takeSnapshot())
+	if s.now%time.Second == 0 {
+		if err := s.checkInvariants(); err != nil {
+			return err
+		}
+		if s.options.OnSecond != nil {
+			s.options.OnSecond(s.takeSnapshot())
+		}
 	}
 	if measured := s.now - s.workload.MeasureStart; measured > 0 && measured%peerCountInterval < s.now-start {
 		return s.measurePeerCounts(start)

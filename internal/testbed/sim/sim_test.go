@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -12,7 +13,9 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // allEvents is a small scenario with every event type, timing mode and kind of tab.
@@ -182,6 +185,59 @@ func TestSavesAfterTheEndCountOnlyWithoutARecentEvent(t *testing.T) {
 		if (report.SavedFraction > report.SavedByEndFraction) != isCounted {
 			t.Errorf("events %s: saved_fraction is %v and saved_by_end_fraction is %v, expected later saves to count: %v",
 				events, report.SavedFraction, report.SavedByEndFraction, isCounted)
+		}
+	}
+}
+
+func TestViolatedInvariantEndsTheRun(t *testing.T) {
+	violation := errors.New("violation")
+	checkPeer := func(peer *core.Peer) error {
+		if peer.GetStats().DisplayCount > 0 {
+			return violation
+		}
+		return nil
+	}
+	_, err := Run(t.Context(), parseScenario(t, "{warmup: 0s, duration: 1m, tabs: {count: 1}}"), Options{checkPeer: checkPeer})
+	if !errors.Is(err, violation) || !strings.Contains(err.Error(), "tab 0 at ") {
+		t.Errorf("got error %v, expected the violation with its tab and time", err)
+	}
+}
+
+// singleTab buys every version of one punctual feed itself, so its latency is that of its own requests.
+const singleTab = `{warmup: 30s, duration: 2m, network: {loss: 0}, feeds: {groups: [{count: 1, interval: {min: 10s, max: 10s}}]},
+ tabs: {count: 1, session: {median: 1000h, p99: 1000h}, classes: [{%s}]}, events: [%s]}`
+
+func TestRequestsArriveOnceTotalLossEnds(t *testing.T) {
+	report, _ := runScenario(t, fmt.Sprintf(singleTab, "", "{at: 10s, type: network, latency: 80ms, loss: 1, fraction: 1, for: 15s}"), Options{})
+	if last := report.Timeline[len(report.Timeline)-1]; report.StaleTimeFraction == 0 || last.StaleTimeFraction > 0 || last.PaidRequests == 0 {
+		t.Errorf("got stale_time_fraction %v, and %v with %d requests in the last interval; expected a stale time that ends",
+			report.StaleTimeFraction, last.StaleTimeFraction, last.PaidRequests)
+	}
+}
+
+func TestClassStatusIsPaidAndDeliversNothing(t *testing.T) {
+	report, trace := runScenario(t, fmt.Sprintf(singleTab, "provider_status: 429", ""), Options{})
+	requestCount, throttledCount := bytes.Count(trace, []byte(`"event":"request"`)), bytes.Count(trace, []byte(`"status":429`))
+	if report.PaidRequests == 0 || throttledCount != requestCount || report.StaleTimeFraction != 1 {
+		t.Errorf("got %d paid requests, %d of %d throttled, stale_time_fraction %v; expected only throttled requests",
+			report.PaidRequests, throttledCount, requestCount, report.StaleTimeFraction)
+	}
+}
+
+func TestDelayBehaviorHoldsBackEveryPacket(t *testing.T) {
+	const template = "{warmup: 0s, duration: 1m, network: {loss: 0, jitter: 0s}, tabs: {count: 1, session: {median: 1000h, p99: 1000h}}, events: [%s]}"
+	source := workload.New(parseScenario(t, fmt.Sprintf(template, "{at: 10s, type: misbehave, fraction: 1, behavior: delay, for: 20s}")))
+	s := newSimulation(source, Options{Config: core.DefaultConfig(), checkPeer: (*core.Peer).CheckInvariants})
+	for index, expected := range []time.Duration{0, 3 * time.Second, 0} {
+		for s.now < time.Duration(5+15*index)*time.Second {
+			if err := s.runWindow(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		tab := s.getTab(0)
+		delay := tab.DrawServerArrival(&linkmodel.Stream{}, s.now+time.Second, 1) - s.now - time.Second - source.Scenario.Network.Latency
+		if delay != expected || tab.IsMisbehaving() != (index > 0) {
+			t.Errorf("at %v a packet leaves %v late and IsMisbehaving is %t, expected %v", s.now, delay, tab.IsMisbehaving(), expected)
 		}
 	}
 }
