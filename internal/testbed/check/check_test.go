@@ -77,6 +77,7 @@ func TestViolations(t *testing.T) {
 		}
 		return events
 	}
+	inEpoch := func(epoch uint64, event Event) Event { return editEvent(event, func(e *Event) { e.Epoch = epoch }) }
 	failedProbe := newEvent(33, KindRetrieve, 1, 1)
 	reload := editEvent(newEvent(4, KindOpen, 2, 0), func(e *Event) { e.IsReload, e.PreviousTab = true, 1 })
 	staleDisplay := func(seconds float64, tab int) Event {
@@ -86,12 +87,15 @@ func TestViolations(t *testing.T) {
 		events   []Event
 		expected Violations
 	}{
-		"display in time":     {[]Event{publish, newEvent(7, KindDisplay, 1, 2)}, Violations{}},
-		"other content":       {[]Event{publish, editEvent(newEvent(3, KindDisplay, 1, 2), func(e *Event) { e.Hash[0]++ })}, Violations{HashMismatch: 1}},
-		"other announcement":  {[]Event{editEvent(newEvent(3, KindDisplay, 1, 1), func(e *Event) { e.HasWrongAnnouncement = true })}, Violations{HashMismatch: 1}},
-		"unpublished version": {[]Event{newEvent(3, KindDisplay, 1, 2)}, Violations{HashMismatch: 1}},
-		"misbehaving tab":     {[]Event{publish, newEvent(2, KindMisbehave, 1, 0), newEvent(9, KindDisplay, 1, 5)}, Violations{}},
-		"regression":          {[]Event{publish, newEvent(3, KindDisplay, 1, 2), staleDisplay(4, 1)}, Violations{VersionRegression: 1}},
+		"display in time":                {[]Event{publish, newEvent(7, KindDisplay, 1, 2)}, Violations{}},
+		"other content":                  {[]Event{publish, editEvent(newEvent(3, KindDisplay, 1, 2), func(e *Event) { e.Hash[0]++ })}, Violations{HashMismatch: 1}},
+		"other announcement":             {[]Event{editEvent(newEvent(3, KindDisplay, 1, 1), func(e *Event) { e.HasWrongAnnouncement = true })}, Violations{HashMismatch: 1}},
+		"unpublished version":            {[]Event{newEvent(3, KindDisplay, 1, 2)}, Violations{HashMismatch: 1}},
+		"misbehaving tab":                {[]Event{publish, newEvent(2, KindMisbehave, 1, 0), newEvent(9, KindDisplay, 1, 5)}, Violations{}},
+		"regression":                     {[]Event{publish, newEvent(3, KindDisplay, 1, 2), staleDisplay(4, 1)}, Violations{VersionRegression: 1}},
+		"lower version in a new epoch":   {[]Event{publish, newEvent(3, KindDisplay, 1, 2), inEpoch(1, staleDisplay(4, 1))}, Violations{}},
+		"higher version in an old epoch": {[]Event{publish, inEpoch(1, staleDisplay(3, 1)), newEvent(4, KindDisplay, 1, 2)}, Violations{VersionRegression: 1}},
+		"old epoch after reload":         {[]Event{inEpoch(1, staleDisplay(3, 1)), newEvent(4, KindClose, 1, 0), reload, staleDisplay(5, 2)}, Violations{VersionRegression: 1}},
 		"regression after resubscribe": {
 			[]Event{publish, newEvent(3, KindDisplay, 1, 2), newEvent(4, KindUnsubscribe, 1, 0), newEvent(5, KindSubscribe, 1, 0), staleDisplay(6, 1)},
 			Violations{VersionRegression: 1},
@@ -322,6 +326,35 @@ func TestBadTraceNamesLineAndCause(t *testing.T) {
 	} {
 		if _, err := checkTexts(text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestClaimedHoldersNeedHeldEventsInTheTracesOfHosts(t *testing.T) {
+	writeHostTrace := func(events ...Event) string {
+		var trace strings.Builder
+		writer := NewTraceWriter(&trace)
+		writer.IncludesHeld = true
+		for index := range events {
+			writer.Write(&events[index])
+		}
+		_ = writer.Flush()
+		return trace.String()
+	}
+	first := writeHostTrace(newEvent(0, KindPublish, 0, 1), newEvent(0, KindOpen, 1, 0), newEvent(0, KindOpen, 2, 0), newEvent(1, KindHeld, 1, 1), newEvent(1, KindHeld, 2, 1),
+		editEvent(newEvent(2, KindSaved, 1, 1), func(e *Event) { e.Holders = []int{1, 2, 3} }))
+	for name, test := range map[string]struct {
+		second        string
+		expectedCount int64
+	}{
+		"held in time":           {writeHostTrace(newEvent(0, KindOpen, 3, 0), newEvent(1, KindHeld, 3, 1)), 0},
+		"held after the report":  {writeHostTrace(newEvent(0, KindOpen, 3, 0), newEvent(3, KindHeld, 3, 1)), 1},
+		"never held":             {writeHostTrace(newEvent(0, KindOpen, 3, 0)), 1},
+		"never opened":           {writeHostTrace(newEvent(0, KindOpen, 4, 0)), 1},
+		"browser with no events": {`{"time_us": 0, "event": "open", "tab": 3}`, 0},
+	} {
+		if report, err := checkTexts(first, test.second); err != nil || report.Violations != (Violations{FalseSaved: test.expectedCount}) {
+			t.Errorf("%s: got %+v and error %v, expected false_saved %d", name, report, err, test.expectedCount)
 		}
 	}
 }

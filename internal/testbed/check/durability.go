@@ -3,8 +3,6 @@ package check
 import (
 	"slices"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
 // Time limits of a retrieval probe.
@@ -31,10 +29,11 @@ type probe struct {
 // life is what the verdict on a probe needs to know about one tab.
 type life struct {
 	// endedAt is when the tab closed or began to misbehave, or never.
-	endedAt int64
-	pauses  []interval
-	sides   []sideChange
-	probes  []probe
+	endedAt     int64
+	pauses      []interval
+	sides       []sideChange
+	probes      []probe
+	reportsHeld bool
 }
 
 func (l *life) isRunning(span interval) bool {
@@ -59,6 +58,8 @@ type durability struct {
 	failedProbeCount  int64
 	skippedProbeCount int64
 	probeTime         histogram
+	// The counts are of the opened tabs with and without Event.ReportsHeld.
+	reportingTabCount, unreportingTabCount int
 	// isSeparated may be nil.
 	isSeparated func(a, b int, from, until time.Duration) bool
 }
@@ -118,6 +119,13 @@ func (v *version) addHolder(now int64, tab int) {
 func (o *Observer) observeDurability(now int64, event *Event) {
 	d := &o.durability
 	switch event.Kind {
+	case KindOpen:
+		if event.ReportsHeld {
+			d.getLife(event.Tab).reportsHeld = true
+			d.reportingTabCount++
+		} else {
+			d.unreportingTabCount++
+		}
 	case KindClose, KindMisbehave:
 		l := d.getLife(event.Tab)
 		o.abandonProbes(now, event.Tab, l)
@@ -151,6 +159,12 @@ func (o *Observer) observeDurability(now int64, event *Event) {
 	}
 }
 
+// isVerifiable reports whether a KindHeld event must exist if tab holds a version. If
+// every opened tab reports those, that also applies to a holder that never opened.
+func (d *durability) isVerifiable(tab int) bool {
+	return d.getLife(tab).reportsHeld || (d.reportingTabCount > 0 && d.unreportingTabCount == 0)
+}
+
 func (o *Observer) observeSaved(now int64, event *Event) {
 	sample := Sample{TimeMicroseconds: now, Tab: event.Tab, Feed: event.Feed, Version: event.Version}
 	v := o.getFeed(event.Feed).getVersion(event.Version)
@@ -159,14 +173,16 @@ func (o *Observer) observeSaved(now int64, event *Event) {
 		return
 	}
 	for _, holder := range event.Holders {
-		v.addHolder(now, holder)
+		if !o.durability.isVerifiable(holder) {
+			v.addHolder(now, holder)
+		}
 	}
 	event.Holders = slices.Clone(v.holders)
 	if v.savedAt != never {
 		return
 	}
 	v.savedAt = now
-	if len(v.holders) < core.HolderCount {
+	if len(v.holders) < MinHolderCount {
 		o.violations[falseSaved].add(sample, "only tabs %v had held it", event.Holders)
 	}
 }

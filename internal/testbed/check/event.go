@@ -11,14 +11,14 @@ import (
 type Kind uint8
 
 // The kinds of event, with the fields of Event that each one uses. Those up to
-// KindMeasureEnd are the events of the trace format.
+// KindHeld are the events of the trace format.
 const (
 	// KindPublish uses Feed, Version and Hash. Group and Rank are optional.
 	KindPublish Kind = iota
 	// KindRequest is the end of a paid request: Feed, Tab, HTTPStatus, Version
 	// (zero if none was named), and Elapsed since the request arrived.
 	KindRequest
-	// KindOpen uses Tab, Class, NAT, and PreviousTab if IsReload.
+	// KindOpen uses Tab, Class, NAT, ReportsHeld, and PreviousTab if IsReload.
 	KindOpen
 	// KindClose uses Tab.
 	KindClose
@@ -36,8 +36,8 @@ const (
 	KindDisplay
 	// KindStatus uses Tab, Feed and Status.
 	KindStatus
-	// KindSaved uses Feed, Version and Holders. If Holders is nil, the Observer
-	// sets it from the KindHeld events.
+	// KindSaved uses Feed, Version and Holders, which is the reporting tab's claim. The
+	// Observer replaces it with the tabs of the KindHeld events and those that it cannot verify.
 	KindSaved
 	// KindRetrieve is the end of a probe: Tab, Feed, Version, IsOK and optionally
 	// Hash. The Observer sets Elapsed and Probe.
@@ -46,11 +46,11 @@ const (
 	KindMeasureStart
 	// KindMeasureEnd ends the run. Without it, the last event does.
 	KindMeasureEnd
+	// KindHeld is core.EventHeld: Tab, Feed, Version.
+	KindHeld
 
 	// KindFetched is core.EventFetched: Tab, Feed, Version.
 	KindFetched
-	// KindHeld is core.EventHeld: Tab, Feed, Version.
-	KindHeld
 	// KindProbe is the start of a probe: Tab, Feed, Version.
 	KindProbe
 	// KindPartition is the start or the end of a partition.
@@ -63,7 +63,7 @@ const (
 
 var traceEventNames = [...]string{
 	"publish", "request", "open", "close", "pause", "resume", "misbehave", "subscribe",
-	"unsubscribe", "display", "status", "saved", "retrieve", "measure_start", "measure_end",
+	"unsubscribe", "display", "status", "saved", "retrieve", "measure_start", "measure_end", "held",
 }
 
 // IsGlobal reports whether Observer.ObserveGlobal needs events of kind k.
@@ -84,6 +84,8 @@ type Event struct {
 	Status   core.Status
 	IsOK     bool
 	IsReload bool
+	// ReportsHeld means that the tab has a KindHeld event for every version that it stores.
+	ReportsHeld bool
 	// HasWrongAnnouncement means that Hash differs from the hash that the record announced.
 	HasWrongAnnouncement bool
 	// IsOwnFetch means that the tab itself received the displayed version from the provider.
@@ -113,7 +115,7 @@ type ProbeConditions struct {
 // Times inside the package are microseconds.
 const (
 	second         = int64(time.Second / time.Microsecond)
-	freshnessBound = int64(core.FreshnessBound / time.Microsecond)
+	freshnessBound = int64(FreshnessBound / time.Microsecond)
 	timelineStep   = 10 * second
 	costWindow     = 600 * second
 	never          = int64(1) << 62

@@ -1,7 +1,11 @@
 package check
 
-// Limits of the cost promise.
+import "time"
+
+// The limits of the promises. The checker has its own, so that a change of the core cannot relax them.
 const (
+	FreshnessBound       = 5 * time.Second
+	MinHolderCount       = 3
 	MaxFetchesPerUpdate  = 1.5
 	MaxFetchesPerVersion = 8
 )

@@ -44,6 +44,7 @@ var requiredKeys = [len(traceEventNames)]int{
 	KindSubscribe: keyTab | keyFeed, KindUnsubscribe: keyTab | keyFeed,
 	KindDisplay: keyTab | keyFeed | keyVersion | keyHash | keyStale, KindStatus: keyTab | keyFeed | keyStale,
 	KindSaved: keyFeed | keyVersion | keyHolders, KindRetrieve: keyTab | keyFeed | keyVersion | keyOK,
+	KindHeld: keyTab | keyFeed | keyVersion,
 }
 
 // traceLine is one line of a trace. A tab or a feed is named by a number or a string.
@@ -67,6 +68,7 @@ type traceLine struct {
 	Rank              int              `json:"rank"`
 	Elapsed           uint32           `json:"elapsed_us"`
 	Probe             *ProbeConditions `json:"probe"`
+	ReportsHeld       bool             `json:"reports_held"`
 	WrongAnnouncement bool             `json:"wrong_announcement"`
 }
 
@@ -231,7 +233,7 @@ func (n *traceNames) parseEvent(text []byte) (Event, error) {
 	}
 	event := Event{
 		Time: time.Duration(*line.Time) * time.Microsecond, Kind: Kind(kind), Class: line.Class, NAT: line.NAT,
-		Epoch: line.Epoch, Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
+		ReportsHeld: line.ReportsHeld, Epoch: line.Epoch, Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
 		HasWrongAnnouncement: line.WrongAnnouncement, IsOK: line.OK != nil && *line.OK, IsReload: isPresent(line.PreviousTab),
 	}
 	if required&keyTab != 0 {
@@ -278,7 +280,7 @@ func parseReason(reason string) core.Status {
 func (n *traceNames) parseHolders(encoded json.RawMessage, event *Event) error {
 	var tabs []json.RawMessage
 	if count, err := strconv.ParseUint(string(encoded), 10, 16); err == nil {
-		for index := range min(count, core.HolderCount) {
+		for index := range min(count, MinHolderCount) {
 			tabs = append(tabs, fmt.Append(nil, "unnamed holder ", index))
 		}
 	} else if json.Unmarshal(encoded, &tabs) != nil {

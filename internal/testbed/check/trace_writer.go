@@ -13,6 +13,9 @@ import (
 // TraceWriter writes events as JSON Lines. It appends the keys itself because
 // encoding/json is several times slower than the simulation that produces them.
 type TraceWriter struct {
+	// IncludesHeld adds the KindHeld events, for a trace whose KindSaved events no Observer has completed.
+	IncludesHeld bool
+
 	output *bufio.Writer
 	line   []byte
 }
@@ -25,7 +28,7 @@ func NewTraceWriter(output io.Writer) *TraceWriter {
 // Write appends event, after the Observer has completed it. It skips the kinds
 // that the trace format does not have. Flush reports any error.
 func (w *TraceWriter) Write(event *Event) {
-	if event.Kind > KindMeasureEnd {
+	if event.Kind > KindHeld || (event.Kind == KindHeld && !w.IncludesHeld) {
 		return
 	}
 	w.line = strconv.AppendInt(append(w.line[:0], `{"time_us":`...), event.Time.Microseconds(), 10)
@@ -69,6 +72,9 @@ func (w *TraceWriter) addSpecificKeys(event *Event) {
 	case KindOpen:
 		w.addValue("class", event.Class)
 		w.addValue("nat", event.NAT)
+		if w.IncludesHeld {
+			w.addBoolean("reports_held", true)
+		}
 		if event.IsReload {
 			w.addInteger("previous_tab", int64(event.PreviousTab))
 		}

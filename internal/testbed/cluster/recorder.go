@@ -54,6 +54,7 @@ func newRecorder(options *Options, model *mockprovider.Model) *recorder {
 	r := &recorder{workload: source, flushedUntil: -workload.Never}
 	if options.Trace != nil {
 		r.trace = check.NewTraceWriter(options.Trace)
+		r.trace.IncludesHeld = !options.isSingleHost()
 	}
 	if model != nil {
 		r.publishes = model.NewPublishCursor(0)
