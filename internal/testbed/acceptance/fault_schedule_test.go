@@ -3,6 +3,7 @@ package acceptance
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 )
@@ -16,6 +17,12 @@ const (
 	// The mesh must have converged from convergedSeconds on, at least 95 s after the last fault.
 	convergedSeconds = 230
 	randomSeconds    = 270
+)
+
+// The most sides of the first partition of drawSplitScenario, and of each one that divides those further.
+const (
+	maxSideCount       = 20
+	maxNestedSideCount = 4
 )
 
 // randomTemplate has a tenth of the feeds of scenarios/peak.yaml.
@@ -63,12 +70,61 @@ func drawFaults(random *rand.Rand) []string {
 // drawScenario returns a scenario in which each event type occurs with probability 1/2.
 func drawScenario(seed uint64) string {
 	random := rand.New(rand.NewPCG(seed, 0))
-	var events []string
+	return buildScenario(seed, random, drawEvents(random, 2))
+}
+
+// drawEvents returns an event of each type with a probability of 1 in oddsCount.
+func drawEvents(random *rand.Rand, oddsCount int) (events []string) {
 	for _, fault := range drawFaults(random) {
-		if random.IntN(2) == 0 {
+		if random.IntN(oddsCount) == 0 {
 			events = append(events, fmt.Sprintf("{at: %ds, %s}", random.IntN(lastStartSeconds), fault))
 		}
 	}
+	return events
+}
+
+// drawSplitScenario returns a scenario with up to three partitions of up to maxSideCount sides, up to three tracker
+// outages, tabs that delay or overspend, and a few other faults. Partitions and outages nest in or overlap the first partition.
+func drawSplitScenario(seed uint64) string {
+	random := rand.New(rand.NewPCG(seed, 1))
+	events := drawEvents(random, 6)
+	firstStart, firstSeconds := 10+random.IntN(lastStartSeconds-maxFaultSeconds-10), 15+random.IntN(maxFaultSeconds-14)
+	addEvent := func(start, seconds int, keys string) {
+		events = append(events, fmt.Sprintf("{at: %ds, for: %ds, %s}", start, seconds, keys))
+	}
+	// A span starts up to leadSeconds before the first partition, or during it.
+	addOverlappingEvent := func(leadSeconds int, keys string) {
+		start := firstStart - leadSeconds + random.IntN(leadSeconds+firstSeconds)
+		addEvent(start, leadSeconds+5+random.IntN(maxFaultSeconds-leadSeconds-4), keys)
+	}
+	addEvent(firstStart, firstSeconds, drawPartition(random, maxSideCount))
+	for range random.IntN(3) {
+		addOverlappingEvent(0, drawPartition(random, maxNestedSideCount))
+	}
+	for range random.IntN(4) {
+		addOverlappingEvent(10, "type: signaling_outage")
+	}
+	for _, behavior := range []string{"delay", "overspend"} {
+		if random.IntN(3) > 0 {
+			addOverlappingEvent(10, fmt.Sprintf("type: misbehave, fraction: %.2f, behavior: %s", 0.01+0.05*random.Float64(), behavior))
+		}
+	}
+	return buildScenario(seed, random, events)
+}
+
+// drawPartition returns the keys of a partition into 2 to sideLimit sides of random sizes.
+func drawPartition(random *rand.Rand, sideLimit int) string {
+	const percentTotal = 100
+	bounds := append(random.Perm(percentTotal - 1)[:1+random.IntN(sideLimit-1)], -1, percentTotal-1)
+	slices.Sort(bounds)
+	var fractions []string
+	for index, bound := range bounds[1:] {
+		fractions = append(fractions, fmt.Sprintf("%.2f", float64(bound-bounds[index])/percentTotal))
+	}
+	return "type: partition, fractions: [" + strings.Join(fractions, ", ") + "]"
+}
+
+func buildScenario(seed uint64, random *rand.Rand, events []string) string {
 	classes := drawOneOf(random, "{name: default}", "{name: desktop, fraction: 0.4}, {name: hidden, fraction: 0.3, hidden: true}, "+
 		"{name: office, fraction: 0.1, nat: symmetric}, {name: phone, fraction: 0.2, mobile: true}")
 	return fmt.Sprintf(randomTemplate, seed, randomWarmupSeconds*time.Second, randomSeconds*time.Second, drawOneOf(random, 30, 100, 200), classes,

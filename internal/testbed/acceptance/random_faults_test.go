@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
 )
 
@@ -20,24 +21,28 @@ const (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults and TestRandomSplits")
+	seedCount = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestRandomFaults and TestRandomSplits")
 )
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, drawScenario) }
+
+func TestRandomSplits(t *testing.T) { runSeeds(t, drawSplitScenario) }
+
+// runSeeds checks that the scenario of each seed holds every promise over the whole run, and converges after its faults.
+func runSeeds(t *testing.T, draw func(seed uint64) string) {
 	t.Parallel()
+	testName := t.Name()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {
 				if t.Failed() {
-					t.Logf("or with: go test ./internal/testbed/acceptance -run TestRandomFaults -first-seed %d -seed-count 1", seed)
+					t.Logf("or with: go test ./internal/testbed/acceptance -run %s -first-seed %d -seed-count 1", testName, seed)
 				}
 			})
-			report := runScenarioText(t, drawScenario(seed), newJoinCheck(t))
-			if report.Violations != (check.Violations{}) {
-				t.Errorf("violations are %+v, expected none", report.Violations)
-			}
+			report := runScenarioText(t, draw(seed), newJoinCheck(t))
+			checkPromises(t, report)
 			checkConvergence(t, report)
 		})
 	}
@@ -87,6 +92,36 @@ func TestDefaultSeedsCoverEveryFault(t *testing.T) {
 	for _, fault := range drawFaults(rand.New(rand.NewPCG(0, 0))) {
 		if eventType, _, _ := strings.Cut(fault, ","); !strings.Contains(scenarios.String(), eventType+",") {
 			t.Errorf("none of the seeds 1 to %d has an event with %q", defaultSeedCount, eventType)
+		}
+	}
+}
+
+func TestSplitScenariosCoverNestedFaultsAndEndInTime(t *testing.T) {
+	isCovered := map[string]bool{}
+	for index := range uint64(500) {
+		source, err := scenario.Parse([]byte(drawSplitScenario(index+1)), scenario.Overrides{})
+		if err != nil {
+			t.Fatalf("seed %d: %v", index+1, err)
+		}
+		for position, event := range source.Events {
+			if end := event.At + event.For + event.Over; end > (lastStartSeconds+maxFaultSeconds)*time.Second {
+				t.Errorf("seed %d: %s ends at %v, expected by %d s", index+1, event.Type, end, lastStartSeconds+maxFaultSeconds)
+			}
+			if index >= defaultSeedCount {
+				continue
+			}
+			isCovered[string(event.Behavior)] = true
+			isCovered["many sides"] = isCovered["many sides"] || len(event.Fractions) > maxSideCount*3/4
+			for _, other := range source.Events[position+1:] {
+				if other.At < event.At+event.For && event.At < other.At+other.For {
+					isCovered[fmt.Sprint(event.Type, " with ", other.Type)] = true
+				}
+			}
+		}
+	}
+	for _, fault := range []string{"delay", "overspend", "many sides", "partition with partition", "partition with signaling_outage", "signaling_outage with signaling_outage"} {
+		if !isCovered[fault] {
+			t.Errorf("none of the seeds 1 to %d has %s", defaultSeedCount, fault)
 		}
 	}
 }
