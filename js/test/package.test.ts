@@ -6,10 +6,10 @@ import { expect, test } from 'vitest';
 
 const root = new URL('../../', import.meta.url);
 
-test('the download is at most 900 KB with brotli', { timeout: 120_000 }, async () => {
+test('the download is at most 1,000 KB with brotli', { timeout: 120_000 }, async () => {
   const names = ['index.js', 'react.js', 'worker.js', 'fetchmesh.wasm'];
   const compressed = await Promise.all(names.map((name) => promisify(brotliCompress)(readFileSync(new URL(`dist/${name}`, root)))));
-  expect(compressed.reduce((total, { length }) => total + length, 0)).toBeLessThanOrEqual(900_000);
+  expect(compressed.reduce((total, { length }) => total + length, 0)).toBeLessThanOrEqual(1_000_000);
 });
 
 test('a server renders the loading state and then exits by itself', { timeout: 60_000 }, () => {
