@@ -3,6 +3,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -44,6 +45,24 @@ func (d *driver) Fetch(fetch core.FetchRequest) {
 func (d *driver) CancelFetch(id core.RequestID) {
 	delete(d.requests, id)
 	hostFinishFetch(uint32(id), "")
+}
+
+//go:wasmexport setRequestCap
+func SetRequestCap(nowMs, perMinute float64) {
+	d := beginCall(nowMs)
+	d.peer.SetRequestCap(d.now, perMinute)
+}
+
+// ChargeRequest counts a request that the page decided on. Its argument is the source's key.
+//
+//go:wasmexport chargeRequest
+func ChargeRequest(nowMs float64, isTabWide bool) {
+	d := beginCall(nowMs)
+	var source string
+	if index := slices.IndexFunc(d.subscriptions, func(s *subscription) bool { return s.feed.Source.Key == string(arguments[0]) }); index >= 0 {
+		source = d.subscriptions[index].feed.Descriptor.Source
+	}
+	d.peer.ChargeRequest(d.now, source, isTabWide)
 }
 
 // parseHeaders reads names and values on alternating lines.

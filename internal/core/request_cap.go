@@ -101,13 +101,13 @@ func (p *Peer) getRequestCaps(f *feed) (source, tabWide *requestCap) {
 	return source, tabWide
 }
 
-// hasRequestToken reports whether the caps allow a request for f now. A source's
-// cap of 2 or more keeps its last token for the application's own requests.
+// hasRequestToken reports whether the caps allow a request for f now. A source's cap
+// keeps a tenth of its tokens, and at least one of two or more, for the application's own requests.
 func (p *Peer) hasRequestToken(f *feed) bool {
 	source, tabWide := p.getRequestCaps(f)
 	reservedCount := 0
 	if source != nil && source.perMinute >= 2 {
-		reservedCount = 1
+		reservedCount = max(int(source.perMinute/10), 1)
 	}
 	return source.hasToken(p.now, reservedCount) && tabWide.hasToken(p.now, 0)
 }

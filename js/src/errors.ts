@@ -31,3 +31,9 @@ export function checkKeys(name: string, value: unknown, knownKeys?: readonly str
     throw new TypeError(`${name} has the unknown key "${unknownKey}", expected one of ${knownKeys?.join(', ')}`);
   }
 }
+
+/** Throws unless the application's check `name` returned exactly `true`. */
+export function checkVerdict(name: string, verdict: unknown): void {
+  if (verdict === false) throw new Error(`${name} rejected the content`);
+  if (verdict !== true) throw new TypeError(`${name} returned a value of the type ${typeof verdict}, expected true or false`);
+}

@@ -7,6 +7,7 @@ import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import type { ProviderClient } from './provider-client.ts';
+import type { RequestCaps } from './request-cap.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
@@ -20,6 +21,7 @@ export const LOADING_STATE: FeedState<never> = /* @__PURE__ */ Object.freeze({ s
 export interface FeedContext {
   options: MeshOptions;
   client: ProviderClient;
+  caps: RequestCaps;
   engine: Engine;
   store: ValueStore;
   emit: (event: MeshEvent) => void;
@@ -97,7 +99,7 @@ export class FeedController<T> implements EngineSubscriber {
       else if (this.meshCandidate) this.display.offer(this.meshCandidate);
     }
     // A page that returns from the back-forward cache shows its old pixels before any script runs.
-    if (isSuspended) this.display.revokeLeases();
+    if (isSuspended || mode === 'off') this.display.revokeLeases();
     this.isSuspended = isSuspended;
     this.update();
   }
@@ -117,8 +119,11 @@ export class FeedController<T> implements EngineSubscriber {
     const mode = this.isSuspended ? undefined : this.mode;
     if (this.handoverTimer !== undefined && isLive(this.meshCandidate)) return this.endHandover();
 
-    if (mode !== undefined && (mode !== 'mesh' || this.handoverTimer !== undefined || this.isFallingBack())) {
-      this.poller ??= new Poller(context.client, feed, (outcome, durationMs) => this.handlePoll(outcome, durationMs));
+    if (mode === 'direct' || mode === 'shadow' || (mode === 'mesh' && (this.handoverTimer !== undefined || this.isFallingBack()))) {
+      this.poller ??= new Poller(context.client, context.caps, feed, {
+        onResult: (outcome, durationMs) => this.handlePoll(outcome, durationMs),
+        onCapped: () => this.publishState(),
+      });
     } else if (this.poller) {
       this.poller.stop();
       this.poller = this.pollOutcome = undefined;
@@ -185,7 +190,7 @@ export class FeedController<T> implements EngineSubscriber {
     } else {
       const { entry, data, lease } = outcome;
       this.display.offer({ transport: 'direct', entry, origin: 'provider', decoded: { data }, lease });
-      this.comparator?.addPolledEntry(entry);
+      this.comparator?.addPolledEntry(entry, performance.now() - durationMs);
     }
     this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error);
   }
@@ -229,7 +234,7 @@ export class FeedController<T> implements EngineSubscriber {
     const { value } = this.display;
     const error = this.getError();
     if (error) return value ? { status: 'error', error, ...value } : { status: 'error', error };
-    if (value && !this.isSuspended && this.display.getRemainingLeaseMs() > 0) return { status: 'live', ...value };
+    if (value && !this.isSuspended && this.mode !== 'off' && this.display.getRemainingLeaseMs() > 0) return { status: 'live', ...value };
     const staleReason = this.getStaleReason();
     if (value) return { status: 'stale', staleReason, ...value };
     return staleReason === 'unconfirmed' || staleReason === 'expired' ? LOADING_STATE : { status: 'loading', staleReason };
@@ -245,8 +250,10 @@ export class FeedController<T> implements EngineSubscriber {
   private getStaleReason(): StaleReason {
     const { pollOutcome, meshStatus } = this;
     if (this.isSuspended) return 'suspended';
+    if (this.mode === 'off') return 'off';
     if (!navigator.onLine) return 'offline';
     if (pollOutcome instanceof Error) return pollOutcome.kind === 'throttled' ? 'provider_throttled' : 'provider_failed';
+    if (this.poller?.isCapped) return 'request_capped';
     if (this.poller) return pollOutcome ? 'expired' : 'unconfirmed';
     if (this.context.engine.isUnresponsive()) return 'worker_unresponsive';
     if (this.meshCandidate?.isInvalid) return 'invalid_content';

@@ -5,7 +5,9 @@ import { FeedController, LOADING_STATE, type FeedContext } from './feed-controll
 import { buildValue } from './feed-display.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
-import { checkMode, RolloutController } from './rollout.ts';
+import { checkMode } from './remote-config.ts';
+import { RequestCaps } from './request-cap.ts';
+import { RolloutController } from './rollout.ts';
 import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts';
 import type { Feed, FeedState, FeedValue, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
 import { ValueStore } from './value-store.ts';
@@ -38,6 +40,10 @@ export function createMesh(options: MeshOptions): Mesh {
   return new PageMesh({ ...options });
 }
 
+function needsEngine(mode: Mode | undefined): boolean {
+  return mode === 'mesh' || mode === 'shadow';
+}
+
 interface Subscription {
   controller: FeedController<unknown>;
   removalTimer?: ReturnType<typeof setTimeout>;
@@ -61,8 +67,9 @@ class PageMesh implements Mesh {
     const emit = (event: MeshEvent): void => options.onEvent && callListener(options.onEvent, event);
     const reportError = (error: Error): void => emit({ type: 'error', error });
     const client = new ProviderClient();
-    const engine = new Engine(options, client, emit, () => this.updateFeeds(), () => this.checkClocks());
-    this.context = { options, client, engine, emit, store: new ValueStore(reportError) };
+    const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
+    const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
+    this.context = { options, client, caps, engine, emit, store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;
 
     this.rollout = new RolloutController(options, () => this.applyModes(), reportError);
@@ -129,7 +136,8 @@ class PageMesh implements Mesh {
         this.applyModes([]);
       });
       this.abortController.signal.throwIfAborted();
-      if (this.getMode(definition) === 'direct') throw new Error(`get needs the mesh, but source "${feed.key}" is private or in direct mode`);
+      const mode = this.getMode(definition);
+      if (!needsEngine(mode)) throw new Error(`get needs the mesh, but source "${feed.key}" is private or in ${mode} mode`);
       const entry = await this.context.engine.get(definition, BigInt(version));
       return entry && buildValue(entry, await definition.decode(entry.content), 'peer');
     } finally {
@@ -140,9 +148,9 @@ class PageMesh implements Mesh {
 
   async fetchDirect<T>(feed: Feed<T>): Promise<FeedValue<T>> {
     const definition = getDefinition(feed);
-    const { client, emit } = this.context;
+    const { client, caps, emit } = this.context;
     this.abortController.signal.throwIfAborted();
-    client.acquireOrThrow(definition);
+    caps.takeDirectToken(definition);
     const startedAt = performance.now();
     let error: Error | undefined;
     try {
@@ -185,27 +193,28 @@ class PageMesh implements Mesh {
     return options.scope === 'private' ? 'direct' : this.rollout?.getMode(key);
   }
 
-  /** Gives `changed` their modes, and runs the engine if the default mode or any feed needs it. */
+  /** Gives `changed` their modes. The engine runs if a public feed needs it or, in a tab without one, if the default mode does. */
   private applyModes(changed: Iterable<Subscription> = this.subscriptions.values()): void {
     const { rollout, context } = this;
     if (!rollout || this.abortController.signal.aborted) return;
-    context.client.pollingLimiter.setLimit(rollout.getMaxRequestsPerMinute());
+    context.caps.setTabWideLimit(rollout.getMaxRequestsPerMinute());
+    context.engine.reportRequestCap();
 
     const previousModes = this.modes;
     this.modes = new Map();
-    const neededModes = new Set([rollout.getMode()]);
+    const publicModes: (Mode | undefined)[] = [];
     for (const { controller } of this.subscriptions.values()) {
       const mode = this.getMode(controller.feed);
-      neededModes.add(mode);
+      if (controller.feed.options.scope === 'public') publicModes.push(mode);
       if (mode) this.modes.set(controller.feed.key, mode);
     }
     for (const pending of this.pendingGets) {
       const mode = this.getMode(pending.feed);
-      neededModes.add(mode);
+      if (needsEngine(mode)) publicModes.push(mode);
       if (mode) pending.onModeKnown();
     }
 
-    if (!this.isSuspended && (neededModes.has('mesh') || neededModes.has('shadow'))) context.engine.enable();
+    if (!this.isSuspended && (publicModes.length > 0 ? publicModes : [rollout.getMode()]).some(needsEngine)) context.engine.enable();
     else context.engine.disable(!this.isSuspended);
     for (const { controller } of [...changed]) controller.setMode(this.getMode(controller.feed), this.isSuspended);
     for (const [key, mode] of this.modes) if (previousModes.get(key) !== mode) context.emit({ type: 'mode_changed', key, mode });

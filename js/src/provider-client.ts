@@ -1,38 +1,18 @@
-import { RateLimiter } from './rate-limiter.ts';
+import { UncachedFetcher } from './http-cache.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 
 const MAX_RESPONSE_BYTES = 2 << 20;
 const NEWLINE = 0x0a;
 
-/** The one path of the page's requests to providers, so that the caps and the count cover every mode. */
+/** Sends and counts the page's requests to providers. The caller has a token of RequestCaps. */
 export class ProviderClient {
   requestCount = 0;
-  /** The remote configuration's cap on the polling of public sources. */
-  readonly pollingLimiter = new RateLimiter(Infinity, 60_000);
-  private readonly sourceLimiters = new Map<string, RateLimiter>();
+  private readonly fetcher = new UncachedFetcher();
 
-  /** The caller acquires one operation of this limiter before each call of `send`. */
-  getSourceLimiter({ key, options }: FeedDefinition): RateLimiter {
-    const limiter = this.sourceLimiters.get(key) ?? new RateLimiter(options.maxRequestsPerMinute ?? Infinity, 60_000);
-    this.sourceLimiters.set(key, limiter);
-    return limiter;
-  }
-
-  /** Acquires one operation of the source's limiter, and throws if there is none left. */
-  acquireOrThrow(feed: FeedDefinition): void {
-    if (!this.getSourceLimiter(feed).tryAcquire()) {
-      throw new Error(`source "${feed.key}" has reached maxRequestsPerMinute, ${feed.options.maxRequestsPerMinute}`);
-    }
-  }
-
-  send({ options }: FeedDefinition, request: HttpRequest, signal: AbortSignal): Promise<Response> {
+  send({ options }: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {
     this.requestCount++;
-    return (options.fetch ?? fetch)(request.url, buildRequestInit(request, signal));
+    return this.fetcher.send({ ...request, isStream, isPrivate: options.scope === 'private', fetch: options.fetch }, signal);
   }
-}
-
-export function buildRequestInit({ method, headers, body }: HttpRequest, signal: AbortSignal): RequestInit {
-  return { method, headers, body, cache: 'no-store', signal };
 }
 
 /** Yields the body of `response` whole or, if `isSplit`, each of its lines that is not blank. */

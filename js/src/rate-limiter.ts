@@ -1,6 +1,6 @@
 /** Allows at most `limit` operations in any window of `windowMs`. Waiting operations start in order. */
 export class RateLimiter {
-  private limit: number;
+  private readonly limit: number;
   private readonly windowMs: number;
   private readonly startTimes: number[] = [];
   private readonly waiting = new Set<() => void>();
@@ -11,14 +11,8 @@ export class RateLimiter {
     this.windowMs = windowMs;
   }
 
-  setLimit(limit: number): void {
-    this.limit = limit;
-    this.startWaiting();
-  }
-
   /** Counts one operation and returns true, unless that would exceed the limit. */
   tryAcquire(): boolean {
-    if (this.limit === Infinity) return true;
     const now = performance.now();
     while ((this.startTimes[0] ?? Infinity) <= now - this.windowMs) this.startTimes.shift();
     if (this.startTimes.length >= this.limit) return false;

@@ -1,38 +1,12 @@
-import { checkKeys, checkRange, toError } from './errors.ts';
+import { toError } from './errors.ts';
 import { getDeviceId, readSetting, writeSetting } from './local-settings.ts';
+import { buildConfig, parseRemoteConfig, type ResolvedConfig } from './remote-config.ts';
 import type { MeshOptions, Mode, RemoteConfig, Rollout } from './types.ts';
 
 const DEFAULT_INTERVAL_MS = 30_000;
-const DEFAULT_ROLLBACK_WINDOW_MS = 60_000;
 /** How long a new tab waits for the file before it starts in the cached or default mode. */
 const FIRST_READ_TIMEOUT_MS = 2000;
 const READ_TIMEOUT_MS = 15_000;
-
-export function checkMode(name: string, mode: unknown): asserts mode is Mode {
-  if (mode !== 'direct' && mode !== 'shadow' && mode !== 'mesh') {
-    throw new TypeError(`${name} is ${JSON.stringify(mode)}, expected "direct", "shadow" or "mesh"`);
-  }
-}
-
-function checkRollout(name: string, rollout: unknown): void {
-  if (typeof rollout !== 'object') return checkMode(name, rollout);
-  checkKeys(name, rollout, ['mesh', 'shadow']);
-  const { mesh = 0, shadow = 0 } = rollout as Exclude<Rollout, Mode>;
-  checkRange(`${name}.mesh`, mesh, 0, 100);
-  checkRange(`${name}.shadow`, shadow, 0, 100 - mesh);
-}
-
-export function parseRemoteConfig(text: string): RemoteConfig {
-  const config = JSON.parse(text) as RemoteConfig;
-  // Unknown keys are allowed at the top level: tabs of an earlier release must obey a file for a later one.
-  checkKeys('the document', config);
-  checkRollout('mode', config.mode);
-  checkKeys('sources', config.sources ?? {});
-  for (const [key, rollout] of Object.entries(config.sources ?? {})) checkRollout(`sources["${key}"]`, rollout);
-  checkRange('rollbackWindowMs', config.rollbackWindowMs ?? 0, 0, 3_600_000);
-  checkRange('maxRequestsPerMinute', config.maxRequestsPerMinute ?? 1, 1, 1e6);
-  return config;
-}
 
 /** Returns the mode of a browser whose `percentile` is from 0 up to 100. Raising a percentage only adds browsers. */
 export function selectMode(rollout: Rollout, percentile: number): Mode {
@@ -43,7 +17,7 @@ export function selectMode(rollout: Rollout, percentile: number): Mode {
 
 /** Decides each source's mode, and follows the remote configuration. */
 export class RolloutController {
-  private config: RemoteConfig | undefined;
+  private config: ResolvedConfig | undefined;
   /** The configuration before a rollback, whose `mesh` modes hold until `rollbackTimer` fires. */
   private configBeforeRollback: RemoteConfig | undefined;
   private configText: string | undefined;
@@ -62,7 +36,7 @@ export class RolloutController {
     this.onError = onError;
     this.percentile = (getDeviceId(options.namespace) / 2 ** 32) * 100;
     if (options.remoteConfigUrl === undefined) {
-      this.config = { mode: options.mode ?? 'mesh' };
+      this.config = buildConfig(options.mode ?? 'mesh');
       return;
     }
     this.firstReadTimer = setTimeout(() => this.applyFallback(), FIRST_READ_TIMEOUT_MS);
@@ -76,7 +50,8 @@ export class RolloutController {
       const isListed = key !== undefined && config.sources && Object.hasOwn(config.sources, key);
       return selectMode((isListed && config.sources?.[key]) || config.mode, this.percentile);
     });
-    return previous === 'mesh' ? previous : current;
+    // The window spreads the load on the provider, and `off` adds none.
+    return previous === 'mesh' && current !== 'off' ? previous : current;
   }
 
   getMaxRequestsPerMinute(): number {
@@ -95,10 +70,11 @@ export class RolloutController {
       const text = await response.text();
       if (this.isClosed) return;
       if (text !== this.configText) {
-        const config = parseRemoteConfig(text);
+        const { config, problems } = parseRemoteConfig(text, this.getMaxRequestsPerMinute());
         this.configText = text;
         writeSetting(this.options.namespace, 'remote-config', text);
         this.applyConfig(config);
+        for (const problem of problems) this.onError(new Error(`remoteConfigUrl ${url} has an invalid field: ${problem}`));
       }
     } catch (error) {
       if (this.isClosed) return;
@@ -113,16 +89,16 @@ export class RolloutController {
   /** Starts with the last file that this browser read, so that a missing file does not send every new tab to the provider. */
   private applyFallback(): void {
     if (this.config) return;
-    let config: RemoteConfig;
+    let config: ResolvedConfig;
     try {
-      config = parseRemoteConfig(readSetting(this.options.namespace, 'remote-config') ?? '');
+      config = parseRemoteConfig(readSetting(this.options.namespace, 'remote-config') ?? '').config;
     } catch {
-      config = { mode: this.options.mode ?? 'direct' };
+      config = buildConfig(this.options.mode ?? 'direct');
     }
     this.applyConfig(config);
   }
 
-  private applyConfig(config: RemoteConfig): void {
+  private applyConfig(config: ResolvedConfig): void {
     clearTimeout(this.firstReadTimer);
     if (this.config) {
       // Each source that is in mesh mode now stays in it until this tab's random time.
@@ -137,7 +113,7 @@ export class RolloutController {
           this.configBeforeRollback = undefined;
           this.onChange();
         },
-        Math.random() * (config.rollbackWindowMs ?? DEFAULT_ROLLBACK_WINDOW_MS),
+        Math.random() * config.rollbackWindowMs,
       );
     }
     this.config = config;

@@ -9,8 +9,10 @@ const MAX_REMEMBERED_ENTRY_COUNT = 8;
 /** Compares each changed result of a feed's polling with what the mesh delivers for it. */
 export class ShadowComparator {
   private readonly meshEntries: Entry[] = [];
-  private readonly pending = new Map<Entry, ReturnType<typeof setTimeout>>();
+  private readonly pending = new Map<Entry, ReturnType<typeof setTimeout> | undefined>();
   private lastPolled: Entry | undefined;
+  /** When the content of `lastPolled` first arrived. */
+  private changedAt = 0;
   private readonly feed: FeedDefinition;
   private readonly isMeshLive: () => boolean;
   private readonly emit: (event: MeshEvent) => void;
@@ -26,13 +28,20 @@ export class ShadowComparator {
     for (const polled of this.pending.keys()) if (this.isEqual(entry, polled)) this.report(polled, 'match');
   }
 
-  addPolledEntry(polled: Entry): void {
-    if (this.lastPolled && this.isEqual(this.lastPolled, polled)) return;
-    this.lastPolled = polled;
-    if (this.meshEntries.some((entry) => this.isEqual(entry, polled))) return this.report(polled, 'match');
-    const { timing } = this.feed.options;
-    const timeoutMs = FRESHNESS_BOUND_MS + (timing?.mode === 'sampled' ? timing.periodMs : 0);
-    this.pending.set(polled, setTimeout(() => this.handleTimeout(polled), timeoutMs));
+  /** `sentAt` is the time of the request, by `performance.now`. */
+  addPolledEntry(polled: Entry, sentAt: number): void {
+    const previous = this.lastPolled;
+    if (!previous || !this.isEqual(previous, polled)) {
+      // Two tabs that sample a changing value at different times see different values, and both are right.
+      if (previous && !this.feed.isVersioned) this.pending.delete(previous);
+      this.lastPolled = polled;
+      this.changedAt = performance.now();
+      if (this.meshEntries.some((entry) => this.isEqual(entry, polled))) return this.report(polled, 'match');
+      this.pending.set(polled, this.feed.isVersioned ? setTimeout(() => this.handleTimeout(polled), this.getTimeoutMs()) : undefined);
+    } else if (!this.feed.isVersioned && this.pending.has(previous) && sentAt - this.changedAt > this.getTimeoutMs()) {
+      // The provider has kept this content for longer than the mesh may take to show it.
+      this.report(previous, this.isMeshLive() ? 'mismatch' : 'mesh_missed');
+    }
   }
 
   stop(): void {
@@ -43,8 +52,15 @@ export class ShadowComparator {
     return (!this.feed.isVersioned || a.version === b.version) && areBytesEqual(a.content, b.content);
   }
 
+  private getTimeoutMs(): number {
+    const { timing } = this.feed.options;
+    return FRESHNESS_BOUND_MS + (timing?.mode === 'sampled' ? timing.periodMs : 0);
+  }
+
   private handleTimeout(polled: Entry): void {
-    if (!this.feed.isVersioned) return this.report(polled, this.isMeshLive() ? 'mismatch' : 'mesh_missed');
+    // After a reorg or an amendment the provider itself has had two contents for the version.
+    const isAmended = this.lastPolled !== polled && this.lastPolled?.version === polled.version;
+    if (isAmended) return void this.pending.delete(polled);
     if (this.meshEntries.some(({ version }) => version === polled.version)) return this.report(polled, 'mismatch');
     // A mesh that skipped this version for a newer one was on time, but gave nothing to compare.
     if (this.meshEntries.some(({ version }) => version > polled.version)) this.pending.delete(polled);

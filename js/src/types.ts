@@ -1,5 +1,5 @@
-/** How a tab gets a source: by its own polling, by polling compared with the mesh, or from the mesh. */
-export type Mode = 'direct' | 'shadow' | 'mesh';
+/** How a tab gets a source: not at all, by its own polling, by polling compared with the mesh, or from the mesh. */
+export type Mode = 'off' | 'direct' | 'shadow' | 'mesh';
 
 /**
  * Why a public source's content can be believed: the provider's Ed25519 key in hex or base64, a
@@ -62,6 +62,8 @@ export type StaleReason =
   | 'provider_throttled'
   | 'provider_failed'
   | 'invalid_content'
+  | 'request_capped'
+  | 'off'
   | 'offline'
   | 'suspended'
   | 'worker_unresponsive';
@@ -123,9 +125,9 @@ export interface RemoteConfig {
   mode: Rollout;
   /** Replaces `mode` for the sources with these keys. */
   sources?: Record<string, Rollout>;
-  /** Each tab leaves `mesh` mode at a random time within this window. Default 60,000. */
+  /** Each tab goes from `mesh` mode to polling at a random time within this window. Default 60,000. */
   rollbackWindowMs?: number;
-  /** Caps each tab's polling of all public sources together, in `direct` and `shadow` mode. */
+  /** Caps each tab's requests for all public sources together, in every mode. It may be a fraction or zero. */
   maxRequestsPerMinute?: number;
 }
 

@@ -96,6 +96,27 @@ test('the lease of invalid content does not keep the previous value live', async
   expect(events.filter(({ type }) => type === 'error')).toHaveLength(1);
 });
 
+const reject = (): Promise<never> => Promise.reject(new Error('invalid'));
+
+test.for<[string, object, boolean]>([
+  ['validate resolves to true', { validate: () => Promise.resolve(true) }, true],
+  ['validate gets the result of an asynchronous parse', { parse: (price: number) => Promise.resolve(price), validate: (price: number) => price === 100 }, true],
+  ['validate resolves to false', { validate: () => Promise.resolve(false) }, false],
+  ['validate rejects', { validate: reject }, false],
+  ['validate returns an object', { validate: () => ({ success: false }) }, false],
+  ['validate returns nothing', { validate: () => undefined }, false],
+  ['decode rejects', { decode: reject, parse: () => 1 }, false],
+  ['parse rejects', { parse: reject, validate: () => true }, false],
+  ['verify resolves to false', { trust: { verify: () => Promise.resolve(false) } }, false],
+  ['verify returns a string', { trust: { verify: () => 'false' } }, false],
+])('%s', async ([, options, isShown]) => {
+  const feed = declarePrices(options);
+  const polled = await watchFeed(openMesh({ mode: 'direct', namespace: 'polled' }), feed);
+  const shared = await watchFeed(openMesh(), feed);
+  await getWorker().display(1, 100);
+  expect([polled.at(-1), shared.at(-1)]).toEqual(isShown ? ['live v1 100', 'live v1 100'] : ['loading provider_failed', 'loading invalid_content']);
+});
+
 test('invalid content that this tab fetched is not passed to the core', async () => {
   await watchFeed(openMesh(), declarePrices({ validate: (price) => price > 0 }));
   const worker = getWorker();

@@ -1,6 +1,8 @@
 // @vitest-environment happy-dom
 import { expect, test, vi } from 'vitest';
-import { parseRemoteConfig, selectMode } from '../src/rollout.ts';
+import type { RemoteConfig } from '../src/index.ts';
+import { parseRemoteConfig } from '../src/remote-config.ts';
+import { selectMode } from '../src/rollout.ts';
 import { advance, declarePrices, events, FakeWorker, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 const prices = declarePrices();
@@ -12,13 +14,86 @@ test('percentages divide browsers into modes', () => {
   ]);
 });
 
-test.for<[string, string]>([
-  ['{"mode":"on"}', 'mode is "on"'],
-  ['{"mode":{"mesh":70,"shadow":40}}', 'mode.shadow is 40, expected a number from 0 to 30'],
-  ['{"mode":"mesh","sources":{"a":{"mseh":5}}}', 'unknown key "mseh"'],
-  ['[]', 'expected an object'],
-])('the remote configuration %s is refused', ([text, message]) => {
-  expect(() => parseRemoteConfig(text)).toThrow(message);
+test.for<[string, Partial<RemoteConfig>, string | undefined]>([
+  ['{"mode":"direct","maxRequestsPerMinute":0.00667}', { mode: 'direct', maxRequestsPerMinute: 0.00667 }, undefined],
+  ['{"mode":"off","maxRequestsPerMinute":0}', { mode: 'off', maxRequestsPerMinute: 0 }, undefined],
+  ['{"Mode":" Direct","maxrequestsperminute":"2.5"}', { mode: 'direct', maxRequestsPerMinute: 2.5 }, undefined],
+  ['{"mode":"mesh","laterFeature":[1]}', { mode: 'mesh', maxRequestsPerMinute: Infinity }, undefined],
+  ['{"mode":"on"}', { mode: 'direct' }, 'mode is "on"'],
+  ['{"mdoe":"direct"}', { mode: 'direct' }, 'mode is undefined'],
+  ['{"mode":{"mesh":70,"shadow":40}}', { mode: 'direct' }, 'mode.shadow is 40, expected a number from 0 to 30'],
+  ['{"mode":"mesh","sources":{"a":{"mseh":5},"b":"off"}}', { mode: 'mesh', sources: { a: 'direct', b: 'off' } }, 'unknown key "mseh"'],
+  ['{"mode":"off","sources":{"a":null}}', { sources: { a: 'off' } }, 'sources["a"] is null'],
+  ['{"mode":"mesh","sources":["a"]}', { mode: 'direct' }, 'sources is ["a"]'],
+  ['{"mode":"direct","rollbackWindowMs":"1m"}', { mode: 'direct', rollbackWindowMs: 60_000 }, 'rollbackWindowMs is "1m"'],
+  ['{"mode":"direct","maxRequestsPerMinute":"1000/150000"}', { mode: 'direct', maxRequestsPerMinute: 1 }, 'maxRequestsPerMinute is "1000/150000"'],
+])('each field of the remote configuration %s is read by itself', ([text, expectedConfig, expectedProblem]) => {
+  const { config, problems } = parseRemoteConfig(text);
+  expect(config).toMatchObject(expectedConfig);
+  expect(problems).toEqual(expectedProblem ? [expect.stringContaining(expectedProblem)] : []);
+});
+
+test('an invalid cap keeps the previous one', () => {
+  expect(parseRemoteConfig('{"mode":"direct","maxRequestsPerMinute":-1}', 0.5).config.maxRequestsPerMinute).toBe(0.5);
+});
+
+test('a file with an invalid field still rolls a tab back, and the field is reported once', async () => {
+  server.remoteConfig = { mode: 'mesh' };
+  const states = await watchFeed(openMesh(REMOTE), prices);
+  server.remoteConfig = { mode: 'direct', rollbackWindowMs: 0, maxRequestsPerMinute: -5 };
+  await advance(4000);
+  expect([states.at(-1), getWorker().isTerminated]).toEqual(['live v1 100', true]);
+  expect(events.flatMap((event) => (event.type === 'error' ? event.error.message : []))).toEqual([expect.stringContaining('maxRequestsPerMinute is -5')]);
+});
+
+test('off mode ends the mesh at once, sends no request but fetchDirect, and can be undone', async () => {
+  server.remoteConfig = { mode: 'mesh' };
+  const mesh = openMesh(REMOTE);
+  const states = await watchFeed(mesh, prices);
+  await getWorker().display(1, 100, { leaseMs: 60_000 });
+  server.remoteConfig = { mode: 'off', rollbackWindowMs: 3_600_000 };
+  await advance(2000);
+  expect([states.at(-1), getWorker().isTerminated]).toEqual(['stale off v1 100', true]);
+  await advance(30_000);
+  expect(server.requestTimes).toEqual([]);
+  await expect(mesh.get(prices, 1)).rejects.toThrow('in off mode');
+  await expect(mesh.fetchDirect(prices)).resolves.toMatchObject({ data: 100 });
+  server.remoteConfig = { mode: 'direct' };
+  await advance(2000);
+  expect(states.at(-1)).toBe('live v1 100');
+});
+
+test.for(['direct', 'off'] as const)('a tab whose sources are all in %s mode leaves the mesh', async (mode) => {
+  server.remoteConfig = { mode: 'mesh', sources: { prices: mode } };
+  const mesh = openMesh(REMOTE);
+  await watchFeed(mesh, prices);
+  await advance(1000);
+  expect(mesh.getStats().engine).toBe('stopped');
+  expect(FakeWorker.instances.filter((worker) => !worker.isTerminated)).toEqual([]);
+});
+
+test('a zero cap stops polling and says so, until it is raised', async () => {
+  server.remoteConfig = { mode: 'direct', maxRequestsPerMinute: 0 };
+  const states = await watchFeed(openMesh(REMOTE), prices);
+  await advance(70_000);
+  expect([states.at(-1), server.requestTimes]).toEqual(['loading request_capped', []]);
+  server.remoteConfig = { mode: 'direct' };
+  await advance(2000);
+  expect(states.at(-1)).toBe('live v1 100');
+});
+
+test('the cap reaches the engine, which is told of polls, and the page refuses requests beyond it', async () => {
+  server.remoteConfig = { mode: 'shadow', maxRequestsPerMinute: 3 };
+  await watchFeed(openMesh(REMOTE), prices);
+  await advance(4000);
+  const worker = getWorker();
+  const httpRequest = { method: 'GET', url: '/prices', headers: [], body: undefined };
+  for (const request of [1, 2]) worker.send({ type: 'fetch', request, handle: worker.getHandle(), httpRequest, isStream: false });
+  await advance(50_000);
+  expect(server.requestTimes).toHaveLength(3);
+  expect(worker.findMessages('set_request_cap')).toEqual([{ type: 'set_request_cap', perMinute: 3 }]);
+  expect(worker.findMessages('charge_request').at(-1)).toEqual({ type: 'charge_request', key: 'prices', isTabWide: true });
+  expect(worker.findMessages('request_failed')).toMatchObject([{ request: 2 }]);
 });
 
 test('a feed stays live from direct through shadow to mesh and back', async () => {
@@ -58,18 +133,18 @@ test('a feed that goes from direct to mesh polls until the mesh is live', async 
   expect(server.requestTimes).toHaveLength(2);
 });
 
-test('a missing or invalid file changes no mode, in a new tab too', async () => {
+test('a file that is missing or no JSON object changes no mode, in a new tab too', async () => {
   server.remoteConfig = { mode: 'mesh' };
   const mesh = openMesh(REMOTE);
   await watchFeed(mesh, prices);
-  server.remoteConfig = { mode: 'off' as 'mesh', rollbackWindowMs: 0 };
+  server.remoteConfig = '<html>' as unknown as RemoteConfig;
   await advance(2000);
   server.remoteConfig = undefined;
   const reloaded = openMesh(REMOTE);
   await watchFeed(reloaded, prices);
   expect([mesh, reloaded].map((each) => each.getStats().modes)).toEqual([{ prices: 'mesh' }, { prices: 'mesh' }]);
   expect(server.requestTimes).toEqual([]);
-  expect(events).toContainEqual({ type: 'error', error: expect.objectContaining({ message: expect.stringContaining('mode is "off"') }) });
+  expect(events).toContainEqual({ type: 'error', error: expect.objectContaining({ message: expect.stringContaining('expected an object') }) });
 });
 
 test('the remote configuration caps polling, and feeds take turns', async () => {
@@ -83,15 +158,28 @@ test('the remote configuration caps polling, and feeds take turns', async () => 
   expect(feeds.map((feed) => mesh.getState(feed).data)).toEqual([100, 100, 100]);
 });
 
-test('the cap of a source covers all its feeds and fetchDirect', async () => {
+test('the cap of a source covers all its feeds and fetchDirect, for which polling leaves a token', async () => {
   const source = declarePrices({ url: '/prices/{id}', maxRequestsPerMinute: 5 });
   const mesh = openMesh({ mode: 'direct' });
   for (const id of [1, 2]) await watchFeed(mesh, source.withParameters({ id }));
-  await expect(mesh.fetchDirect(source.withParameters({ id: 3 }))).resolves.toMatchObject({ data: 100, origin: 'provider' });
   await advance(59_000);
+  await expect(mesh.fetchDirect(source.withParameters({ id: 3 }))).resolves.toMatchObject({ data: 100, origin: 'provider' });
   await expect(mesh.fetchDirect(source.withParameters({ id: 3 }))).rejects.toThrow('reached maxRequestsPerMinute, 5');
   expect(mesh.getStats().paidRequestCount).toBe(5);
   expect(server.requestTimes).toHaveLength(5);
+  await advance(2000);
+  await expect(mesh.fetchDirect(source.withParameters({ id: 3 }))).resolves.toMatchObject({ data: 100 });
+});
+
+test('under a cap of one request a minute, a refused fetchDirect gets the next token', async () => {
+  const feed = declarePrices({ maxRequestsPerMinute: 1 });
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await expect(mesh.fetchDirect(feed)).rejects.toThrow('reached maxRequestsPerMinute, 1');
+  await advance(65_000);
+  await expect(mesh.fetchDirect(feed)).resolves.toMatchObject({ data: 100 });
+  await advance(61_000);
+  expect(server.requestTimes).toHaveLength(3);
 });
 
 test('polling obeys Retry-After, and HTTP 401 is an error until it ends', async () => {
@@ -141,6 +229,20 @@ test('shadow mode reports matches, mismatches and misses', async () => {
   expect(events.flatMap((event) => (event.type === 'shadow_compared' ? `v${event.version} ${event.result}` : []))).toEqual([
     'v1 match', 'v2 mismatch', 'v3 mesh_missed',
   ]);
+});
+
+test('without versions, shadow mode reports a mismatch only for content that the provider keeps', async () => {
+  const listResults = (): string[] => events.flatMap((event) => (event.type === 'shadow_compared' ? event.result : []));
+  await watchFeed(openMesh({ mode: 'shadow' }), declarePrices({ response: { content: 'price' }, pollIntervalMs: 2000 }));
+  for (let second = 0; second < 30; second++) {
+    server.price++;
+    if (second % 2 === 0) await getWorker().display(Date.now(), server.price, { leaseMs: 7000 });
+    await advance(1000);
+  }
+  expect(listResults()).toEqual([]);
+  await getWorker().display(Date.now(), 666, { leaseMs: 30_000 });
+  await advance(10_000);
+  expect(listResults()).toEqual(['mismatch']);
 });
 
 test('get asks the engine, and is refused in direct mode', async () => {

@@ -59,13 +59,13 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
 }
 
 test('the Worker sends a request relative to the page, and aborts it on unsubscribe', { timeout: 30_000 }, async () => {
-  const fetch = vi.fn<(url: URL, init: RequestInit) => Promise<Response>>(() => new Promise(() => undefined));
+  const fetch = vi.fn<(url: string, init: RequestInit) => Promise<Response>>(() => new Promise(() => undefined));
   vi.stubGlobal('fetch', fetch);
   const { document } = getDefinition(declareHttp({ url: '/prices' }));
   const handle = nextHandle++;
   driver.handleMessage({ type: 'subscribe', handle, document, parameters: '{}', restored: undefined, workerBaseUrl: 'https://shop.test/cart' });
   const [url, { signal }] = await vi.waitUntil(() => fetch.mock.lastCall, { timeout: 20_000, interval: 2 });
-  expect([url.href, signal?.aborted]).toEqual(['https://shop.test/prices', false]);
+  expect([url, signal?.aborted]).toEqual(['https://shop.test/prices', false]);
   driver.handleMessage({ type: 'unsubscribe', handle });
   expect(signal?.aborted).toBe(true);
   await vi.waitUntil(() => findMessage('finish_fetch')?.durationMs !== undefined, { timeout: 5000 });

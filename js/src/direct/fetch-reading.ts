@@ -19,7 +19,7 @@ export interface DirectResult<T> {
   lease: Deadline;
 }
 
-/** Sends one request without the mesh engine. The caller has acquired the source's limiter. */
+/** Sends one request without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal): Promise<DirectResult<T>> {
   const lease = Deadline.after(FRESHNESS_BOUND_MS);
   const controller = new AbortController();

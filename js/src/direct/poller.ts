@@ -1,4 +1,5 @@
 import type { ProviderClient } from '../provider-client.ts';
+import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import { fetchReading, type DirectResult } from './fetch-reading.ts';
 import { LagEstimator } from './lag-estimator.ts';
@@ -6,21 +7,30 @@ import type { ProviderError } from './provider-error.ts';
 
 const MAX_BACKOFF_MS = 60_000;
 
-export type PollListener<T> = (outcome: DirectResult<T> | ProviderError, durationMs: number) => void;
+export interface PollListener<T> {
+  onResult(outcome: DirectResult<T> | ProviderError, durationMs: number): void;
+  /** A poll is due, and has to wait for a cap. */
+  onCapped(): void;
+}
 
 /** Polls one feed at its interval, within the caps, and backs off while requests fail. */
 export class Poller<T> {
+  /** Set from when a poll has to wait for a cap until its result. */
+  isCapped = false;
+  private cancelWait: (() => void) | undefined;
   private readonly abortController = new AbortController();
   private readonly lagEstimator = new LagEstimator();
   private timer: ReturnType<typeof setTimeout> | undefined;
   private failure: ProviderError | undefined;
   private failureCount = 0;
   private readonly client: ProviderClient;
+  private readonly caps: RequestCaps;
   private readonly feed: FeedDefinition<T>;
   private readonly listener: PollListener<T>;
 
-  constructor(client: ProviderClient, feed: FeedDefinition<T>, listener: PollListener<T>) {
+  constructor(client: ProviderClient, caps: RequestCaps, feed: FeedDefinition<T>, listener: PollListener<T>) {
     this.client = client;
+    this.caps = caps;
     this.feed = feed;
     this.listener = listener;
     this.schedule(0);
@@ -35,25 +45,32 @@ export class Poller<T> {
 
   stop(): void {
     this.abortController.abort();
+    this.cancelWait?.();
     clearTimeout(this.timer);
   }
 
   private schedule(delayMs: number): void {
     clearTimeout(this.timer);
-    this.timer = setTimeout(() => void this.poll(), delayMs);
+    this.timer = setTimeout(() => this.queuePoll(), delayMs);
+  }
+
+  private queuePoll(): void {
+    this.timer = undefined;
+    let isWaiting = true;
+    this.cancelWait = this.caps.queuePoll(this.feed, () => {
+      isWaiting = false;
+      void this.poll();
+    });
+    this.isCapped = isWaiting;
+    if (this.isCapped) this.listener.onCapped();
   }
 
   private async poll(): Promise<void> {
     const { client, feed } = this;
     const { signal } = this.abortController;
-    this.timer = undefined;
-    let startedAt = performance.now();
+    const startedAt = performance.now();
     let outcome: DirectResult<T> | ProviderError;
     try {
-      if (feed.options.scope === 'public') await client.pollingLimiter.acquire(signal);
-      await client.getSourceLimiter(feed).acquire(signal);
-      signal.throwIfAborted();
-      startedAt = performance.now();
       outcome = await fetchReading(client, feed, signal);
       if (outcome.asOf !== undefined) outcome.lease = outcome.lease.extend(-this.lagEstimator.measureLagMs(outcome.asOf, startedAt, performance.now()));
     } catch (error) {
@@ -70,6 +87,7 @@ export class Poller<T> {
     } else {
       this.schedule(feed.pollIntervalMs - durationMs);
     }
-    this.listener(outcome, durationMs);
+    this.isCapped = false;
+    this.listener.onResult(outcome, durationMs);
   }
 }

@@ -3,6 +3,7 @@ import { toError } from '../errors.ts';
 import { getDeviceId } from '../local-settings.ts';
 import { detectMobile } from '../page-lifecycle.ts';
 import type { ProviderClient } from '../provider-client.ts';
+import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
@@ -60,6 +61,8 @@ interface Session {
   connections: ConnectionPool;
   requests: RequestRunner;
   isRunning: boolean;
+  /** The tab-wide cap that the Worker knows. */
+  requestsPerMinute: number;
   startedAt: number;
   silenceMs: number;
 }
@@ -81,12 +84,14 @@ export class Engine {
   private earlierStats = EMPTY_STATS;
   private readonly options: MeshOptions;
   private readonly client: ProviderClient;
+  private readonly caps: RequestCaps;
   private readonly emit: (event: MeshEvent) => void;
   private readonly onStateChange: () => void;
   /** Called after each batch of the Worker's messages. */
   private readonly onBatch: () => void;
 
-  constructor(options: MeshOptions, client: ProviderClient, emit: (event: MeshEvent) => void, onStateChange: () => void, onBatch: () => void) {
+  constructor(options: MeshOptions, client: ProviderClient, caps: RequestCaps, emit: (event: MeshEvent) => void, onStateChange: () => void, onBatch: () => void) {
+    this.caps = caps;
     this.options = options;
     this.client = client;
     this.emit = emit;
@@ -165,6 +170,19 @@ export class Engine {
     this.post({ type: 'visibility', isHidden: document.visibilityState === 'hidden' });
   }
 
+  /** Applies the current tab-wide cap, if the Worker has another. */
+  reportRequestCap(): void {
+    const { perMinute } = this.caps.tabWide;
+    if (!this.session?.isRunning || this.session.requestsPerMinute === perMinute) return;
+    this.session.requestsPerMinute = perMinute;
+    this.post({ type: 'set_request_cap', perMinute });
+  }
+
+  /** Counts a request of the page against the core's caps, so that the tab is not elected without a token. */
+  chargeRequest(key: string, isTabWide: boolean): void {
+    this.post({ type: 'charge_request', key, isTabWide });
+  }
+
   reportOnline(): void {
     this.post({ type: 'online' });
   }
@@ -208,8 +226,9 @@ export class Engine {
     const session: Session = {
       worker,
       connections: new ConnectionPool({ iceServers: [...iceServers], iceTransportPolicy }, post, (error) => this.emit({ type: 'error', error })),
-      requests: new RequestRunner(this.client, post),
+      requests: new RequestRunner(this.client, this.caps, post),
       isRunning: false,
+      requestsPerMinute: Infinity,
       startedAt: performance.now(),
       silenceMs: 0,
     };
@@ -282,6 +301,7 @@ export class Engine {
       session.isRunning = true;
       this.loadError = undefined;
       this.reportVisibility();
+      this.reportRequestCap();
       this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
       this.gets.forEach((pending, handle) => this.sendGet(handle, pending));
     }

@@ -63,6 +63,8 @@ export type PageMessage =
   | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }
+  | { type: 'set_request_cap'; perMinute: number }
+  | { type: 'charge_request'; key: string; isTabWide: boolean }
   | { type: 'visibility'; isHidden: boolean }
   | { type: 'online' | 'close' };
 

@@ -1,4 +1,5 @@
 import type { ProviderClient } from '../provider-client.ts';
+import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { RequestCommand, RequestReport } from './messages.ts';
 import { describeFailure, reportResponse } from './request-reports.ts';
@@ -15,7 +16,7 @@ interface OpenRequest {
   owner: RequestOwner;
   /** Unset if the Worker has sent the request. */
   abortController?: AbortController;
-  /** Unset if the request was refused by the source's cap. */
+  /** Unset if the request was refused by a cap. */
   startedAt?: number;
 }
 
@@ -28,9 +29,11 @@ export function canWorkerFetch({ options }: FeedDefinition): boolean {
 export class RequestRunner {
   private readonly requests = new Map<number, OpenRequest>();
   private readonly client: ProviderClient;
+  private readonly caps: RequestCaps;
   private readonly post: (report: RequestReport) => void;
 
-  constructor(client: ProviderClient, post: (report: RequestReport) => void) {
+  constructor(client: ProviderClient, caps: RequestCaps, post: (report: RequestReport) => void) {
+    this.caps = caps;
     this.client = client;
     this.post = post;
   }
@@ -70,9 +73,9 @@ export class RequestRunner {
     const abortController = new AbortController();
     const open: OpenRequest = { owner, abortController };
     this.requests.set(request, open);
-    this.client.acquireOrThrow(owner.feed);
+    this.caps.takeMeshToken(owner.feed);
     open.startedAt = performance.now();
-    const response = await this.client.send(owner.feed, httpRequest, abortController.signal);
+    const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream);
     await reportResponse(request, response, isStream, this.post);
   }
 

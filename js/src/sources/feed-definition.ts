@@ -1,4 +1,4 @@
-import { checkRange } from '../errors.ts';
+import { checkRange, checkVerdict } from '../errors.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
 
 /** The options of every kind of source. docs/sources.md specifies those that are not functions. */
@@ -67,7 +67,7 @@ export interface FeedDeclaration<T> {
   identity: unknown;
   isVersioned: boolean;
   format: DirectFormat;
-  parse(content: Uint8Array): T;
+  parse(content: Uint8Array): T | Promise<T>;
 }
 
 /** Polling at this interval leaves a second of the 5 s freshness bound for the request. */
@@ -95,7 +95,7 @@ export function checkSourceOptions(key: unknown, options: CommonSourceOptions): 
     fail('url is invalid, expected http://, https:// or /path, with placeholders only in the path and the query');
   }
   checkRange(`source "${key}": pollIntervalMs`, getPollIntervalMs(options), 100, 86_400_000);
-  checkRange(`source "${key}": maxRequestsPerMinute`, options.maxRequestsPerMinute ?? 1, 1, 2 ** 20);
+  checkRange(`source "${key}": maxRequestsPerMinute`, options.maxRequestsPerMinute ?? 1, 1e-6, 2 ** 20);
 }
 
 function getVerifier(trust: Trust | undefined): Extract<Trust, { verify: unknown }>['verify'] | undefined {
@@ -126,7 +126,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     pollIntervalMs: getPollIntervalMs(options),
     format,
     async decode(content) {
-      if (verify && (await verify(content, parameters)) !== true) throw new Error('trust.verify rejected the content');
+      if (verify) checkVerdict('trust.verify', await verify(content, parameters));
       return declaration.parse(content);
     },
   };

@@ -1,6 +1,6 @@
 import { HttpFormat } from '../direct/http-format.ts';
 import { parseJson } from '../direct/json.ts';
-import { checkKeys } from '../errors.ts';
+import { checkKeys, checkVerdict } from '../errors.ts';
 import type { Feed, FeedParameters, Source } from '../types.ts';
 import { checkSourceOptions, defineFeed, type CommonSourceOptions } from './feed-definition.ts';
 import { listPlaceholders } from './template.ts';
@@ -40,9 +40,9 @@ export interface HttpSourceOptions<T> extends CommonSourceOptions {
   decode?: (content: Uint8Array) => unknown;
   /** Turns decoded content into the feed's data. In JSON, an integer beyond 2^53 is a bigint. */
   // eslint-disable-next-line @typescript-eslint/no-explicit-any -- As with JSON.parse, the application names the type.
-  parse?: (decoded: any) => T;
-  /** Data for which this returns false or throws is not shown, and is not shared if this tab fetched it. */
-  validate?: (data: T) => boolean;
+  parse?: (decoded: any) => T | Promise<T>;
+  /** Data is shown, and shared if this tab fetched it, only if this returns `true` or a promise of `true`. */
+  validate?: (data: T) => boolean | Promise<boolean>;
 }
 
 const OPTION_KEYS =
@@ -60,10 +60,10 @@ export function httpSource<T = unknown>(declared: HttpSourceOptions<T>): Source<
   const version = response === 'envelope' ? 'version' : response?.version;
   const isText = response !== 'envelope' && response?.encoding === 'text';
 
-  const parseContent = (content: Uint8Array): T => {
-    const decoded = decode ? decode(content) : isText ? new TextDecoder().decode(content) : parseJson(content);
-    const data = parse ? parse(decoded) : (decoded as T);
-    if (validate && !validate(data)) throw new Error('validate rejected the content');
+  const parseContent = async (content: Uint8Array): Promise<T> => {
+    const decoded = decode ? await decode(content) : isText ? new TextDecoder().decode(content) : parseJson(content);
+    const data = parse ? await parse(decoded) : (decoded as T);
+    if (validate) checkVerdict('validate', await validate(data));
     return data;
   };
   const withParameters = (values: FeedParameters): Feed<T> => {

@@ -15,6 +15,8 @@ export interface WasmCalls {
   handleTimer: [];
   handleSleep: [];
   setTimersThrottled: [isThrottled: boolean];
+  setRequestCap: [perMinute: number];
+  chargeRequest: [isTabWide: boolean];
   closePeer: [];
   readStats: [];
   handlePacket: [link: number, size: number];

@@ -77,6 +77,11 @@ export class Driver {
         return peer.call('acceptContent', [message.request]);
       case 'request_failed':
         return peer.call('failRequest', [message.request], message.message);
+      case 'set_request_cap':
+        this.requests.isCapped = message.perMinute < Infinity;
+        return peer.call('setRequestCap', [message.perMinute]);
+      case 'charge_request':
+        return peer.call('chargeRequest', [message.isTabWide], message.key);
       case 'visibility':
         this.isHidden = message.isHidden;
         if (!message.isHidden) this.setThrottled(false);

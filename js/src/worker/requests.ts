@@ -1,6 +1,6 @@
 import type { RequestCommand, RequestReport } from '../engine/messages.ts';
 import { describeFailure, reportResponse } from '../engine/request-reports.ts';
-import { buildRequestInit } from '../provider-client.ts';
+import { UncachedFetcher } from '../http-cache.ts';
 import type { Outbox } from './outbox.ts';
 
 /**
@@ -8,6 +8,9 @@ import type { Outbox } from './outbox.ts';
  * checks its content, and sends those that the Worker must not send.
  */
 export class Requests {
+  /** Set while the tab has a cap, which the page must apply to every request. */
+  isCapped = false;
+  private readonly fetcher = new UncachedFetcher();
   /** The page's base URL, by the handle of each subscription whose requests the Worker sends. */
   private readonly baseUrls = new Map<number, string>();
   private readonly sent = new Map<number, { abortController: AbortController; startedAt: number }>();
@@ -27,12 +30,13 @@ export class Requests {
   start(command: Extract<RequestCommand, { type: 'fetch' }>): void {
     const { request, handle, httpRequest, isStream } = command;
     const baseUrl = this.baseUrls.get(handle);
-    if (baseUrl === undefined) return this.outbox.post(command);
+    if (baseUrl === undefined || this.isCapped) return this.outbox.post(command);
     const abortController = new AbortController();
     this.sent.set(request, { abortController, startedAt: performance.now() });
     this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
     const send = async (): Promise<void> => {
-      const response = await fetch(new URL(httpRequest.url, baseUrl), buildRequestInit(httpRequest, abortController.signal));
+      const url = new URL(httpRequest.url, baseUrl).href;
+      const response = await this.fetcher.send({ ...httpRequest, url, isStream, isPrivate: false }, abortController.signal);
       await reportResponse(request, response, isStream, this.report);
     };
     send().catch((error: unknown) => this.report(describeFailure(request, error)));

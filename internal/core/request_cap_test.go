@@ -1,0 +1,68 @@
+package core
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestFractionalCapsLimitAllPeersTogether(t *testing.T) {
+	const peerCount, minuteCount = 1500, 6
+	for _, perMinute := range []float64{0, 1000.0 / 150_000, 0.5, 1, 2.5} {
+		var counts [minuteCount]float64
+		for index := range peerCount {
+			var limit requestCap
+			limit.setLimit(clockBase, perMinute, (float64(index)+0.5)/peerCount)
+			for elapsed := time.Duration(0); elapsed < minuteCount*time.Minute; elapsed += time.Second {
+				if limit.hasToken(clockBase+elapsed, 0) {
+					limit.charge(clockBase + elapsed)
+					counts[elapsed/time.Minute]++
+				}
+			}
+		}
+		for minute, count := range counts {
+			if expected := perMinute * peerCount; count > math.Ceil(expected) || count < 0.97*expected {
+				t.Errorf("cap %v: %v requests in minute %d, expected %v", perMinute, count, minute, expected)
+			}
+		}
+	}
+}
+
+func TestIdlePeersDoNotCollectFractionalTokens(t *testing.T) {
+	holderCount := 0
+	for index := range 1500 {
+		var limit requestCap
+		limit.setLimit(clockBase, 1.0/150, (float64(index)+0.5)/1500)
+		if limit.hasToken(clockBase+24*time.Hour, 0) {
+			holderCount++
+		}
+	}
+	if holderCount != 10 {
+		t.Errorf("%d of 1500 idle peers have a token under a cap of 1/150, expected 10", holderCount)
+	}
+}
+
+func TestCapsCountTheDriversRequestsAndSpareThePrivateFeeds(t *testing.T) {
+	tab := newTestNetwork(t, 1).tabs[0]
+	p := tab.peer
+	capped := &feed{descriptor: &Descriptor{Source: "capped"}, maxRequestsPerMinute: 5}
+	public, private := &feed{descriptor: &Descriptor{Source: "public"}}, &feed{descriptor: &Descriptor{Source: "private"}, isPrivate: true}
+	takeTokens := func(f *feed) (count int) {
+		for count < 100 && p.takeRequestToken(f) {
+			count++
+		}
+		return count
+	}
+
+	tab.call(func(now Time) { p.SetRequestCap(now, 10) })
+	p.takeRequestToken(capped)
+	tab.call(func(now Time) { p.ChargeRequest(now, "capped", true) })
+	// The source keeps one of its 5 tokens for the application.
+	if counts, expected := [...]int{takeTokens(capped), takeTokens(public), takeTokens(private)}, [...]int{2, 6, 100}; counts != expected {
+		t.Errorf("the capped, public and private feeds got %v tokens, expected %v", counts, expected)
+	}
+	tab.call(func(now Time) { p.SetRequestCap(now, math.Inf(1)) })
+	if !p.hasRequestToken(public) {
+		t.Error("an infinite cap refuses a request")
+	}
+}

@@ -1,0 +1,79 @@
+import { checkKeys, checkRange, toError } from './errors.ts';
+import type { Mode, RemoteConfig, Rollout } from './types.ts';
+
+const MODES: readonly Mode[] = ['off', 'direct', 'shadow', 'mesh'];
+const DEFAULT_ROLLBACK_WINDOW_MS = 60_000;
+const MAX_ROLLBACK_WINDOW_MS = 3_600_000;
+/** Replaces an invalid cap if the previous file had none: its author did not mean unlimited polling. */
+const FALLBACK_REQUESTS_PER_MINUTE = 1;
+
+export type ResolvedConfig = Required<RemoteConfig>;
+
+export function checkMode(name: string, mode: unknown): asserts mode is Mode {
+  if (!MODES.includes(mode as Mode)) throw new TypeError(`${name} is ${JSON.stringify(mode)}, expected "off", "direct", "shadow" or "mesh"`);
+}
+
+/** Returns the configuration that has one mode and no cap. */
+export function buildConfig(mode: Mode): ResolvedConfig {
+  return { mode, sources: {}, rollbackWindowMs: DEFAULT_ROLLBACK_WINDOW_MS, maxRequestsPerMinute: Infinity };
+}
+
+function toLowerCaseKeys(name: string, value: unknown): Record<string, unknown> {
+  checkKeys(name, value);
+  return Object.fromEntries(Object.entries(value).map(([key, member]) => [key.toLowerCase(), member]));
+}
+
+function parseNumber(name: string, value: unknown, maximum: number): number {
+  const number = typeof value === 'string' && /\d/.test(value) && !Number.isNaN(Number(value)) ? Number(value) : value;
+  checkRange(name, number, 0, maximum);
+  return number;
+}
+
+function parseRollout(name: string, value: unknown): Rollout {
+  if (typeof value !== 'object') {
+    const mode = typeof value === 'string' ? value.trim().toLowerCase() : value;
+    checkMode(name, mode);
+    return mode;
+  }
+  const percentages = toLowerCaseKeys(name, value);
+  checkKeys(name, percentages, ['mesh', 'shadow']);
+  const mesh = parseNumber(`${name}.mesh`, percentages.mesh ?? 0, 100);
+  return { mesh, shadow: parseNumber(`${name}.shadow`, percentages.shadow ?? 0, 100 - mesh) };
+}
+
+/**
+ * Reads each field by itself, so that an invalid one cannot block a rollback: it is listed in `problems` and
+ * replaced, an invalid mode by `direct`. Unknown fields are ignored, because tabs of an earlier release must
+ * obey a file for a later one. Throws only if `text` is not a JSON object.
+ */
+export function parseRemoteConfig(text: string, previousCap = Infinity): { config: ResolvedConfig; problems: string[] } {
+  const fields = toLowerCaseKeys('the document', JSON.parse(text));
+  const problems: string[] = [];
+  const parseField = <T>(parse: () => T, fallback: T): T => {
+    try {
+      return parse();
+    } catch (error) {
+      problems.push(toError(error).message);
+      return fallback;
+    }
+  };
+
+  const mode = parseField(() => parseRollout('mode', fields.mode), 'direct');
+  const fallbackMode = mode === 'off' ? mode : 'direct';
+  const listed = fields.sources ?? {};
+  const entries = parseField(() => (checkKeys('sources', listed), Object.entries(listed)), undefined);
+  const config = {
+    // Invalid `sources` may have been meant to roll any source back.
+    mode: entries ? mode : fallbackMode,
+    sources: Object.fromEntries((entries ?? []).map(([key, value]) => [key, parseField(() => parseRollout(`sources["${key}"]`, value), fallbackMode)])),
+    rollbackWindowMs: parseField(
+      () => parseNumber('rollbackWindowMs', fields.rollbackwindowms ?? DEFAULT_ROLLBACK_WINDOW_MS, MAX_ROLLBACK_WINDOW_MS),
+      DEFAULT_ROLLBACK_WINDOW_MS,
+    ),
+    maxRequestsPerMinute: parseField(
+      () => parseNumber('maxRequestsPerMinute', fields.maxrequestsperminute ?? Infinity, Infinity),
+      previousCap < Infinity ? previousCap : FALLBACK_REQUESTS_PER_MINUTE,
+    ),
+  };
+  return { config, problems };
+}
