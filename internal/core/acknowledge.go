@@ -128,7 +128,7 @@ func (p *Peer) retransmit(packet *unacknowledged, isSilent bool) {
 	}
 	if isSilent && l.state == linkReady && p.now-l.pingedAt > l.roundTrip {
 		l.pingedAt = p.now
-		header := [...]byte{byte(msgPing), byte(packet.sequence>>8) ^ 0x80, byte(packet.sequence)}
+		header := [...]byte{byte(msgPing), 0, byte(packet.sequence>>8) ^ 0x80, byte(packet.sequence)}
 		p.transmit(l, header[:], nil, nil)
 	}
 }

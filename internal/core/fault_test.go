@@ -168,7 +168,7 @@ func TestPrivateFeedSendsNothingToPeers(t *testing.T) {
 	w.PutUint64(uint64(id))
 	n.onPacket = func(_, _ *testTab, packet []byte) {
 		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, w.Bytes) {
-			t.Fatalf("a %s packet names the private feed", MessageNames()[packet[0]&typeMask])
+			t.Fatalf("a %s packet names the private feed", MessageNames()[packet[0]])
 		}
 	}
 	n.tabs[2].subscribe(descriptor, SubscribeOptions{IsPrivate: true})

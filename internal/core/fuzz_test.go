@@ -23,13 +23,13 @@ func newFuzzNetwork(t testing.TB, onPacket func(from, to *testTab, packet []byte
 func FuzzPacket(f *testing.F) {
 	var counts [messageTypeCount]int
 	newFuzzNetwork(f, func(_, _ *testTab, packet []byte) {
-		if kind := packet[0] & typeMask; counts[kind] < 2 {
+		if kind := packet[0]; counts[kind] < 2 {
 			counts[kind]++
 			f.Add(packet)
 		}
 	})
-	for kind := range byte(32) {
-		f.Add([]byte{kind, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 4, 1, 1, 1, 0})
+	for kind := range byte(messageTypeCount) {
+		f.Add([]byte{kind, 0, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 4, 1, 1, 1, 0})
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		n, descriptor := newFuzzNetwork(t, nil)

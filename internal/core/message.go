@@ -3,9 +3,9 @@ package core
 import "github.com/fetchmesh/fetchmesh/internal/core/wire"
 
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
-// messageType is the low five bits of a packet's first byte.
+// messageType is a packet's first byte.
 type messageType uint8
 
 // Messages before msgFind travel over one link; the others are routed.

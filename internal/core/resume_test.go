@@ -13,7 +13,7 @@ func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
 	var deliveries []func()
 	n.onPacket = func(from, to *testTab, packet []byte) {
 		for link, remote := range to.remotes {
-			if to.isStopped && remote.tab == from && messageType(packet[0]&typeMask) != msgBye {
+			if to.isStopped && remote.tab == from && messageType(packet[0]) != msgBye {
 				deliveries = append(deliveries, func() { to.call(func(now Time) { to.peer.HandlePacket(now, link, packet) }) })
 			}
 		}

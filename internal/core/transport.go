@@ -8,14 +8,13 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A packet is one byte of type and attempt, a 16-bit sequence number and a body.
+// A packet is one byte of type, one of attempt, a 16-bit sequence number and a body.
 // Its acknowledgement repeats both and adds the receiver's clock and uplink delay.
 const (
-	typeMask     = 0x1f
-	attemptShift = 5
+	attemptMask = 7
 	// attemptUnreliable marks a packet that is not acknowledged.
 	attemptUnreliable = 7
-	headerBytes       = 3
+	headerBytes       = 4
 	relayHeaderBytes  = 9
 	maxBodyBytes      = MaxPacketBytes - headerBytes - relayHeaderBytes
 	// packetOverheadBytes is what IP, UDP, DTLS and SCTP add to a packet.
@@ -127,14 +126,14 @@ func (p *Peer) sendReliable(l *link, m message) uint16 {
 // sendUnreliable transmits m once. With the sequence number of a reliable
 // packet it is a duplicate that hides one loss.
 func (p *Peer) sendUnreliable(l *link, m message, sequence uint16) {
-	header := [...]byte{byte(m.kind) | attemptUnreliable<<attemptShift, byte(sequence >> 8), byte(sequence)}
+	header := [...]byte{byte(m.kind), attemptUnreliable, byte(sequence >> 8), byte(sequence)}
 	p.transmit(l, header[:], m.head, m.record)
 }
 
 func (p *Peer) transmitAttempt(packet *unacknowledged) {
 	l := packet.link
 	attempt := min(packet.attempt, attemptUnreliable-1)
-	header := [...]byte{byte(packet.kind) | attempt<<attemptShift, byte(packet.sequence >> 8), byte(packet.sequence)}
+	header := [...]byte{byte(packet.kind), attempt, byte(packet.sequence >> 8), byte(packet.sequence)}
 	p.transmit(l, header[:], packet.head, packet.record)
 	timeout := max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
 	if p.now-l.heardAt < tickInterval {
@@ -161,7 +160,7 @@ func (p *Peer) transmit(l *link, header, head, record []byte) {
 		return
 	}
 	p.chargeUplink(len(packet))
-	kind := header[0] & typeMask
+	kind := header[0]
 	p.stats.SentBytes += uint64(len(packet))
 	p.stats.SentBytesByMessage[kind] += uint64(len(packet))
 	p.stats.SentPacketsByMessage[kind]++
@@ -197,7 +196,7 @@ func (p *Peer) receivePacket(l *link, packet []byte) {
 	if len(packet) == 0 {
 		return
 	}
-	kind, attempt := messageType(packet[0]&typeMask), packet[0]>>attemptShift
+	kind := messageType(packet[0])
 	l.heardAt = p.now
 	p.setHealth(l, healthGood)
 	switch {
@@ -210,15 +209,15 @@ func (p *Peer) receivePacket(l *link, packet []byte) {
 		p.handleRelay(l, kind, packet)
 	case len(packet) < headerBytes:
 	case kind == msgAck:
-		p.handleAck(l, attempt, &wire.Reader{Bytes: packet[1:]})
+		p.handleAck(l, packet[1]&attemptMask, &wire.Reader{Bytes: packet[2:]})
 	case kind == msgHello || l.state == linkReady:
-		if attempt != attemptUnreliable {
-			ack := [8]byte{byte(msgAck) | attempt<<attemptShift, packet[1], packet[2]}
-			ack[7] = byte(max(p.transport.uplinkFreeAt-p.now, 0) / ackDelayUnit)
+		if attempt := packet[1] & attemptMask; attempt != attemptUnreliable {
+			ack := [9]byte{byte(msgAck), attempt, packet[2], packet[3]}
+			ack[8] = byte(max(p.transport.uplinkFreeAt-p.now, 0) / ackDelayUnit)
 			binary.BigEndian.PutUint32(ack[headerBytes:], toStamp(p.now))
 			p.transmit(l, ack[:], nil, nil)
 		}
-		if kind != msgPing && l.markReceived(binary.BigEndian.Uint16(packet[1:])) {
+		if kind != msgPing && l.markReceived(binary.BigEndian.Uint16(packet[2:])) {
 			p.dispatchMessage(l, kind, packet[headerBytes:])
 		}
 	}
@@ -239,7 +238,7 @@ func (p *Peer) handleRelay(from *link, kind messageType, packet []byte) {
 		}
 		return
 	}
-	if messageType(inner[0]&typeMask) == msgHello && (l == nil || l.state < linkOpen) {
+	if messageType(inner[0]) == msgHello && (l == nil || l.state < linkOpen) {
 		if l != nil {
 			p.closeLink(l)
 		}
