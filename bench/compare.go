@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +51,7 @@ func newCompareCommand() *cobra.Command {
 	set.StringSliceVar(&c.tuningNames, "tunings", []string{"default", "d8", "d4-wide", "d2-wider"}, "gossipsub tunings with a free publisher, of "+strings.Join(gossipsub.ListTuningNames(), ", "))
 	set.StringSliceVar(&c.watcherTuningNames, "watcher-tunings", []string{"d8", "d4-wide", "d2-wider"}, "gossipsub tunings in which a watcher publishes")
 	set.StringVar(&c.outputDirectory, "output", "results/compare", "directory for the reports and comparison.md")
-	set.StringVar(&c.baselinePath, "baseline", "", "a fetchmesh binary for the baseline configuration (default: this checkout's)")
+	set.StringVar(&c.baselinePath, "baseline", "", "a fetchmesh binary that has open sortition, such as a build of commit c328981")
 	set.IntVar(&c.jobCount, "jobs", 6, "number of simultaneous runs, of one core each")
 	set.DurationVar(&c.timeout, "timeout", 15*time.Minute, "real time after which a run is killed and the comparison fails")
 	set.IntVar(&c.pollingTabCount, "polling-tabs", 150000, "further number of tabs at which polling is counted")
@@ -119,9 +118,10 @@ func (c *comparison) planJobs() ([]job, error) {
 		if _, err := c.loadScenario(path); err != nil {
 			return nil, err
 		}
-		jobs = append(jobs,
-			job{"fetchmesh", path, []string{fetchmesh, "sim", "--election", "shortlist", "--delivery", "push"}, true},
-			job{"fetchmesh baseline", path, []string{cmp.Or(c.baselinePath, fetchmesh), "sim", "--election", "open", "--delivery", "pull"}, true})
+		jobs = append(jobs, job{"fetchmesh", path, []string{fetchmesh, "sim"}, true})
+		if c.baselinePath != "" {
+			jobs = append(jobs, job{"fetchmesh baseline", path, []string{c.baselinePath, "sim", "--election", "open", "--delivery", "pull"}, true})
+		}
 		for _, name := range c.tuningNames {
 			jobs = append(jobs, job{"gossipsub " + name, path, []string{self, "gossipsub", "--tuning", name}, false})
 		}

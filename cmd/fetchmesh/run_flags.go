@@ -18,11 +18,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
-// The values of --election and --delivery, indexed by core.Election and core.Delivery.
-var (
-	electionFlagValues = []string{core.ElectionOpen: "open", core.ElectionShortlist: "shortlist", core.ElectionClaims: "claims"}
-	deliveryFlagValues = []string{core.DeliveryAnnouncePull: "pull", core.DeliveryStandingPull: "push"}
-)
+// deliveryFlagValues are the values of --delivery, indexed by core.Delivery.
+var deliveryFlagValues = []string{core.DeliveryAnnouncePull: "pull", core.DeliveryStandingPull: "push"}
 
 // runFlags are the flags of every subcommand that runs a scenario.
 type runFlags struct {
@@ -31,7 +28,7 @@ type runFlags struct {
 	seed                  uint64
 	reportPath, tracePath string
 	htmlPath              string
-	election, delivery    string
+	delivery              string
 	config                core.Config
 }
 
@@ -44,7 +41,6 @@ func (f *runFlags) addFlags(command *cobra.Command) {
 	set.StringVar(&f.reportPath, "report", "", "write the report to this JSON file")
 	set.StringVar(&f.htmlPath, "html", "", "write the report with plots to this self-contained HTML file")
 	set.StringVar(&f.tracePath, "trace", "", "write the trace to this JSON Lines file")
-	set.StringVar(&f.election, "election", electionFlagValues[f.config.Election], "how the fetcher is chosen: "+strings.Join(electionFlagValues, ", "))
 	set.StringVar(&f.delivery, "delivery", deliveryFlagValues[f.config.Delivery], "pull: announce, then pull by hash; push: standing pull")
 	set.Float64Var(&f.config.RequestBudget, "request-budget", f.config.RequestBudget, "mean requests per update up to which blind feeds poll")
 	set.IntVar(&f.config.MaxLinkCount, "max-links", f.config.MaxLinkCount, "limit of connections per tab")
@@ -73,14 +69,11 @@ func (f *runFlags) loadScenario(command *cobra.Command, path string) (*scenario.
 // buildConfig returns the protocol's parameters.
 func (f *runFlags) buildConfig() (core.Config, error) {
 	config := f.config
-	election, delivery := slices.Index(electionFlagValues, strings.ToLower(f.election)), slices.Index(deliveryFlagValues, strings.ToLower(f.delivery))
-	if election < 0 {
-		return config, newBadInputError(fmt.Errorf("--election is %q, expected one of %v", f.election, electionFlagValues))
-	}
+	delivery := slices.Index(deliveryFlagValues, strings.ToLower(f.delivery))
 	if delivery < 0 {
 		return config, newBadInputError(fmt.Errorf("--delivery is %q, expected one of %v", f.delivery, deliveryFlagValues))
 	}
-	config.Election, config.Delivery = core.Election(election), core.Delivery(delivery)
+	config.Delivery = core.Delivery(delivery)
 	if err := config.Validate(); err != nil {
 		return config, newBadInputError(fmt.Errorf("--max-links or --request-budget: %w", err))
 	}

@@ -31,7 +31,7 @@ func TestSimAndCheckExitStatuses(t *testing.T) {
 		{[]string{"check", violation}, exitFailure},
 		{[]string{"check", valid}, exitBadInput},
 		{[]string{"sim", writeInput(t, directory, "unknown.yaml", "tab: 1")}, exitBadInput},
-		{[]string{"sim", valid, "--election", "lottery"}, exitBadInput},
+		{[]string{"sim", valid, "--delivery", "lottery"}, exitBadInput},
 		{[]string{"sim", valid, "--max-links", "1"}, exitBadInput},
 		{[]string{"sim", valid, "--workers", "0"}, exitBadInput},
 		{[]string{"sim", valid, "--trace", valid}, exitBadInput},

@@ -82,7 +82,7 @@ func (p *Peer) chargeRequest(f *feed, updateCount float64, pollGap time.Duration
 	if b == nil {
 		return
 	}
-	request := totals{updates: updateCount, polledSeconds: pollGap.Seconds() / b.getGapFactor(f), watchers: updateCount * float64(f.sumWeights())}
+	request := totals{updates: updateCount, polledSeconds: pollGap.Seconds() / b.getGapFactor(f), watchers: updateCount * float64(f.countWatchers())}
 	if pollGap == 0 {
 		request.timedRequests = 1
 	}
@@ -96,7 +96,7 @@ func (p *Peer) chargeRequest(f *feed, updateCount float64, pollGap time.Duration
 // getGapFactor shortens the poll gap of a feed with more watchers than the
 // mean: its requests cost the same as any other's, and keep more tabs fresh.
 func (b *budget) getGapFactor(f *feed) float64 {
-	if b.watchers > 0 && float64(f.sumWeights())*b.updates > b.watchers {
+	if b.watchers > 0 && float64(f.countWatchers())*b.updates > b.watchers {
 		return popularGapFactor
 	}
 	return 1
@@ -110,7 +110,7 @@ func (p *Peer) computePollGap(f *feed) time.Duration {
 	}
 	factor := b.getGapFactor(f)
 	gap := float64(defaultPollGap) * factor
-	if previous := float64(f.holding.schedule.pollGap); previous != 0 && b.polledSeconds > 0 && b.updates > 0 {
+	if previous := float64(f.election.plan.pollGap); previous != 0 && b.polledSeconds > 0 && b.updates > 0 {
 		gap = float64(time.Second) * factor * b.polledSeconds / max(p.options.Config.RequestBudget*b.updates-b.timedRequests, 0)
 		step := 1 + max(minGapStep, gapStepPerUpdate*b.updates)
 		gap = min(max(gap, previous/step), previous*step, gap*maxGapExcess)

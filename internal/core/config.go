@@ -12,21 +12,6 @@ const HolderCount = 3
 // FreshnessBound is the longest time for which a superseded version is shown as live.
 const FreshnessBound = 5 * time.Second
 
-// Election selects how the fetcher of a round is chosen.
-type Election uint8
-
-// The elections; journal/election.md compares them.
-const (
-	// ElectionOpen lets every watcher whose ticket is under a threshold pay. It
-	// needs no registration but costs about four times as much; use it only for comparisons.
-	ElectionOpen Election = iota
-	// ElectionShortlist ranks a few registered watchers by their tickets.
-	ElectionShortlist
-	// ElectionClaims collects new claims ahead of every due time. It spreads a feed's requests
-	// over 44% more tabs for 12% more upload; use it where a provider limits requests per address.
-	ElectionClaims
-)
-
 // Delivery selects how content travels down a feed's tree.
 type Delivery uint8
 
@@ -41,7 +26,6 @@ const (
 
 // Config holds the protocol parameters that a deployment may change.
 type Config struct {
-	Election Election
 	Delivery Delivery
 	// MaxLinkCount bounds open and opening connections together.
 	MaxLinkCount int
@@ -56,7 +40,6 @@ type Config struct {
 // DefaultConfig returns the parameters with which the promises are tested.
 func DefaultConfig() Config {
 	return Config{
-		Election:      ElectionShortlist,
 		Delivery:      DeliveryStandingPull,
 		MaxLinkCount:  64,
 		Retention:     10 * time.Minute,
@@ -67,8 +50,6 @@ func DefaultConfig() Config {
 // Validate returns an error that names the first parameter that is out of range.
 func (c Config) Validate() error {
 	switch {
-	case c.Election > ElectionClaims:
-		return errors.New("unknown Election " + strconv.Itoa(int(c.Election)))
 	case c.Delivery > DeliveryStandingPull:
 		return errors.New("unknown Delivery " + strconv.Itoa(int(c.Delivery)))
 	case c.MaxLinkCount < 16 || c.MaxLinkCount > 256:

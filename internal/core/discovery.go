@@ -64,9 +64,6 @@ func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID)
 		return
 	}
 	w := wire.Writer{Bytes: []byte{byte(prefixBits), byte(p.role)}}
-	if feed != 0 {
-		w.PutUvarint(p.feeds.get(feed).getHeldVersion())
-	}
 	m := p.newRouted(msgFind, feed, w.Bytes)
 	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
 	p.sendRoutedOver(firstHop, m)
@@ -106,11 +103,7 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 	if isOffered {
 		peers = append(peers, p.id)
 	}
-	w := wire.Writer{Bytes: encodeFound(m.key, prefixBits, peers)}
-	if m.feed != 0 {
-		w.PutUvarint(p.updateProbingRoot(m))
-	}
-	p.forwardRouted(p.newReply(m, msgFound, w.Bytes))
+	p.forwardRouted(p.newReply(m, msgFound, encodeFound(m.key, prefixBits, peers)))
 	return true
 }
 
@@ -152,7 +145,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 		// An answer from anyone but a runner-up only shows that the lookup met a gap.
 		isRunnerUp := slices.ContainsFunc(p.listClosest(key, HolderCount), func(r router) bool { return r.peer == responder })
 		if isRunnerUp || !isClosest {
-			p.handleRootProbe(m.feed, isClosest, r.GetUvarint())
+			p.handleRootProbe(m.feed, isClosest)
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.

@@ -120,6 +120,9 @@ func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
 		status = StatusIsolated
 	case f.notice.failure != StatusLive:
 		status = f.notice.failure
+	case f.cooldown.failedAt > f.notice.checkedAt:
+		// No other tab has had an answer since this one's request failed.
+		status = f.cooldown.status
 	}
 	return status, changeAt
 }

@@ -26,11 +26,13 @@ type feed struct {
 	subscription
 	display
 
-	membership *membership // Set on the feed's shortlist.
-	holding    *holding    // Set while the peer stores versions.
-	root       *rootState  // Set while no neighbor is closer to the feed.
+	election   *electionState // Set on the feed's members and holders.
+	membership *membership    // Set on the feed's shortlist.
+	holding    *holding       // Set while the peer stores versions.
+	root       *rootState     // Set while no neighbor is closer to the feed.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt          Time
+	cooldown             cooldown
 	maxRequestsPerMinute float64
 }
 
@@ -73,14 +75,6 @@ func (s *feedSet) getPublic(id FeedID) *feed {
 		return f
 	}
 	return nil
-}
-
-// getFor returns the feed of a routed message; only local messages reach a private feed.
-func (s *feedSet) getFor(m *routed) *feed {
-	if m.isLocal {
-		return s.get(m.feed)
-	}
-	return s.getPublic(m.feed)
 }
 
 func (s *feedSet) getDeadline() Time {
@@ -129,6 +123,9 @@ func (p *Peer) scheduleFeed(f *feed) {
 	if f.membership != nil {
 		deadline = min(deadline, f.membership.actAt)
 	}
+	if f.election != nil {
+		deadline = min(deadline, f.election.actAt)
+	}
 	if f.holding != nil {
 		deadline = min(deadline, f.holding.maintainAt)
 	}
@@ -162,8 +159,11 @@ func (p *Peer) runFeedTimers() {
 		if f.repairAt != 0 && p.now >= f.repairAt {
 			p.repairFeed(f)
 		}
+		if f.election != nil && p.now >= f.election.actAt {
+			p.runElectionTimer(f)
+		}
 		if f.membership != nil && p.now >= f.membership.actAt {
-			p.runMemberTimer(f)
+			p.runMember(f)
 		}
 		if f.holding != nil && p.now >= f.holding.maintainAt {
 			p.maintainHolding(f)
@@ -186,7 +186,7 @@ func (p *Peer) removeIdleFeeds() {
 		s.hasIdle = false
 		s.entries = slices.DeleteFunc(s.entries, func(entry feedEntry) bool {
 			f := entry.feed
-			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.root == nil || len(f.root.members) == 0)
+			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.election == nil || !f.election.isHolder)
 		})
 		s.deadline = 0
 	}
@@ -228,26 +228,20 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	if f := p.feeds.get(id); f != nil && f.isWatched {
 		p.resign(f)
 		f.isWatched, f.staleAt, f.displayed = false, 0, nil
-		if f.isPrivate {
-			p.dropHolding(f)
-			f.root = nil
-		}
 		p.reviewFeed(f)
 	}
 	p.finishCall()
 }
 
-// isBuyingAlone reports whether the peer is f's only holder and fetcher.
+// isBuyingAlone reports whether the peer fetches f for itself, outside the election.
 func (p *Peer) isBuyingAlone(f *feed) bool {
 	return f.isPrivate || (p.join.isFallback && f.maxRequestsPerMinute > 0)
 }
 
 // forgetTimes discards every time of f, after the clock stopped for an unknown duration.
 func (p *Peer) forgetTimes(f *feed) {
-	f.notice, f.proof, f.membership, f.root = notice{}, nil, nil, nil
-	if f.holding != nil {
-		f.holding.schedule = schedule{}
-	}
+	f.notice, f.proof, f.root = notice{}, nil, nil
+	f.election, f.membership, p.feeds.hasIdle = nil, nil, true
 	p.updateStatus(f)
 	p.scheduleFeed(f)
 }

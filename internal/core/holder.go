@@ -26,17 +26,9 @@ type heldVersion struct {
 	acknowledgers [replicaCount]PeerID
 }
 
-// holding is the stored history of a feed, and the state that its holders replicate.
+// holding is the stored history of a feed.
 type holding struct {
-	history  []heldVersion // Oldest first, one revision per version.
-	proof    *Record       // The latest announcement of the last version in history.
-	schedule schedule
-	// sampledAt is the fetcher's estimate of the local time of proof.AsOf.
-	sampledAt      Time
-	callLevel      uint8
-	observationIDs [4]uint32
-	// members is the root's last shortlist, for a replica that takes over.
-	members []member
+	history []heldVersion // Oldest first, one revision per version.
 	// supersededAt is when the peer learned that the root has a newer version than history.
 	supersededAt Time
 	activeAt     Time
@@ -48,7 +40,7 @@ type holding struct {
 }
 
 func (h *holding) getLatest() *Record {
-	if len(h.history) == 0 {
+	if h == nil || len(h.history) == 0 {
 		return nil
 	}
 	return h.history[len(h.history)-1].record
@@ -56,11 +48,6 @@ func (h *holding) getLatest() *Record {
 
 func (h *holding) search(version uint64) (int, bool) {
 	return slices.BinarySearchFunc(h.history, version, func(v heldVersion, version uint64) int { return cmp.Compare(v.record.Version, version) })
-}
-
-func (h *holding) rememberObservation(id uint32) {
-	copy(h.observationIDs[1:], h.observationIDs[:])
-	h.observationIDs[0] = id
 }
 
 func (p *Peer) openHolding(f *feed) *holding {
@@ -85,6 +72,16 @@ func (p *Peer) dropOldest(h *holding, count int) {
 	h.history = slices.Delete(h.history, 0, count)
 }
 
+// holdRecord stores a version that publisher fetched. The root passes it on to its replicas.
+func (p *Peer) holdRecord(f *feed, record *Record, publisher address) {
+	isNew := record.Compare(p.openHolding(f).getLatest()) > 0
+	p.storeRecord(f, record, p.now)
+	if f.root != nil && isNew {
+		f.root.publisher = publisher
+		p.replicate(f)
+	}
+}
+
 // storeRecord adds a verified record with content to the history.
 func (p *Peer) storeRecord(f *feed, record *Record, storedAt Time) {
 	h := f.holding
@@ -101,10 +98,6 @@ func (p *Peer) storeRecord(f *feed, record *Record, storedAt Time) {
 	p.heldBytes += len(record.Encoded)
 	if index == len(h.history)-1 {
 		h.supersededAt = 0
-		if record.Compare(h.proof) > 0 {
-			// The schedule describes an older version, so it must not be announced with this one.
-			h.proof, h.schedule.checkedAt = record, 0
-		}
 	}
 	if len(h.history) > maxHeldVersions || (p.heldBytes > maxHeldBytes && len(h.history) > 1) {
 		p.dropOldest(h, 1)

@@ -193,7 +193,7 @@ func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 	}
 	if received := p.verifyRecord(f, m.record, m.origin.Peer); received != nil && received.HasContent {
 		f.holding.urgentCount = max(f.holding.urgentCount, 1)
-		isLatest := received.Compare(f.holding.proof) > 0
+		isLatest := received.Compare(f.holding.getLatest()) > 0
 		_, isKnown := f.holding.search(received.Version)
 		p.storeRecord(f, received, m.stamp-min(max(age, 0), record.MaxContractDuration))
 		if isLatest && f.root != nil {

@@ -1,181 +1,216 @@
 package core
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 )
 
 const (
-	// reluctance multiplies the volunteer ticket of a hidden or mobile tab.
-	reluctance        = 4
-	volunteerInterval = 800 * time.Millisecond
-	askInterval       = 1200 * time.Millisecond
-	maxAskCount       = 8
-	progressInterval  = 400 * time.Millisecond
-	// roundLifetime bounds the age of a round, and the lateness of a timer, at which a member pays without asking.
-	roundLifetime = 1500 * time.Millisecond
+	memberTerm = 2 * time.Minute
+	// minHedgeDelay and hedgeFactor, times the usual response time, bound how long one request holds up the other members.
+	minHedgeDelay = 1300 * time.Millisecond
+	hedgeFactor   = 3
+	// firstResponseTime is assumed for a feed that has had no response.
+	firstResponseTime = time.Second
+	// reregistrationDelay keeps a member that failed or was too slow from volunteering for its own vacancy.
+	reregistrationDelay = time.Minute
 	// popularWeight is the number of watchers from which a member also links to the replicas.
 	popularWeight  = 32
 	maxPinnedLinks = 12
 	pinInterval    = 30 * time.Second
 )
 
-// round is what the root echoes to the shortlist.
-type round struct {
-	kind       roundKind
-	id         uint32
-	seed       ticketSeed
-	hasVersion bool
-	isPopular  bool
-	dueAt      Time
-	lead       time.Duration
-	ranked     []PeerID
-	replicas   []PeerID
-}
-
-func (r *round) encode(stamp Time) []byte {
-	w := wire.Writer{Bytes: make([]byte, 0, 96)}
-	w.PutByte(byte(r.kind))
-	w.PutUint32(r.id)
-	w.PutUvarint(r.seed.version)
-	w.PutUint64(r.seed.hash)
-	w.PutUint32(r.seed.attempt)
-	w.PutFlags(r.hasVersion, r.isPopular)
-	w.PutDuration(r.dueAt - stamp)
-	w.PutDuration(r.lead)
-	w.PutPeers(r.ranked)
-	w.PutPeers(r.replicas)
-	return w.Bytes
-}
-
-func decodeRound(r *wire.Reader, stamp Time) round {
-	result := round{kind: roundKind(r.GetByte())}
-	if result.kind == roundDismissed {
-		return result
-	}
-	result.id, result.seed = r.GetUint32(), ticketSeed{r.GetUvarint(), r.GetUint64(), r.GetUint32()}
-	r.GetFlags(&result.hasVersion, &result.isPopular)
-	result.dueAt, result.lead = stamp+r.GetDuration(), min(max(r.GetDuration(), 0), time.Second)
-	result.ranked, result.replicas = r.GetPeers(maxShortlistSize), r.GetPeers(replicaCount)
-	return result
-}
-
 // membership is a watcher's state while it may have to fetch.
 type membership struct {
-	round
-	root     PeerID
-	issuedAt Time
-	actAt    Time
-	// mayFetch means that the timer pays; otherwise it asks the root.
-	mayFetch bool
-	askCount int
-	request  *request
-	// lastReport is repeated, in place of a request, if the root did not get it.
-	lastReport *report
+	registration
+	// isAlone marks the membership of a feed that the peer buys for itself.
+	isAlone bool
+	actAt   Time
+	termEnd Time
+	// renewAt is when the others must hear from this member again.
+	renewAt Time
+	// attemptAt is the planned time of its request, and notBefore a delay that it has added.
+	attemptAt, notBefore Time
+	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
+	hasRead, wasLate bool
+	request          *request
+	progressAt       Time
+	// outbox is its last result, until a holder has confirmed it.
+	outbox *outgoingResult
 }
 
-// considerVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
-func (p *Peer) considerVolunteering(f *feed, level uint8, dueAt Time) {
-	if level == 0 || !f.isWatched || (p.options.IsReceiveOnly && !p.isBuyingAlone(f)) {
-		return
+// reviewMembership starts or ends the membership of a feed that the peer buys alone.
+func (p *Peer) reviewMembership(f *feed) {
+	isAlone := f.isWatched && p.isBuyingAlone(f)
+	if f.membership != nil && f.membership.isAlone != isAlone {
+		p.endMembership(f)
 	}
-	ticket := drawTicket(p.id, f.id, newTicketSeed(f.record, uint32(level)))
-	if p.options.Config.Election == ElectionOpen {
-		p.enterOpenElection(f, level, dueAt)
-		return
-	}
-	if p.areTimersThrottled || p.options.IsMobile {
-		ticket *= reluctance
-	}
-	isMember := f.membership != nil && p.options.Config.Election == ElectionShortlist && dueAt > p.now
-	if ticket < decodeThreshold(level) && !isMember && p.now >= f.volunteerAt {
-		f.volunteerAt = p.now + volunteerInterval
-		p.sendClaim(f, claimRegister)
+	if isAlone && f.membership == nil {
+		e := p.openElection(f)
+		e.shortlist = election.Shortlist{}
+		p.startRound(f, e.round)
+		e.shortlist.Hear(address{Peer: p.id, Gateway: p.id}, p.now, p.now)
+		f.membership = &membership{isAlone: true, registration: registration{isConfirmed: true}, actAt: p.now, termEnd: never, renewAt: never}
 	}
 }
 
-func (p *Peer) sendClaim(f *feed, kind claimKind) {
-	w := wire.Writer{Bytes: make([]byte, 0, 112)}
-	w.PutByte(byte(kind))
-	var roundID uint32
-	if f.membership != nil {
-		roundID = f.membership.id
-	}
-	w.PutUint32(roundID)
-	putDescriptor(&w, f.descriptor)
-	p.sendToRoot(f, msgClaim, w.Bytes, nil)
-}
-
+// resign leaves the shortlist, and tells the members and the holders.
 func (p *Peer) resign(f *feed) {
 	if f.membership == nil {
 		return
 	}
-	p.cancelFetch(f)
-	if p.options.Config.Election != ElectionOpen {
-		p.sendClaim(f, claimResign)
+	if !f.membership.isAlone && f.election.askedAt != 0 {
+		p.broadcastClaim(f, claim{kind: claimResign})
 	}
-	f.membership = nil
+	p.endMembership(f)
 }
 
-// handleRound ranks the round's tickets and sets this member's timer.
-func (p *Peer) handleRound(m *routed, r *wire.Reader) {
-	received := decodeRound(r, m.stamp)
-	f := p.feeds.getFor(m)
-	if r.HasFailed || received.kind > roundDismissed {
+func (p *Peer) endMembership(f *feed) {
+	p.cancelFetch(f)
+	e := f.election
+	f.membership = nil
+	if e.isHolder {
+		e.shortlist.Remove(p.id, p.now, p.now)
 		return
 	}
-	if f == nil || !f.isWatched || (p.options.IsReceiveOnly && !p.isBuyingAlone(f)) {
-		if received.kind != roundDismissed && !m.isLocal {
-			p.sendToPeer(m.origin, msgClaim, m.feed, []byte{byte(claimResign), 0, 0, 0, 0, 0}, nil)
-		}
-		return
+	// The list would be out of date at the next registration. The ledger still holds.
+	e.shortlist = election.Shortlist{}
+	p.startRound(f, e.round)
+}
+
+// suspendMembership makes a member that may have missed rounds catch up with the holders before it pays.
+func (p *Peer) suspendMembership(f *feed) {
+	if own := f.membership; own != nil && !own.isAlone {
+		own.registration, own.outbox, own.actAt = registration{askAt: p.now}, nil, p.now
 	}
-	defer p.scheduleFeed(f)
-	if received.kind == roundDismissed {
-		if f.membership != nil && f.membership.request == nil {
-			f.membership = nil
-		}
-		return
-	}
-	if f.membership == nil {
-		f.membership = &membership{}
-	}
+}
+
+// runMember does what is due, and sets the time at which that can next change.
+func (p *Peer) runMember(f *feed) {
 	own := f.membership
-	isSameRoot := own.root == m.origin.Peer
-	if (isSameRoot && int32(received.id-own.id) < 0) || (!isSameRoot && m.stamp < own.issuedAt-holdMargin) {
+	own.actAt = p.resendResult(f)
+	switch {
+	case own.request != nil:
+		if p.now >= own.progressAt {
+			p.announceRequest(f)
+		}
+		own.actAt = min(own.actAt, own.progressAt)
+	case !own.isConfirmed:
+		p.runRegistration(f)
+	case own.outbox == nil && p.shouldResign(f):
+		p.resign(f)
+	default:
+		if p.now >= own.renewAt {
+			own.renewAt = p.now + election.RenewalInterval
+			p.askHolders(f, claimRegister, 0)
+		}
+		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
+	}
+}
+
+// shouldResign reports whether the member should leave its place to another watcher.
+func (p *Peer) shouldResign(f *feed) bool {
+	own, list := f.membership, &f.election.shortlist
+	members := list.ListMembers()
+	switch {
+	case own.isAlone || len(members) == 0:
+		return false
+	case list.IsSurplus(p.id):
+		return true
+	case int(f.countWatchers()) <= len(members):
+		return false
+	case p.now < f.volunteerAt:
+		return len(members) > 1
+	}
+	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
+}
+
+// runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
+func (p *Peer) runAttempt(f *feed) Time {
+	own, e := f.membership, f.election
+	e.shortlist.Hear(p.getAddress(uint64(f.id)), p.now, p.now)
+	timing := p.getTiming(f)
+	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
+	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
+	own.attemptAt = attemptAt
+	switch cooldownEnd := p.getCooldownEnd(f); {
+	case p.now < attemptAt && p.now < e.blockedUntil:
+		return min(attemptAt, e.blockedUntil)
+	case p.now < attemptAt:
+		return attemptAt
+	case cooldownEnd > p.now:
+		e.shortlist.Defer(p.id, cooldownEnd, p.now)
+		p.broadcastClaim(f, claim{kind: claimDefer, duration: cooldownEnd - p.now})
+		if cooldownEnd-p.now >= capCooldown {
+			f.volunteerAt = cooldownEnd
+		}
+		return p.now + time.Millisecond
+	case isLate && !own.wasLate && !own.isAlone:
+		// The next member's announcement may be waiting behind this timer.
+		own.wasLate, own.notBefore = true, p.now+timing.Step
+		return own.notBefore
+	case p.isBehind(f) && !own.hasRead && !own.isAlone:
+		own.hasRead, own.notBefore = true, p.now+2*timing.Step
+		p.askHolders(f, claimRead, 0)
+		return own.notBefore
+	case f.record.Compare(e.record) > 0:
+		p.restartFromTree(f)
+		return p.now + time.Millisecond
+	}
+	p.takeRequestToken(f)
+	p.startFetch(f)
+	return own.progressAt
+}
+
+// isBehind reports whether there are signs of a later round than the member's.
+func (p *Peer) isBehind(f *feed) bool {
+	e, step := f.election, p.getStep()
+	return e.pending != nil || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
+}
+
+// restartFromTree continues from the displayed version when no holder has its round.
+func (p *Peer) restartFromTree(f *feed) {
+	previous := f.election.round
+	p.startRound(f, p.rebuildRound(f))
+	// Somebody has paid for that version.
+	id := uint32(f.record.Version) ^ uint32(f.id)
+	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt})
+}
+
+// announceRequest tells the members and the holders that a request is open, and for how long they should wait.
+// It repeats that until the request is far slower than usual. The next member then goes ahead.
+func (p *Peer) announceRequest(f *feed) {
+	own, e, q := f.membership, f.election, f.membership.request
+	usual := e.responseTime
+	if usual == 0 {
+		usual = firstResponseTime
+	}
+	elapsed := p.now - q.sentAt
+	wait := max(usual*3/2, elapsed/2, p.getStep()/2)
+	own.progressAt = p.now + wait
+	switch limit := max(minHedgeDelay, hedgeFactor*usual); {
+	case q.isLongPoll && q.heartbeatAt != 0:
+		own.progressAt = never
 		return
+	case q.isLongPoll:
+		wait += heartbeatInterval
+		own.progressAt += heartbeatInterval
+	case elapsed+wait >= limit:
+		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
-	isRepeat := isSameRoot && received.id == own.id && received.kind == roundHeld && own.mayFetch
-	own.round, own.root, own.issuedAt, own.askCount = received, m.origin.Peer, m.stamp, 0
-	p.prepareToFetch(f)
-	if own.request != nil || isRepeat {
-		return
-	}
-	rankPeers(own.ranked, f.id, own.seed)
-	rank := slices.Index(own.ranked, p.id)
-	if rank < 0 {
-		rank = len(own.ranked)
-	}
-	isRecent := p.now-m.stamp < roundLifetime || own.dueAt > p.now
-	own.mayFetch = isRecent && (own.kind == roundUnanswered || (own.kind == roundOpen && rank == 0))
-	if own.mayFetch {
-		own.actAt = max(own.dueAt-p.getLead(f), p.now)
-	} else {
-		// Later ranks ask ahead of their turn, so that their questions wait at the root.
-		own.actAt = max(own.dueAt, p.now) + progressDelay - holdMargin + fallbackStep/2*time.Duration(max(rank-1, 0))
-	}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed}
+	p.noteRequest(f, p.id, &c, p.now)
+	p.broadcastClaim(f, c)
 }
 
 // prepareToFetch opens the provider connection and, within the link budget, direct links to the holders.
 func (p *Peer) prepareToFetch(f *feed) {
-	own := f.membership
+	e := f.election
 	p.preconnect(f)
-	holders := []PeerID{own.root}
-	if own.isPopular || f.isStarved(p.now) {
-		holders = append(holders, own.replicas...)
+	holders := e.holders
+	if f.countWatchers() < popularWeight && !f.isStarved(p.now) {
+		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {
 		l := p.links.getByPeer(holder)
@@ -183,7 +218,7 @@ func (p *Peer) prepareToFetch(f *feed) {
 			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{Peer: holder, Gateway: holder}), offerTerms{reserve: reservePinned})
 		}
 		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
-			l.pinnedUntil = max(own.dueAt, p.now) + pinInterval
+			l.pinnedUntil = max(e.getDueTime(), p.now) + pinInterval
 		}
 	}
 }
@@ -195,47 +230,4 @@ func (p *Peer) countPinnedLinks() (count int) {
 		}
 	}
 	return count
-}
-
-func (p *Peer) runMemberTimer(f *feed) {
-	own := f.membership
-	isOnTime := p.now-own.actAt < roundLifetime
-	own.actAt = p.now + askInterval
-	switch {
-	case own.request != nil:
-		p.reportProgress(f)
-	case p.options.Config.Election == ElectionOpen:
-		own.actAt = never
-		p.startFetch(f)
-	case own.mayFetch && isOnTime:
-		own.mayFetch = false
-		if last := own.lastReport; last != nil && last.seed == own.seed && !last.isRepeated && p.now-last.servedAt < FreshnessBound {
-			last.isRepeated = true
-			p.sendReport(f, last)
-		} else {
-			p.startFetch(f)
-		}
-	case own.askCount >= maxAskCount:
-		f.membership = nil
-	default:
-		own.mayFetch = false
-		own.askCount++
-		p.sendClaim(f, claimAsk)
-	}
-}
-
-// reportProgress keeps fallbacks from paying while a slow request is open. Heartbeats do so for a long poll.
-func (p *Peer) reportProgress(f *feed) {
-	own := f.membership
-	own.actAt = p.now + progressInterval
-	if own.request.heartbeatAt != 0 || p.options.Config.Election == ElectionOpen {
-		own.actAt = never
-		return
-	}
-	p.sendClaim(f, claimProgress)
-}
-
-// getLead returns how long before the due time a request must be sent.
-func (p *Peer) getLead(f *feed) time.Duration {
-	return cmp.Or(p.getConnection(f).roundTrip/2, f.membership.lead)
 }

@@ -35,7 +35,7 @@ const (
 	msgPublish
 	msgStored
 	msgAnnounce
-	msgHandover
+	msgResult
 	msgInventory
 	msgWant
 	msgCopy
@@ -50,7 +50,7 @@ func MessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "subscribe", "unsubscribe",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "handover", "inventory", "want", "copy", "get", "got", "shortcut",
+		"round", "publish", "stored", "announce", "result", "inventory", "want", "copy", "get", "got", "shortcut",
 	}
 }
 
@@ -128,8 +128,8 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleStored(m, r)
 	case msgAnnounce:
 		p.handleAnnounce(m)
-	case msgHandover:
-		p.adoptState(m.feed, r, m.stamp, m.record, nil)
+	case msgResult:
+		p.handleResult(m, r)
 	case msgInventory:
 		p.handleInventory(m, r)
 	case msgWant:

@@ -54,6 +54,7 @@ type Peer struct {
 	join               joinState
 	gossip             gossipState
 	fetcher            fetcherState
+	steps              stepState
 	caps               requestCaps
 	gets               []*pendingGet
 	lastRequestID      RequestID
@@ -213,7 +214,8 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.table.hasChanged, p.table.nearLostAt = true, p.now
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
-		f.membership, f.root = nil, nil
+		f.root = nil
+		p.suspendMembership(f)
 		p.scheduleFeed(f)
 	}
 	for _, l := range p.links.all {

@@ -56,10 +56,7 @@ func (p *Peer) repairFeed(f *feed) {
 		return
 	default:
 		p.sendSubscribe(f, l)
-		if f.starvedAt = p.now; f.membership != nil && p.options.Config.Delivery == DeliveryStandingPull {
-			p.sendReportToReplicas(f, f.membership.lastReport)
-			p.rerouteReport(f)
-		}
+		f.starvedAt = p.now
 		if f.sumWeights() > 0 {
 			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
 		}

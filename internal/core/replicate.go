@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -50,144 +49,60 @@ func (p *Peer) selectReplicas(f *feed) bool {
 	return root.replicas != previous
 }
 
-// encodeState writes what another holder needs to take over as the root.
-func (p *Peer) encodeState(w *wire.Writer, f *feed) {
-	h := f.holding
-	putDescriptor(w, f.descriptor)
-	h.schedule.encode(w, p.now)
-	w.PutDuration(max(p.now-h.sampledAt, 0) % record.MaxContractDuration)
-	w.PutByte(h.callLevel)
-	w.PutUint32(h.observationIDs[0])
-	members := h.members
-	if f.root != nil {
-		members = f.root.members
-	}
-	w.PutByte(byte(len(members)))
-	for _, m := range members {
-		w.PutUint64(uint64(m.Peer))
-		w.PutUint64(uint64(m.Gateway))
-	}
-}
-
-// replicate sends the root's latest version and state to the replicas.
+// replicate sends the root's latest version to the replicas that lack it.
 func (p *Peer) replicate(f *feed) {
-	h := f.holding
-	if h == nil || h.proof == nil {
+	latest := f.holding.getLatest()
+	if latest == nil {
 		return
 	}
 	if f.root.replicas[0].link == nil {
 		p.notifyPublisher(f)
 		return
 	}
-	w := wire.Writer{Bytes: make([]byte, 0, 256)}
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(f.id))
-	w.PutUint32(toStamp(p.now))
-	p.encodeState(&w, f)
-	latest := h.getLatest()
+	putDescriptor(&w, f.descriptor)
 	for index := range f.root.replicas {
-		r := &f.root.replicas[index]
-		if r.link == nil {
-			continue
-		}
-		encoded := h.proof.Announcement
-		if r.sent != latest {
-			encoded, r.sent = encodeWithContent(h.proof, latest), latest
-		}
-		if encoded = p.rewriteRecord(f.id, encoded); encoded != nil {
-			p.send(r.link, message{kind: msgStore, head: w.Bytes, record: encoded})
+		if r := &f.root.replicas[index]; r.link != nil && r.sent != latest {
+			r.sent = latest
+			if encoded := p.rewriteRecord(f.id, latest.Encoded); encoded != nil {
+				p.send(r.link, message{kind: msgStore, head: w.Bytes, record: encoded})
+			}
 		}
 	}
 }
 
-// handOver sends the state of a former root to the new one.
+// handOver makes a former root report its versions to the new one.
 func (p *Peer) handOver(f *feed) {
-	if h := f.holding; h != nil && h.proof != nil && !f.isPrivate {
-		payload, record := p.encodeHandover(f)
-		p.sendToRoot(f, msgHandover, payload, record)
-		h.inventoryAt, h.maintainAt, h.urgentCount = 0, p.now+holderWatchInterval/3, 2
+	if h := f.holding; h != nil {
+		h.startUrgentInventories(p.now)
 	}
-}
-
-func (p *Peer) encodeHandover(f *feed) (payload, record []byte) {
-	w := wire.Writer{Bytes: make([]byte, 0, 256)}
-	p.encodeState(&w, f)
-	return w.Bytes, encodeWithContent(f.holding.proof, f.holding.getLatest())
 }
 
 func (p *Peer) handleStore(l *link, r *wire.Reader) {
-	id, stamp := FeedID(r.GetUint64()), min(p.fromStamp(r.GetUint32(), l.clockOffset), p.now)
-	if p.role == roleRouter {
-		p.adoptState(id, r, stamp, nil, l)
-	}
-}
-
-// adoptState stores a version and the state that came with it, from the root
-// over the link source, or from a former root. The record is encoded, or else follows the state.
-func (p *Peer) adoptState(id FeedID, r *wire.Reader, stamp Time, encoded []byte, source *link) {
-	descriptor := r.GetBytes()
-	var s schedule
-	s.decode(r, stamp)
-	sampledAt, callLevel, observationID := stamp-r.GetDuration(), r.GetByte(), r.GetUint32()
-	members := make([]member, min(int(r.GetByte()), maxShortlistSize))
-	for index := range members {
-		members[index] = member{address: address{Peer: PeerID(r.GetUint64()), Gateway: PeerID(r.GetUint64())}, isRanked: true}
-	}
-	var sender PeerID
-	if source != nil {
-		encoded, sender = r.Bytes, source.peer
-	}
-	if r.HasFailed {
+	id, descriptor := FeedID(r.GetUint64()), r.GetBytes()
+	if r.HasFailed || p.role != roleRouter {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
 	if f == nil {
 		return
 	}
-	record := p.verifyRecord(f, encoded, sender)
-	if record == nil {
+	record := p.verifyRecord(f, r.Bytes, l.peer)
+	if record == nil || !record.HasContent {
 		return
 	}
-	isFirst := source != nil && (f.holding == nil || f.holding.source != source)
 	h := p.openHolding(f)
-	isAhead := record.Compare(h.proof) > 0
-	if record.HasContent {
-		p.storeRecord(f, record, p.now)
-	}
+	p.storeRecord(f, record, p.now)
 	if record.Compare(h.getLatest()) == 0 {
-		// A root keeps its own schedule, unless it missed a failed request while it was paused or cut off.
-		hasLaterBackoff := s.failure != StatusLive && s.dueAt > max(h.schedule.dueAt, p.now)+confirmationSpacing
-		isCurrent := s.checkedAt >= h.schedule.checkedAt-confirmationSpacing
-		if s.checkedAt != 0 && (isAhead || h.schedule.checkedAt == 0 || (isCurrent && (f.root == nil || hasLaterBackoff))) {
-			h.proof, h.schedule, h.sampledAt, h.callLevel = record, s, sampledAt, callLevel
-			if f.root != nil && f.root.isRunning && s.dueAt > f.root.dueAt+reissueCutoff {
-				f.root.isRunning, f.root.actAt = false, p.now
-			}
-			if !slices.Contains(h.observationIDs[:], observationID) {
-				h.rememberObservation(observationID)
-			}
-			if source == nil || p.options.Config.Delivery == DeliveryStandingPull {
-				p.announceHolding(f)
-			}
-		}
-		h.schedule.requestCount = max(h.schedule.requestCount, s.requestCount)
-		if source != nil && record.HasContent {
-			w := wire.Writer{}
-			w.PutUint64(uint64(id))
-			w.PutUvarint(record.Version)
-			p.send(source, message{kind: msgStoreAck, head: w.Bytes})
-		}
+		w := wire.Writer{}
+		w.PutUint64(uint64(id))
+		w.PutUvarint(record.Version)
+		p.send(l, message{kind: msgStoreAck, head: w.Bytes})
 	}
-	h.members = members
-	if isFirst {
-		h.source = source
+	if h.source != l {
+		h.source = l
 		h.startUrgentInventories(p.now)
-	}
-	if source == nil {
-		p.reviewFeed(f)
-		if f.root != nil && len(f.root.members) == 0 {
-			p.inheritMembers(f)
-			p.startRound(f)
-		}
 	}
 	p.scheduleFeed(f)
 }
@@ -226,7 +141,7 @@ func (p *Peer) notifyPublisher(f *feed) {
 	if publisher := f.root.publisher; publisher.Peer != 0 {
 		f.root.publisher = address{}
 		w := wire.Writer{}
-		w.PutUvarint(f.holding.proof.Version)
+		w.PutUvarint(f.holding.getLatest().Version)
 		p.sendToPeer(publisher, msgStored, f.id, w.Bytes, nil)
 	}
 }

@@ -114,15 +114,11 @@ func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed 
 	}
 }
 
-// sendToRoot sends a message to the root of f, which is this peer if it buys f alone.
+// sendToRoot sends a message to the router closest to f.
 func (p *Peer) sendToRoot(f *feed, kind messageType, payload, record []byte) {
 	m := p.newRouted(kind, f.id, payload)
 	m.record = record
-	if p.isBuyingAlone(f) {
-		p.loopback = append(p.loopback, m)
-	} else {
-		p.forwardRouted(m)
-	}
+	p.forwardRouted(m)
 }
 
 func (p *Peer) sendToPeer(to address, kind messageType, feed FeedID, payload, record []byte) {

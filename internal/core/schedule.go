@@ -30,24 +30,10 @@ func getOverdueDelay(requestCount uint8) time.Duration {
 	return delays[min(int(requestCount), len(delays)-1)] * time.Millisecond
 }
 
-// observation is the outcome of one request, in the local clock.
-type observation struct {
-	id          uint32
-	outcome     Outcome
-	isHeartbeat bool
-	// The provider answered between sentAt and servedAt, most likely at servedAt.
-	sentAt, servedAt Time
-	// readAt estimates when the provider read its clock, erring early.
-	readAt     Time
-	retryAfter time.Duration
-	// lead is the fetcher's one-way delay to the provider, or zero if unknown.
-	lead time.Duration
-}
-
-// schedule decides when a feed's next request is due, and how long its version
+// requestPlan decides when a feed's next request is due, and how long its version
 // is certain to be current. It is a function of the contract and the observations,
 // and every holder computes it.
-type schedule struct {
+type requestPlan struct {
 	checkedAt Time // Zero before the first observation.
 	// The current version was published between publishedAfter and publishedBefore.
 	publishedAfter, publishedBefore Time
@@ -68,18 +54,17 @@ type schedule struct {
 	failureCount uint8
 	failure      Status
 	isPolling    bool // A long poll is open.
-	serial       uint32
 }
 
-func (s *schedule) listTimes() [5]*Time {
+func (s *requestPlan) listTimes() [5]*Time {
 	return [...]*Time{&s.checkedAt, &s.publishedAfter, &s.publishedBefore, &s.leaseAt, &s.dueAt}
 }
 
-func (s *schedule) listDurations() [8]*time.Duration {
+func (s *requestPlan) listDurations() [8]*time.Duration {
 	return [...]*time.Duration{&s.minDelay, &s.maxDelay, &s.lastInterval, &s.learnedPeriod, &s.pollGap, &s.chargedGap, &s.lead, &s.guard}
 }
 
-func (s *schedule) encode(w *wire.Writer, stamp Time) {
+func (s *requestPlan) encode(w *wire.Writer, stamp Time) {
 	for _, t := range s.listTimes() {
 		w.PutDuration(*t - stamp)
 	}
@@ -88,10 +73,9 @@ func (s *schedule) encode(w *wire.Writer, stamp Time) {
 	}
 	w.PutRaw([]byte{s.requestCount, s.lagCount, s.steadyCount, s.failureCount, byte(s.failure)})
 	w.PutFlags(s.isPolling, s.checkedAt != 0)
-	w.PutUint32(s.serial)
 }
 
-func (s *schedule) decode(r *wire.Reader, stamp Time) {
+func (s *requestPlan) decode(r *wire.Reader, stamp Time) {
 	for _, t := range s.listTimes() {
 		*t = stamp + r.GetDuration()
 	}
@@ -103,11 +87,10 @@ func (s *schedule) decode(r *wire.Reader, stamp Time) {
 	if r.GetFlags(&s.isPolling, &isChecked); !isChecked {
 		s.checkedAt = 0
 	}
-	s.serial = r.GetUint32()
 }
 
 // observeFailure backs the whole feed off. jitter is a fraction in [0, 1) that all holders share.
-func (s *schedule) observeFailure(o *observation, jitter float64) {
+func (s *requestPlan) observeFailure(o *observation, jitter float64) {
 	s.failure = [...]Status{StatusProviderThrottled, StatusProviderFailed, StatusProviderRejected}[o.outcome-OutcomeThrottled]
 	delay := min(time.Second<<min(s.failureCount, 8), maxFailureBackoff)
 	if s.failureCount == 0 && o.outcome == OutcomeFailed {
@@ -126,7 +109,7 @@ func (s *schedule) observeFailure(o *observation, jitter float64) {
 }
 
 // observeLag follows a response with an older version, which says nothing about the current one.
-func (s *schedule) observeLag(o *observation) {
+func (s *requestPlan) observeLag(o *observation) {
 	if o.servedAt >= s.dueAt-periodTolerance-s.guard {
 		s.lagCount = min(s.lagCount+1, 100)
 		s.dueAt, s.chargedGap, s.isPolling = o.servedAt+getOverdueDelay(s.lagCount), 0, false
@@ -135,7 +118,7 @@ func (s *schedule) observeLag(o *observation) {
 
 // observeVersion narrows down when record, which follows previous, was published.
 // clock is nil where the provider reports no time.
-func (s *schedule) observeVersion(contract *Contract, previous, current *Record, o *observation, clock *providerClock) {
+func (s *requestPlan) observeVersion(contract *Contract, previous, current *Record, o *observation, clock *providerClock) {
 	hasPrevious := previous != nil && s.checkedAt != 0
 	if hasPrevious && (current.Version == previous.Version || (contract.IsUnversioned && current.Hash == previous.Hash)) {
 		// A reorg, or one content numbered by two fetchers, says nothing about when the next version is due.
@@ -173,7 +156,7 @@ func (s *schedule) observeVersion(contract *Contract, previous, current *Record,
 }
 
 // observeInterval learns the period, and where in its jitter the version was published.
-func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
+func (s *requestPlan) observeInterval(contract *Contract, interval time.Duration) {
 	minDelay, maxDelay := time.Duration(0), contract.Jitter
 	if contract.Timing == record.TimingDeclared && interval != 0 {
 		shift := interval - interval.Round(contract.Period)
@@ -201,7 +184,7 @@ func (s *schedule) observeInterval(contract *Contract, interval time.Duration) {
 }
 
 // plan sets leaseAt and dueAt after a response with record, the current version.
-func (s *schedule) plan(contract *Contract, current *Record, o *observation) {
+func (s *requestPlan) plan(contract *Contract, current *Record, o *observation) {
 	s.failure, s.failureCount, s.chargedGap, s.isPolling = StatusLive, 0, 0, o.isHeartbeat
 	// The next version is published between earliest and latest.
 	earliest := s.publishedAfter + contract.MinInterval - contract.Jitter
@@ -245,7 +228,7 @@ func (s *schedule) plan(contract *Contract, current *Record, o *observation) {
 
 // planTimed asks just after the latest publish time. While the phase is
 // uncertain it asks earlier, which halves the uncertainty at the cost of a request.
-func (s *schedule) planTimed(contract *Contract, latest Time) {
+func (s *requestPlan) planTimed(contract *Contract, latest Time) {
 	s.dueAt = latest + dueMargin + s.guard
 	uncertainty := s.publishedBefore - s.publishedAfter
 	tolerated := max(200*time.Millisecond, contract.Jitter/4)
@@ -257,7 +240,7 @@ func (s *schedule) planTimed(contract *Contract, latest Time) {
 }
 
 // planPoll asks one budgeted gap into the lease, or at the learned publish time if that comes first.
-func (s *schedule) planPoll(latest Time) {
+func (s *requestPlan) planPoll(latest Time) {
 	gap := cmp.Or(s.pollGap, defaultPollGap)
 	// A poll at the longest interval must not arrive early, or it would buy the same version once more.
 	s.dueAt, s.chargedGap = min(s.leaseAt+gap, latest+2*periodTolerance), gap
@@ -274,7 +257,7 @@ func (s *schedule) planPoll(latest Time) {
 }
 
 // planOverdue backs off from a version that should have been replaced.
-func (s *schedule) planOverdue(contract *Contract, o *observation, latest Time) {
+func (s *requestPlan) planOverdue(contract *Contract, o *observation, latest Time) {
 	// A root that lost the count assumes that the earlier requests were made.
 	for count, elapsed := uint8(3), getOverdueDelay(3)*3/4; count < 7 && s.checkedAt-latest > elapsed; count++ {
 		s.requestCount = max(s.requestCount, count+1)

@@ -77,7 +77,8 @@ func (p *Peer) reviewFeed(f *feed) {
 		}
 	}
 	isCarried := len(f.children) > 0 || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
-	isRoot := p.isBuyingAlone(f) && f.isWatched || (!f.isPrivate && best == nil && p.role == roleRouter)
+	isRoot := !p.isBuyingAlone(f) && best == nil && p.role == roleRouter
+	p.reviewMembership(f)
 	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil))
 	if !isCarried {
 		best, f.repairAt, p.feeds.hasIdle = nil, 0, true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -27,7 +28,7 @@ type notice struct {
 	// failure is the status after the last request: StatusLive unless it failed.
 	failure Status
 	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
-	callLevel uint8
+	callLevel election.CallLevel
 	// depth is the number of hops from a holder.
 	depth uint8
 }
@@ -37,7 +38,7 @@ func putNotice(w *wire.Writer, n *notice) {
 	w.PutDuration(n.leaseAt - n.checkedAt)
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
 	w.PutByte(byte(n.failure))
-	w.PutByte(n.callLevel)
+	w.PutByte(byte(n.callLevel))
 	w.PutByte(n.depth)
 }
 
@@ -47,7 +48,7 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
-	n.failure, n.callLevel, n.depth = getFailure(r), r.GetByte(), min(r.GetByte(), maxHops)+1
+	n.failure, n.callLevel, n.depth = getFailure(r), election.CallLevel(r.GetByte()), min(r.GetByte(), maxHops)+1
 	return n
 }
 
@@ -191,6 +192,7 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	}
 	p.showRecord(f, origin)
 	p.scheduleRepair(f, previousDueAt)
-	p.considerVolunteering(f, n.callLevel, n.dueAt)
+	p.considerVolunteering(f, n.callLevel)
+	p.adoptPendingResult(f)
 	p.scheduleFeed(f)
 }

@@ -1,0 +1,138 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// listRecipients returns the peers that get a member's messages besides the router closest to the feed.
+func (p *Peer) listRecipients(f *feed) (replicas, members []address) {
+	e := f.election
+	for _, holder := range e.holders[min(1, len(e.holders)):] {
+		replicas = append(replicas, address{Peer: holder, Gateway: holder})
+	}
+	for _, m := range e.shortlist.ListMembers() {
+		if m.Peer != p.id && !slices.Contains(e.holders[min(1, len(e.holders)):], m.Peer) {
+			members = append(members, m.Address)
+		}
+	}
+	return replicas, members
+}
+
+// broadcast sends a message to the three holders and the other members, each on its own route.
+func (p *Peer) broadcast(f *feed, kind messageType, body, announcement []byte) {
+	if f.membership.isAlone {
+		return
+	}
+	f.membership.renewAt = p.now + election.RenewalInterval
+	forHolder, forMember := p.buildEnvelope(f, envelope{isForHolder: true}, body), p.buildEnvelope(f, envelope{}, body)
+	replicas, members := p.listRecipients(f)
+	p.sendToRoot(f, kind, forHolder, announcement)
+	for _, replica := range replicas {
+		p.sendToPeer(replica, kind, f.id, forHolder, announcement)
+	}
+	for _, member := range members {
+		p.sendToPeer(member, kind, f.id, forMember, announcement)
+	}
+}
+
+// envelope precedes the body of a claim or a result.
+type envelope struct {
+	isForHolder bool
+	// isRelayed marks the copy that a holder passed on, with its own holderView.
+	isRelayed bool
+	holderView
+	descriptor []byte
+}
+
+func (p *Peer) buildEnvelope(f *feed, header envelope, body []byte) []byte {
+	w := wire.Writer{Bytes: make([]byte, 0, 160+len(body))}
+	w.PutFlags(header.isForHolder, header.isRelayed)
+	if header.isForHolder {
+		putDescriptor(&w, f.descriptor)
+	}
+	if header.isForHolder || header.isRelayed {
+		p.getHolderView(f).encode(&w)
+	}
+	return append(w.Bytes, body...)
+}
+
+// openEnvelope returns the feed of a claim or a result, or nil if this peer has no part in its election.
+func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
+	var header envelope
+	if r.GetFlags(&header.isForHolder, &header.isRelayed); header.isForHolder {
+		header.descriptor = r.GetBytes()
+	}
+	if header.isForHolder || header.isRelayed {
+		header.holderView = decodeHolderView(r)
+	}
+	if r.HasFailed {
+		return nil, header
+	}
+	f := p.feeds.getPublic(m.feed)
+	if header.isForHolder = header.isForHolder && p.role == roleRouter; header.isForHolder {
+		f = p.openFeed(m.feed, header.descriptor, false)
+	}
+	if f == nil || p.isBuyingAlone(f) || (!header.isForHolder && f.membership == nil) {
+		return nil, header
+	}
+	e := p.openElection(f)
+	if e.isHolder = e.isHolder || header.isForHolder; header.isForHolder && m.mode == routeToKey && f.root == nil {
+		p.reviewFeed(f)
+	}
+	if header.isRelayed {
+		e.holderView = header.holderView
+	} else if header.isForHolder && f.membership == nil {
+		e.watcherCount = header.watcherCount
+	}
+	return f, header
+}
+
+// getHolderView returns the holders and the watcher count, which the router closest to the feed knows first-hand.
+func (p *Peer) getHolderView(f *feed) *holderView {
+	e := f.election
+	if f.root != nil {
+		e.holderView = holderView{holders: append([]PeerID{p.id}, p.listOtherHolders(f)...), watcherCount: f.sumWeights()}
+	}
+	return &e.holderView
+}
+
+// listOtherHolders returns the root's replicas or, if all its neighbors share its device, the closest one.
+func (p *Peer) listOtherHolders(f *feed) (peers []PeerID) {
+	for _, r := range f.root.replicas {
+		if r.link != nil {
+			peers = append(peers, r.link.peer)
+		}
+	}
+	if closest := p.listClosest(uint64(f.id), 1); len(peers) == 0 && len(closest) > 0 {
+		peers = append(peers, closest[0].peer)
+	}
+	return peers
+}
+
+// relayToMembers passes a member's message on to the others that isRecipient selects, as a second route.
+func (p *Peer) relayToMembers(f *feed, m *routed, body []byte, isRecipient func(PeerID) bool) {
+	payload := p.buildEnvelope(f, envelope{isRelayed: true}, body)
+	for _, member := range f.election.shortlist.ListMembers() {
+		if member.Peer != p.id && member.Peer != m.origin.Peer && isRecipient(member.Peer) {
+			p.relay(m, member.Address, payload)
+		}
+	}
+}
+
+// relayToHolders passes a member's message on to the other holders, except those in reached.
+func (p *Peer) relayToHolders(f *feed, m *routed, body []byte, reached []PeerID) {
+	for _, holder := range p.listOtherHolders(f) {
+		if !slices.Contains(reached, holder) {
+			p.relay(m, address{Peer: holder, Gateway: holder}, p.buildEnvelope(f, envelope{isForHolder: true, isRelayed: true}, body))
+		}
+	}
+}
+
+func (p *Peer) relay(m *routed, to address, payload []byte) {
+	relayed := *m
+	relayed.payload, relayed.isScattered, relayed.excluded = payload, false, 0
+	p.forwardRouted(relayed.addressTo(to))
+}

@@ -1,0 +1,284 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// maxTransitSteps bounds the delay of a message that still gives its sender a place on the shortlist.
+const maxTransitSteps = 4
+
+// claimKind is what a peer says about itself. No claim asks for or gives a permission.
+type claimKind uint8
+
+const (
+	claimRegister claimKind = iota
+	// claimRead asks a holder for its round.
+	claimRead
+	// claimRequest announces a request, before it is sent and again while it is open.
+	claimRequest
+	// claimDefer says that the member cannot pay for some time.
+	claimDefer
+	claimResign
+)
+
+type claim struct {
+	kind claimKind
+	// needsContent asks for the content of the round's version.
+	needsContent bool
+	requestID    uint32
+	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
+	duration, elapsed time.Duration
+}
+
+func (c claim) encode() []byte {
+	w := newWriter()
+	w.PutByte(byte(c.kind))
+	w.PutFlags(c.needsContent)
+	w.PutUvarint(uint64(c.requestID))
+	w.PutDuration(c.duration)
+	w.PutDuration(c.elapsed)
+	return w.Bytes
+}
+
+func decodeClaim(r *wire.Reader) claim {
+	c := claim{kind: claimKind(r.GetByte())}
+	r.GetFlags(&c.needsContent)
+	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
+	return c
+}
+
+func (p *Peer) broadcastClaim(f *feed, c claim) { p.broadcast(f, msgClaim, c.encode(), nil) }
+
+// askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
+func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
+	f.election.askedAt = p.now
+	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: kind}.encode()))
+	m.excluded, m.isScattered = excluded, f.membership.askCount > 0 && !f.membership.isConfirmed
+	if closest := p.listClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
+		m.addressTo(address{Peer: closest[0].peer, Gateway: closest[0].peer})
+	}
+	p.forwardRouted(m)
+}
+
+// readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
+func (p *Peer) readFromOtherHolders(f *feed) {
+	e := p.openElection(f)
+	if e.hasRound() && f.proof != nil && p.now < e.getDueTime() {
+		return
+	}
+	e.askedAt, e.isHolder = p.now, true
+	payload := p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: claimRead, needsContent: f.proof == nil}.encode())
+	for _, r := range p.listClosest(uint64(f.id), HolderCount) {
+		p.sendToPeer(address{Peer: r.peer, Gateway: r.peer}, msgClaim, f.id, payload, nil)
+	}
+}
+
+func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
+	f, header := p.openEnvelope(m, r)
+	body := r.Bytes
+	c := decodeClaim(r)
+	if f == nil || r.HasFailed {
+		return
+	}
+	defer p.reviewElection(f)
+	e, sender := f.election, m.origin.Peer
+	isFirstHolder := m.mode == routeToKey && f.root != nil
+	isRelayed := func(peer PeerID) bool { return p.links.getUsable(peer) != nil }
+	switch c.kind {
+	case claimRegister:
+		isMember := p.register(f, m, header.isForHolder)
+		if header.isForHolder {
+			p.sendRound(f, m.origin, roundReply{hasState: isMember}, false)
+		}
+		if !isMember {
+			return
+		}
+		isRelayed = func(PeerID) bool { return true }
+	case claimRead:
+		if header.isForHolder && (e.hasRound() || e.shortlist.CountAvailable(p.now) > 0) {
+			p.sendRound(f, m.origin, roundReply{hasState: true}, c.needsContent)
+		}
+		isRelayed = func(PeerID) bool { return false }
+	case claimRequest:
+		if sender != p.id {
+			p.hearMember(f, m)
+			p.noteRequest(f, sender, &c, m.stamp)
+		}
+		isRelayed = func(PeerID) bool { return false }
+	case claimDefer:
+		e.shortlist.Defer(sender, m.stamp+min(c.duration, maxRetryAfter), p.now)
+	case claimResign:
+		if sender != p.id {
+			e.shortlist.Remove(sender, m.stamp, p.now)
+		}
+	}
+	if isFirstHolder {
+		reached := header.holders[min(1, len(header.holders)):]
+		if c.kind <= claimRead {
+			reached = nil
+		}
+		p.relayToHolders(f, m, body, reached)
+		p.relayToMembers(f, m, body, isRelayed)
+	}
+}
+
+// register adds a volunteer to the shortlist, and reports whether it is on it. A holder stores no more than a full list.
+func (p *Peer) register(f *feed, m *routed, isHolder bool) bool {
+	e := f.election
+	if !e.shortlist.Contains(m.origin.Peer) {
+		if isHolder && f.membership == nil {
+			p.removeFailedMembers(f)
+		}
+		// An excluded watcher is better than none, once calls have found no other.
+		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.now) > 0)
+		isFull := isHolder && e.shortlist.CountAvailable(p.now) >= election.ShortlistSize+compareBools(f.root == nil, false)
+		if (isExcluded && f.root != nil || isFull) && !p.faults.IsOverspending {
+			return false
+		}
+		e.unansweredCallCount = 0
+	}
+	return p.hearMember(f, m)
+}
+
+// hearMember notes a message from a member. A slow peer keeps no place that another could fill.
+func (p *Peer) hearMember(f *feed, m *routed) bool {
+	list := &f.election.shortlist
+	if p.now-m.stamp > maxTransitSteps*p.getStep() && !list.Contains(m.origin.Peer) && list.CountAvailable(p.now) > 0 {
+		return false
+	}
+	return list.Hear(m.origin, m.stamp, p.now)
+}
+
+// noteRequest enters an announced request in the ledger, and makes the other members wait for it.
+func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) {
+	e := f.election
+	if e.observationIDs.contains(c.requestID) {
+		// The result overtook the announcement.
+		return
+	}
+	e.shortlist.Announce(fetcher, p.id, announcedAt+min(c.duration, requestTimeout), p.now, p.getTiming(f))
+	if !e.announcedIDs.contains(c.requestID) {
+		e.announcedIDs.add(c.requestID)
+		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, p.getElectionShare(f))
+		if fetcher != p.id {
+			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
+		}
+	}
+}
+
+// roundReply is a holder's answer to a registration, a read or a result.
+type roundReply struct {
+	// confirmedID is the observation whose version the holder has, or zero.
+	confirmedID uint32
+	// hasState means that the reply has the shortlist, and hasRound that it also has the round and the ledger.
+	hasState, hasRound bool
+	holderView
+	members []election.Member
+	round   round
+	ledger  schedule.Ledger
+}
+
+func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool) {
+	e := f.election
+	reply.hasRound = reply.hasState && reply.confirmedID == 0 && e.hasRound()
+	state, list, ledger := p.getSentState(f, to)
+	w := wire.Writer{Bytes: make([]byte, 0, 256)}
+	w.PutUvarint(uint64(reply.confirmedID))
+	w.PutFlags(reply.hasState, reply.hasRound)
+	p.getHolderView(f).encode(&w)
+	if reply.hasState {
+		list.Encode(&w)
+		ledger.Encode(&w, p.now)
+	}
+	var encoded []byte
+	if reply.hasRound {
+		state.encode(&w, p.now)
+		encoded = f.encodeRecord(e.record, hasContent)
+	}
+	p.sendToPeer(to, msgRound, f.id, w.Bytes, encoded)
+}
+
+// encodeRecord returns announced, with its content if that is asked for and known. It is nil if announced is.
+func (f *feed) encodeRecord(announced *Record, hasContent bool) []byte {
+	if announced == nil {
+		return nil
+	}
+	if content := f.findContent(announced); hasContent && content != nil {
+		return encodeWithContent(announced, content)
+	}
+	return announced.Announcement
+}
+
+func decodeRoundReply(r *wire.Reader, stamp Time) roundReply {
+	reply := roundReply{confirmedID: uint32(r.GetUvarint())}
+	r.GetFlags(&reply.hasState, &reply.hasRound)
+	if reply.holderView = decodeHolderView(r); reply.hasState {
+		reply.members = election.DecodeMembers(r)
+		reply.ledger.Decode(r, stamp)
+	}
+	if reply.hasRound {
+		reply.round.decode(r, stamp)
+	}
+	return reply
+}
+
+// handleRound takes in a holder's reply. A reply that was not asked for is ignored.
+func (p *Peer) handleRound(m *routed, r *wire.Reader) {
+	reply, f := decodeRoundReply(r, m.stamp), p.feeds.getPublic(m.feed)
+	if r.HasFailed || f == nil || f.election == nil || p.now-f.election.askedAt > 3*maxTransitSteps*p.getStep() {
+		return
+	}
+	if reply.hasRound && len(m.record) > 0 {
+		if reply.round.record = p.verifyRecord(f, m.record, m.origin.Peer); reply.round.record == nil {
+			return
+		}
+	}
+	defer p.reviewElection(f)
+	e, own := f.election, f.membership
+	if len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer {
+		e.holderView = reply.holderView
+	}
+	if !m.isLocal && (own != nil || e.isHolder) {
+		p.mergeReply(f, &reply)
+	}
+	switch {
+	case own == nil || own.isAlone:
+	case reply.confirmedID == 0:
+		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.id))
+	case own.outbox != nil && own.outbox.id == reply.confirmedID:
+		own.outbox = nil
+	}
+}
+
+// mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
+func (p *Peer) mergeReply(f *feed, reply *roundReply) {
+	e := f.election
+	e.shortlist.Merge(reply.members, p.now)
+	if reply.confirmedID != 0 {
+		return
+	}
+	order := reply.round.record.Compare(e.record)
+	if order >= 0 {
+		if order > 0 {
+			// The entries of this peer's ledger are about an older version.
+			e.ledger, reply.ledger = reply.ledger, schedule.Ledger{}
+		}
+		e.ledger.Merge(&reply.ledger, p.now)
+	}
+	if !reply.hasRound {
+		return
+	}
+	if order > 0 || !e.hasRound() || (order == 0 && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
+		p.startRound(f, reply.round)
+	}
+	if content := reply.round.record; order >= 0 && f.root != nil {
+		if content != nil && content.HasContent {
+			p.holdRecord(f, content, address{})
+		}
+		p.announceRound(f, OriginPeer)
+	}
+}

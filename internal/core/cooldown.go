@@ -1,0 +1,59 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+)
+
+const (
+	// A first failure is often a single lost request. A rejection is not.
+	minCooldown          = 400 * time.Millisecond
+	maxCooldown          = 6 * time.Second
+	minRejectionCooldown = 2 * time.Second
+	maxRejectionCooldown = time.Minute
+	// capCooldown is how long a member that has reached its request cap leaves its attempts to the others.
+	capCooldown = 5 * time.Second
+)
+
+// cooldown is one peer's own backoff from a feed. An expired key, a limit per
+// address or a slow path is that peer's problem, so it does not travel with the round.
+type cooldown struct {
+	until        Time
+	failedAt     Time
+	failureCount uint8
+	status       Status
+}
+
+// updateCooldown takes in the outcome of this peer's own request, and describes a failure in o.
+func (p *Peer) updateCooldown(q *request, o *observation) {
+	c, own := p.getConnection(q.feed), &q.feed.cooldown
+	if !o.hasFailed() {
+		c.hasSucceeded, *own = true, cooldown{}
+		return
+	}
+	device := p.options.Device
+	if device == 0 {
+		device = uint32(p.id >> 32)
+	}
+	o.failure = election.Failure{Device: device, Kind: uint8(o.outcome), IsProven: c.hasSucceeded}
+	delay := min(minCooldown<<min(own.failureCount, 8), maxCooldown)
+	if o.outcome == OutcomeRejected {
+		delay = min(minRejectionCooldown<<min(own.failureCount, 8), maxRejectionCooldown)
+	}
+	own.until = p.now + max(p.addJitter(delay), o.retryAfter)
+	own.failedAt, own.failureCount = p.now, min(own.failureCount+1, 100)
+	own.status = [...]Status{StatusProviderThrottled, StatusProviderFailed, StatusProviderRejected}[o.outcome-OutcomeThrottled]
+	if o.outcome == OutcomeThrottled {
+		c.throttledUntil = max(c.throttledUntil, p.now+o.retryAfter)
+	}
+}
+
+// getCooldownEnd returns the time before which this peer's own failures and caps allow no request for f.
+func (p *Peer) getCooldownEnd(f *feed) Time {
+	end := max(f.cooldown.until, p.getConnection(f).throttledUntil)
+	if end <= p.now && !p.hasRequestToken(f) {
+		return p.now + capCooldown
+	}
+	return end
+}

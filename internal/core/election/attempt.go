@@ -1,0 +1,134 @@
+package election
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Timing is a peer's own view of when a round's attempts start.
+type Timing struct {
+	// StartAt is when the first member sends its request.
+	StartAt wire.Time
+	// Step is the time within which a member's message almost always arrives.
+	Step time.Duration
+}
+
+// sortMembers puts the ranked members first, by ticket. New ones follow in the order in which they
+// registered, so that none overtakes a request that may be under way, and last those that cannot pay when due.
+func (s *Shortlist) sortMembers() {
+	getGroup := func(m *Member) wire.Time {
+		switch {
+		case m.deferredUntil > s.dueAt:
+			return max(m.deferredUntil, 2)
+		case m.IsRanked:
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(s.members, func(a, b Member) int {
+		if order := cmp.Compare(getGroup(&a), getGroup(&b)); order != 0 || !a.IsRanked || !b.IsRanked {
+			return order
+		}
+		return cmp.Compare(a.ticket, b.ticket)
+	})
+}
+
+// StartRound ranks the members for the round that is due at dueAt. A request that is still open keeps its time.
+func (s *Shortlist) StartRound(seed Seed, dueAt, now wire.Time) {
+	for index := range s.members {
+		m := &s.members[index]
+		if seed != s.seed {
+			m.ticket = seed.DrawTicket(m.Peer)
+		}
+		if seed != s.seed || m.requestDeadline <= now {
+			m.state, m.requestDeadline = attemptWaiting, 0
+		}
+	}
+	s.seed, s.dueAt, s.changedAt = seed, dueAt, now
+	s.sortMembers()
+}
+
+// GetAttemptTime returns when peer may send its request if it hears nothing more.
+// For a peer that is not a member, it is when the attempts of all members are overdue.
+func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
+	startAt, aheadCount, isAhead := timing.StartAt, 0, true
+	var deferredUntil wire.Time
+	for index := range s.members {
+		switch m := &s.members[index]; {
+		case m.Peer == peer:
+			isAhead, deferredUntil = false, m.deferredUntil
+		case m.state == attemptAnnounced:
+			startAt = max(startAt, m.requestDeadline+timing.Step)
+		case isAhead && m.state == attemptWaiting:
+			aheadCount++
+		}
+	}
+	if aheadCount == 0 {
+		return max(startAt, s.changedAt, deferredUntil)
+	}
+	// The members ahead may learn of the round or the change up to a step later.
+	return max(max(startAt, s.changedAt+timing.Step)+time.Duration(aheadCount)*timing.Step, deferredUntil)
+}
+
+// Announce notes that peer has a request open whose result is expected by deadline.
+// The members before it have missed their attempts if their time has passed by this peer's own clock.
+func (s *Shortlist) Announce(peer, self wire.PeerID, deadline, now wire.Time, timing Timing) {
+	index := s.find(peer)
+	if index < 0 {
+		return
+	}
+	var missed []*Member
+	for ahead := range index {
+		if m := &s.members[ahead]; m.state == attemptWaiting && m.Peer != self && now >= s.GetAttemptTime(m.Peer, timing)+timing.Step/2 {
+			missed = append(missed, m)
+		}
+	}
+	for _, m := range missed {
+		m.state = attemptMissed
+	}
+	m := &s.members[index]
+	m.state, m.requestDeadline = attemptAnnounced, max(m.requestDeadline, deadline)
+}
+
+// Complete notes the result of fetcher's request, and removes the other members
+// that missed their attempt or let their own request time out.
+func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Timing) {
+	s.Announce(fetcher, self, now, now, timing)
+	for index := range s.members {
+		if m := &s.members[index]; m.Peer == fetcher {
+			m.state, m.requestDeadline = attemptWaiting, 0
+		}
+	}
+	s.removeMembers(now, func(m *Member) bool {
+		return m.Peer != self && (m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step))
+	})
+}
+
+// CheckInvariants returns an error if the members are not distinct, too many, or not in the order of their tickets.
+func (s *Shortlist) CheckInvariants() error {
+	if len(s.members) > MaxMemberCount {
+		return errors.New("shortlist has more than MaxMemberCount members")
+	}
+	for index, m := range s.members {
+		switch {
+		case s.find(m.Peer) != index:
+			return errors.New("shortlist has a member twice")
+		case m.ticket != s.seed.DrawTicket(m.Peer):
+			return errors.New("a member's ticket is not that of the round's seed")
+		case index > 0 && m.IsRanked && m.deferredUntil <= s.dueAt && s.members[index-1].ticket > m.ticket:
+			return errors.New("a ranked member follows one with a higher ticket")
+		}
+	}
+	return nil
+}
+
+// Release notes that peer's request has ended without ending the round.
+func (s *Shortlist) Release(peer wire.PeerID) {
+	if index := s.find(peer); index >= 0 {
+		s.members[index].state, s.members[index].requestDeadline = attemptWaiting, 0
+	}
+}

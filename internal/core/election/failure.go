@@ -1,0 +1,81 @@
+package election
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// A device that the provider has served before is better evidence than one whose key may never have worked.
+	provenWeight, unprovenWeight = 2, 1
+	// feedFailureWeight takes two devices, or three if the provider has served none of them.
+	feedFailureWeight = 3
+	maxFailureCount   = 4
+)
+
+// Failure is one failed request.
+type Failure struct {
+	// Device is the same for the tabs of one browser.
+	Device uint32
+	// Kind separates failures with different causes, such as throttling and a rejected key.
+	Kind uint8
+	// IsProven means that the device has had a successful response from the provider.
+	IsProven bool
+}
+
+// FailureLog holds the last failure of each device since the feed's last successful request.
+// A failure belongs to its fetcher until another device has it too. The zero value is empty.
+type FailureLog struct {
+	failures [maxFailureCount]Failure
+	count    int
+}
+
+// Add records failure, and reports whether it is the feed's.
+func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
+	kept := slices.DeleteFunc(l.failures[:l.count], func(other Failure) bool { return other.Device == failure.Device })
+	kept = slices.Delete(kept, 0, max(0, len(kept)-maxFailureCount+1))
+	kept = append(kept, failure)
+	l.count = len(kept)
+	weight := 0
+	for _, other := range kept {
+		switch {
+		case other.Kind != failure.Kind:
+		case other.IsProven:
+			weight += provenWeight
+		default:
+			weight += unprovenWeight
+		}
+	}
+	return weight >= feedFailureWeight || l.count == maxFailureCount
+}
+
+// Encode writes f.
+func (f Failure) Encode(w *wire.Writer) {
+	w.PutUint32(f.Device)
+	w.PutByte(f.Kind)
+	w.PutFlags(f.IsProven)
+}
+
+// DecodeFailure reads what Failure.Encode wrote.
+func DecodeFailure(r *wire.Reader) Failure {
+	failure := Failure{Device: r.GetUint32(), Kind: r.GetByte()}
+	r.GetFlags(&failure.IsProven)
+	return failure
+}
+
+// Encode writes l.
+func (l *FailureLog) Encode(w *wire.Writer) {
+	w.PutByte(byte(l.count))
+	for _, failure := range l.failures[:l.count] {
+		failure.Encode(w)
+	}
+}
+
+// Decode reads what Encode wrote.
+func (l *FailureLog) Decode(r *wire.Reader) {
+	*l = FailureLog{count: r.GetCount(maxFailureCount)}
+	for index := range l.count {
+		l.failures[index] = DecodeFailure(r)
+	}
+}

@@ -1,0 +1,233 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// ShortlistSize is the number of members that watchers volunteer to reach.
+	ShortlistSize = 5
+	// MaxMemberCount leaves room for the members of two shortlists that merge.
+	MaxMemberCount = 12
+	// RenewalInterval is the longest time for which a member sends nothing.
+	RenewalInterval = 40 * time.Second
+	// memberTimeout is the silence after which a member is removed.
+	memberTimeout = 2*RenewalInterval + 10*time.Second
+	// exclusionInterval keeps out a member that announced a request and delivered no result.
+	exclusionInterval = 30 * time.Second
+	maxRemovalCount   = 24
+)
+
+type attemptState uint8
+
+const (
+	attemptWaiting attemptState = iota
+	// attemptAnnounced: the member announced a request in this round.
+	attemptAnnounced
+	// attemptMissed: its time passed with no announcement.
+	attemptMissed
+)
+
+// Member is one entry of a Shortlist.
+type Member struct {
+	wire.Address
+	// IsRanked is false until a fetcher has listed the member, so that the
+	// ranking of a round does not change while it runs.
+	IsRanked bool
+
+	// isHeard means that the member itself sent a message, so it is not only a name in another peer's list.
+	isHeard bool
+	state   attemptState
+	ticket  float64
+	heardAt wire.Time
+	// requestDeadline is when the announced request should have a result.
+	requestDeadline wire.Time
+	// deferredUntil is the time before which the member cannot pay.
+	deferredUntil wire.Time
+}
+
+// removal keeps the lists of other peers from adding a member again.
+type removal struct {
+	peer       wire.PeerID
+	at         wire.Time
+	isExcluded bool
+}
+
+// Shortlist is one peer's view of a feed's members, in rank order. It is the
+// union of all that the peer has heard. The zero value is empty.
+type Shortlist struct {
+	members  []Member
+	removals []removal
+	seed     Seed
+	dueAt    wire.Time
+	// changedAt is when this peer learned of the round, or of a change to the members ahead.
+	changedAt wire.Time
+}
+
+// ListMembers returns the members in rank order. The caller must not change them.
+func (s *Shortlist) ListMembers() []Member { return s.members }
+
+func (s *Shortlist) find(peer wire.PeerID) int {
+	return slices.IndexFunc(s.members, func(m Member) bool { return m.Peer == peer })
+}
+
+// Contains reports whether peer is a member.
+func (s *Shortlist) Contains(peer wire.PeerID) bool { return s.find(peer) >= 0 }
+
+// CountAvailable returns the number of members that can pay when the round is due.
+func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
+	for index := range s.members {
+		if s.members[index].deferredUntil <= max(now, s.dueAt) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Shortlist) findRemoval(peer wire.PeerID, now wire.Time) *removal {
+	for index := range s.removals {
+		if r := &s.removals[index]; r.peer == peer && now-r.at < memberTimeout {
+			return r
+		}
+	}
+	return nil
+}
+
+// IsExcluded reports whether peer may not register, because its last request had no result.
+func (s *Shortlist) IsExcluded(peer wire.PeerID, now wire.Time) bool {
+	r := s.findRemoval(peer, now)
+	return r != nil && r.isExcluded && now-r.at < exclusionInterval
+}
+
+// Hear notes a message that a member sent at sentAt, and adds the member unless
+// it has been removed since or the list is at its limit. It reports whether it is a member.
+func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
+	index := s.find(address.Peer)
+	if index < 0 {
+		if r := s.findRemoval(address.Peer, now); (r != nil && sentAt <= r.at) || len(s.members) >= MaxMemberCount {
+			return false
+		}
+		s.removals = slices.DeleteFunc(s.removals, func(r removal) bool { return r.peer == address.Peer })
+		if s.CountAvailable(now) == 0 {
+			s.changedAt = now
+		}
+		index = len(s.members)
+		s.members = append(s.members, Member{ticket: s.seed.DrawTicket(address.Peer)})
+	}
+	m := &s.members[index]
+	m.Address, m.isHeard, m.heardAt = address, true, now
+	s.sortMembers()
+	return true
+}
+
+// Merge adds the members of another peer's list. It never removes one, so a list that omits members has no effect.
+func (s *Shortlist) Merge(listed []Member, now wire.Time) {
+	for _, other := range listed {
+		if index := s.find(other.Peer); index >= 0 {
+			s.members[index].IsRanked = s.members[index].IsRanked || other.IsRanked
+		} else if s.findRemoval(other.Peer, now) == nil && len(s.members) < MaxMemberCount {
+			s.members = append(s.members, Member{Address: other.Address, IsRanked: other.IsRanked, ticket: s.seed.DrawTicket(other.Peer), heardAt: now})
+		}
+	}
+	s.sortMembers()
+}
+
+// RankAll ends the wait of new members. A fetcher calls it before it lists them with its result.
+func (s *Shortlist) RankAll() {
+	for index := range s.members {
+		s.members[index].IsRanked = true
+	}
+	s.sortMembers()
+}
+
+// Remove takes in a member's resignation, sent at sentAt.
+func (s *Shortlist) Remove(peer wire.PeerID, sentAt, now wire.Time) {
+	s.noteVacancy(peer, now)
+	s.addRemoval(removal{peer: peer, at: sentAt})
+	s.members = slices.DeleteFunc(s.members, func(m Member) bool { return m.Peer == peer })
+}
+
+// Defer takes in a member's notice that it cannot pay before until. It ranks last in a round that is due earlier.
+func (s *Shortlist) Defer(peer wire.PeerID, until, now wire.Time) {
+	if index := s.find(peer); index >= 0 {
+		s.noteVacancy(peer, now)
+		s.members[index].deferredUntil, s.members[index].state = until, attemptWaiting
+		s.sortMembers()
+	}
+}
+
+// noteVacancy restarts the steps when the first waiting member gives way, because the ones behind it all move up.
+func (s *Shortlist) noteVacancy(peer wire.PeerID, now wire.Time) {
+	if index := s.find(peer); index >= 0 && s.members[index].state != attemptMissed {
+		s.changedAt = now
+	}
+}
+
+func (s *Shortlist) addRemoval(entry removal) {
+	s.removals = slices.DeleteFunc(s.removals, func(r removal) bool { return r.peer == entry.peer })
+	s.removals = append(s.removals[max(0, len(s.removals)-maxRemovalCount+1):], entry)
+}
+
+// removeMembers removes the members that isGone selects, and excludes those with an unanswered request.
+func (s *Shortlist) removeMembers(now wire.Time, isGone func(*Member) bool) {
+	s.members = slices.DeleteFunc(s.members, func(m Member) bool {
+		if !isGone(&m) {
+			return false
+		}
+		s.addRemoval(removal{peer: m.Peer, at: now, isExcluded: m.state == attemptAnnounced})
+		return true
+	})
+}
+
+// RemoveSilent removes the members, except self, that have not renewed their registration.
+func (s *Shortlist) RemoveSilent(self wire.PeerID, now wire.Time) {
+	s.removeMembers(now, func(m *Member) bool { return m.Peer != self && now-m.heardAt > memberTimeout })
+}
+
+// RemoveAvailable removes the members that could have paid, once all their attempts are overdue.
+func (s *Shortlist) RemoveAvailable(self wire.PeerID, now wire.Time) {
+	s.removeMembers(now, func(m *Member) bool { return m.Peer != self && m.deferredUntil <= now })
+}
+
+// IsSurplus reports whether ShortlistSize members that peer has heard from rank before it.
+func (s *Shortlist) IsSurplus(peer wire.PeerID) bool {
+	count := 0
+	for _, m := range s.members[:max(s.find(peer), 0)] {
+		if m.isHeard {
+			count++
+		}
+	}
+	return count >= ShortlistSize
+}
+
+// Encode writes the members for Merge.
+func (s *Shortlist) Encode(w *wire.Writer) {
+	w.PutByte(byte(len(s.members)))
+	for _, m := range s.members {
+		w.PutFlags(m.IsRanked, m.Gateway != m.Peer)
+		if w.PutUint64(uint64(m.Peer)); m.Gateway != m.Peer {
+			w.PutUint64(uint64(m.Gateway))
+		}
+	}
+}
+
+// DecodeMembers reads what Shortlist.Encode wrote.
+func DecodeMembers(r *wire.Reader) []Member {
+	members := make([]Member, r.GetCount(MaxMemberCount))
+	for index := range members {
+		m := &members[index]
+		var hasGateway bool
+		r.GetFlags(&m.IsRanked, &hasGateway)
+		m.Peer = wire.PeerID(r.GetUint64())
+		if m.Gateway = m.Peer; hasGateway {
+			m.Gateway = wire.PeerID(r.GetUint64())
+		}
+		if m.Peer == 0 {
+			r.Fail()
+		}
+	}
+	return members
+}

@@ -1,0 +1,31 @@
+package election
+
+import "time"
+
+const (
+	// minStep covers the lateness of a busy page's timers.
+	minStep = 250 * time.Millisecond
+	maxStep = 4 * time.Second
+	// A message crosses a few links, and one of them may have to send it again.
+	stepRoundTrips = 2.5
+)
+
+// StepEstimator derives the time between attempts from the delays that this peer
+// has measured, so that no other peer can shorten it. The zero value is ready.
+type StepEstimator struct{ mean, deviation time.Duration }
+
+// AddSample takes in the time that one member's message took to arrive.
+func (e *StepEstimator) AddSample(transit, linkRoundTrip time.Duration) {
+	// One slow member must not lengthen the step for all.
+	transit = min(transit, e.GetStep(linkRoundTrip))
+	if e.mean == 0 {
+		e.mean = transit
+	}
+	e.deviation += ((transit - e.mean).Abs() - e.deviation) / 8
+	e.mean += (transit - e.mean) / 8
+}
+
+// GetStep returns the step, given the typical round trip of this peer's links.
+func (e *StepEstimator) GetStep(linkRoundTrip time.Duration) time.Duration {
+	return min(max(minStep, time.Duration(stepRoundTrips*float64(linkRoundTrip)), e.mean+2*e.deviation+linkRoundTrip), maxStep)
+}

@@ -1,0 +1,341 @@
+package core
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// observation is the outcome of one request, in the local clock. It holds every
+// input of advanceRound that only the fetcher has, so that any peer can repeat that function.
+type observation struct {
+	// id is different for each heartbeat of the request that requestID names in the ledger.
+	id, requestID uint32
+	outcome       Outcome
+	isHeartbeat   bool
+	// isLagging means that the response had an older version than the round.
+	isLagging bool
+	// hasTimedOut means that the provider may have answered with a version.
+	hasTimedOut bool
+	// The provider answered between sentAt and servedAt, most likely at servedAt.
+	sentAt, servedAt Time
+	// readAt estimates when the provider read its clock, erring early.
+	readAt     Time
+	retryAfter time.Duration
+	// lead is the fetcher's one-way delay to the provider, or zero if unknown.
+	lead time.Duration
+	// responseTime is how long the request was open, or zero for a long poll.
+	responseTime time.Duration
+	pollGap      time.Duration
+	// failure is set unless the request succeeded.
+	failure election.Failure
+}
+
+func (o *observation) hasFailed() bool { return o.outcome > OutcomeUnchanged }
+
+func (o *observation) encode(w *wire.Writer, stamp Time) {
+	w.PutUint32(o.id)
+	w.PutUint32(o.requestID)
+	w.PutByte(byte(o.outcome))
+	w.PutFlags(o.isHeartbeat, o.isLagging, o.hasTimedOut)
+	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, stamp - o.readAt, o.retryAfter, o.lead, o.responseTime, o.pollGap} {
+		w.PutDuration(duration)
+	}
+	if o.hasFailed() {
+		o.failure.Encode(w)
+	}
+}
+
+func decodeObservation(r *wire.Reader, stamp Time) observation {
+	o := observation{id: r.GetUint32(), requestID: r.GetUint32(), outcome: Outcome(r.GetByte())}
+	r.GetFlags(&o.isHeartbeat, &o.isLagging, &o.hasTimedOut)
+	for _, t := range [...]*Time{&o.sentAt, &o.servedAt, &o.readAt} {
+		*t = stamp - max(r.GetDuration(), 0)
+	}
+	o.retryAfter, o.lead = max(r.GetDuration(), 0), min(max(r.GetDuration(), 0), time.Second)
+	o.responseTime, o.pollGap = min(max(r.GetDuration(), 0), requestTimeout), max(r.GetDuration(), freshPollGap)
+	if o.hasFailed() {
+		o.failure = election.DecodeFailure(r)
+	}
+	if o.outcome > OutcomeRejected {
+		r.Fail()
+	}
+	return o
+}
+
+// round is the state that travels with each result.
+type round struct {
+	// record is the latest announcement, or nil before the first version. It travels beside the rest.
+	record *Record
+	plan   requestPlan
+	// sampledAt is the fetcher's estimate of the local time of record.AsOf.
+	sampledAt Time
+	// answeredAt is when the provider answered the last request, or zero.
+	answeredAt Time
+	// responseTime is the usual duration of a request, or zero if unknown.
+	responseTime time.Duration
+	failures     election.FailureLog
+}
+
+// getDueTime returns when the next request should reach the provider.
+func (r *round) getDueTime() Time { return r.plan.dueAt }
+
+// getFailure returns the status that the feed's last failure gives it, or StatusLive.
+func (r *round) getFailure() Status { return r.plan.failure }
+
+// isPolling reports whether a long poll is open.
+func (r *round) isPolling() bool { return r.plan.isPolling }
+
+func (r *round) encode(w *wire.Writer, stamp Time) {
+	r.plan.encode(w, stamp)
+	w.PutDuration(max(stamp-r.sampledAt, 0) % record.MaxContractDuration)
+	w.PutDuration(stamp - r.answeredAt)
+	w.PutDuration(r.responseTime)
+	r.failures.Encode(w)
+}
+
+func (r *round) decode(source *wire.Reader, stamp Time) {
+	r.plan.decode(source, stamp)
+	r.sampledAt, r.answeredAt = stamp-source.GetDuration(), stamp-max(source.GetDuration(), 0)
+	r.responseTime = min(max(source.GetDuration(), 0), requestTimeout)
+	r.failures.Decode(source)
+}
+
+// buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
+func (r *round) buildNotice(contract *Contract) (notice, bool) {
+	s := &r.plan
+	n := notice{checkedAt: s.checkedAt, leaseAt: s.leaseAt, dueAt: s.dueAt, failure: s.failure}
+	if r.record == nil || s.checkedAt == 0 {
+		return n, false
+	}
+	if contract.Timing == record.TimingLongPoll && !s.isPolling && s.failure == StatusLive {
+		// The next request is held until its first heartbeat.
+		n.dueAt += heartbeatInterval
+	}
+	if r.record.AsOf != 0 {
+		// The fetcher's own reading gives every watcher an independent clock sample.
+		n.checkedAt = r.sampledAt
+	}
+	return n, true
+}
+
+// rebuildRound returns a round for a version that reached this peer only through the tree.
+func (p *Peer) rebuildRound(f *feed) round {
+	rebuilt := f.election.round
+	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.now)
+	rebuilt.plan = requestPlan{dueAt: f.notice.dueAt}
+	return rebuilt
+}
+
+// getEarliestUsefulTime returns when the contract allows a newer version than the
+// round's, by this peer's own clock estimate. No due time from another peer overrides it.
+func (p *Peer) getEarliestUsefulTime(f *feed) Time {
+	current, clock := f.election.record, p.getClock(f.provider)
+	if current == nil || current.AsOf == 0 || clock == nil || !clock.isConfirmed || f.descriptor.Contract.Timing == record.TimingLongPoll {
+		return 0
+	}
+	return min(clock.toLocal(computeLeaseStart(&f.descriptor.Contract, current)), f.election.getDueTime()+FreshnessBound)
+}
+
+// observeResponse turns a response into an observation and the record of the next round, which is nil before the first version.
+func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, current *Record) {
+	f := q.feed
+	o, current = p.buildObservation(q, result), f.election.record
+	fetched := p.buildRecord(f, result)
+	if fetched == nil {
+		if o.outcome <= OutcomeUnchanged || o.outcome > OutcomeRejected {
+			o.outcome = OutcomeFailed
+		}
+		return o, current
+	}
+	o.isHeartbeat = result.IsHeartbeat
+	if fetched.AsOf != 0 {
+		p.sampleRecordClock(f, 0, fetched, o.readAt)
+	}
+	order := fetched.Compare(current)
+	if o.isLagging = order < 0; order > 0 || (order == 0 && fetched.AsOf >= current.AsOf) {
+		current = fetched
+	}
+	if !o.isHeartbeat {
+		p.chargeRequest(f, float64(countUpdates(&f.descriptor.Contract, &f.election.round, current, &o)), f.election.plan.chargedGap)
+	}
+	o.pollGap = p.computePollGap(f)
+	return o, current
+}
+
+// sampleObservation takes the fetcher's reading of the provider's clock from another peer's result.
+func (p *Peer) sampleObservation(f *feed, fetcher PeerID, current *Record, o *observation) {
+	if !o.hasFailed() && !o.isLagging && current != nil && current.AsOf != 0 {
+		p.sampleRecordClock(f, fetcher, current, o.readAt)
+	}
+}
+
+// countUpdates returns the number of updates that a request found.
+func countUpdates(contract *Contract, previous *round, current *Record, o *observation) int {
+	switch {
+	case o.hasFailed() || o.isHeartbeat:
+		return 0
+	case contract.Timing == record.TimingSampled:
+		return 1
+	case current.Compare(previous.record) <= 0:
+		return 0
+	case previous.record == nil:
+		return 1
+	}
+	// Versions that were overtaken before a poll are updates too, where versions count them.
+	interval, skipped := cmp.Or(contract.Period, contract.MinInterval), current.Version-previous.record.Version
+	if interval > 0 && skipped > 1 && skipped <= uint64(max(o.servedAt-previous.plan.checkedAt, 0)/interval)+2 {
+		return int(min(skipped, 1<<12))
+	}
+	return 1
+}
+
+// settleRequest enters a result in the ledger. previous is the round before it.
+func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *observation) {
+	answer := schedule.Answer{Kind: schedule.AnswerSame, UpdateCount: countUpdates(&f.descriptor.Contract, previous, current, o), PublishedAfter: previous.plan.leaseAt}
+	switch {
+	case o.isHeartbeat || o.hasTimedOut:
+		return
+	case o.hasFailed():
+		answer.Kind = schedule.AnswerFailed
+	case answer.UpdateCount > 0:
+		answer.Kind = schedule.AnswerNew
+	case o.isLagging || current.Compare(previous.record) < 0:
+		answer.Kind = schedule.AnswerOlder
+	}
+	f.election.ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
+	f.election.ledger.Settle(o.requestID, o.servedAt, answer)
+}
+
+// advanceRound returns the round that follows previous and one observation. It changes no state.
+func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observation) round {
+	next, contract := *previous, &f.descriptor.Contract
+	s := &next.plan
+	next.record, next.answeredAt = current, o.servedAt
+	if o.hasFailed() {
+		if next.failures.Add(o.failure) {
+			s.observeFailure(o, float64(o.id%1024)/1024)
+		} else {
+			s.dueAt, s.chargedGap, s.isPolling = o.servedAt, 0, false
+		}
+		return next
+	}
+	next.failures, s.pollGap = election.FailureLog{}, o.pollGap
+	if o.responseTime != 0 {
+		next.responseTime = cmp.Or(next.responseTime, o.responseTime)
+		next.responseTime += (o.responseTime - next.responseTime) / 4
+	}
+	if o.lead > 0 && (s.lead == 0 || o.lead < s.lead) {
+		s.lead = o.lead
+	} else if o.lead > 0 {
+		s.lead += (o.lead - s.lead) / 16
+	}
+	if o.isLagging || current == nil {
+		s.observeLag(o)
+		s.dueAt = max(s.dueAt, o.servedAt)
+		return next
+	}
+	checkedAt := o.sentAt
+	var clock *providerClock
+	if current.AsOf != 0 {
+		if clock = p.getClock(f.provider); clock != nil {
+			checkedAt = min(clock.toLocal(current.AsOf), p.now)
+		}
+		next.sampledAt = o.readAt
+	}
+	if current.Compare(previous.record) > 0 || s.checkedAt == 0 {
+		s.observeVersion(contract, previous.record, current, o, clock)
+	}
+	s.checkedAt = max(s.checkedAt, checkedAt)
+	if !o.isHeartbeat {
+		s.requestCount = min(s.requestCount+1, 100)
+	}
+	s.plan(contract, current, o)
+	return next
+}
+
+// getLead returns how long before the due time a request must be sent.
+func (p *Peer) getLead(f *feed) time.Duration {
+	if f.membership == nil {
+		return f.election.plan.lead
+	}
+	return cmp.Or(p.getConnection(f).roundTrip/2, f.election.plan.lead)
+}
+
+func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
+	c, elapsed := p.getConnection(q.feed), p.now-q.sentAt
+	c.usedAt = p.now
+	if q.isWarm && !q.isLongPoll && result.Outcome <= OutcomeUnchanged {
+		c.roundTrip = min(elapsed, cmp.Or(c.roundTrip, elapsed)+c.roundTrip/64)
+	}
+	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.feed), defaultLead))
+	o := observation{
+		id: uint32(p.random.Uint64()) | 1, requestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, sentAt: q.sentAt, servedAt: p.now - oneWay,
+		retryAfter: min(max(result.RetryAfter, 0), maxRetryAfter), lead: c.roundTrip / 2,
+	}
+	o.readAt = o.servedAt
+	if q.isWarm && !q.isLongPoll {
+		// A lost packet or a long download delays the response by an unknown time.
+		o.readAt = q.sentAt + oneWay
+	} else if len(result.Content) > 8*maxBodyBytes {
+		o.readAt = max(q.sentAt, o.servedAt-retransmissionAllowance)
+	}
+	if q.isLongPoll {
+		// A held request is answered when there is news; allow for one retransmission on the way.
+		o.sentAt = max(q.sentAt, o.servedAt-2*oneWay-300*time.Millisecond)
+	} else {
+		o.responseTime = elapsed
+	}
+	return o
+}
+
+// buildRecord turns a response into a verified record with content, or returns nil.
+func (p *Peer) buildRecord(f *feed, result *FetchResult) *Record {
+	known := f.record
+	fetched := Record{
+		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
+		Signature: result.Signature, HasContent: true, Content: result.Content,
+	}
+	switch {
+	case result.Outcome == OutcomeContent && len(result.Content) <= record.MaxContentBytes:
+		fetched.Hash = sha256.Sum256(result.Content)
+	case result.Outcome == OutcomeUnchanged && known != nil && (result.Version == known.Version || f.descriptor.Contract.IsUnversioned):
+		fetched.Hash, fetched.Content = known.Hash, known.Content
+	default:
+		return nil
+	}
+	if !f.descriptor.IsSigned() {
+		p.orderRecord(f, &fetched)
+		p.signRecord(f, &fetched)
+	}
+	return p.verifyRecord(f, fetched.Encode(), p.id)
+}
+
+// orderRecord gives changed content a later position than the known content
+// where the provider's version does not: by the time at which it was fetched.
+func (p *Peer) orderRecord(f *feed, fetched *Record) {
+	known := f.record
+	for _, other := range [...]*Record{f.displayed, f.election.record} {
+		if other.Compare(known) > 0 {
+			known = other
+		}
+	}
+	wallClock := uint64(max(0, p.options.WallClock.Add(p.now-p.startedAt).UnixMilli()))
+	isUnversioned := f.descriptor.Contract.IsUnversioned
+	switch {
+	case known == nil && isUnversioned:
+		fetched.Version = wallClock
+	case known == nil || (!isUnversioned && fetched.Version != known.Version):
+	case fetched.Hash == known.Hash:
+		fetched.Version, fetched.Revision = known.Version, known.Revision
+	case isUnversioned:
+		fetched.Version = max(wallClock, known.Version+1)
+	default:
+		fetched.Revision = max(wallClock, known.Revision+1)
+	}
+}

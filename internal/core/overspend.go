@@ -1,0 +1,52 @@
+//go:build !wasm
+
+package core
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// This file is the fault Faults.IsOverspending. Such a peer also volunteers for every feed,
+// calls on all its watchers to volunteer, lists every volunteer, and relays no honest result.
+
+// getSentState returns the state that this peer shows to recipient. An overspending peer
+// tells each that it is the only member, that a request is due, and that none has been made.
+func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Shortlist, *schedule.Ledger) {
+	e := f.election
+	if !p.faults.IsOverspending {
+		return &e.round, &e.shortlist, &e.ledger
+	}
+	forged, list := e.round, &election.Shortlist{}
+	forged.forgeDueTime(p.now)
+	list.Merge([]election.Member{{Address: recipient, IsRanked: true}}, p.now)
+	return &forged, list, &schedule.Ledger{}
+}
+
+// overspend sends a forged result, and a forged reply, to every member and every neighbor in the feed's tree.
+// It announces no request, because that would count in their ledgers and make them pay less.
+func (p *Peer) overspend(f *feed) {
+	e := f.election
+	if !p.faults.IsOverspending || p.isBuyingAlone(f) {
+		return
+	}
+	var recipients []address
+	for _, m := range e.shortlist.ListMembers() {
+		recipients = append(recipients, m.Address)
+	}
+	for _, c := range f.children {
+		recipients = append(recipients, address{Peer: c.link.peer, Gateway: p.id})
+	}
+	for _, recipient := range slices.DeleteFunc(recipients, func(a address) bool { return a.Peer == p.id }) {
+		state, list, _ := p.getSentState(f, recipient)
+		id := uint32(p.random.Uint64())
+		forged := result{observation: observation{id: id | 1, requestID: id, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
+		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
+		p.sendToPeer(recipient, msgResult, f.id, payload, f.encodeRecord(e.record, false))
+		p.sendRound(f, recipient, roundReply{hasState: true}, false)
+	}
+}
+
+func (r *round) forgeDueTime(now Time) { r.plan.dueAt = now }

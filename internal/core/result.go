@@ -1,0 +1,276 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// deliverySteps is how long the members wait for the content of an announced version, besides its upload time.
+	deliverySteps = 4
+	// uploadTimePerByte allows for a slow uplink with a cold congestion window.
+	uploadTimePerByte = 60 * time.Microsecond
+	maxResendCount    = 3
+	// maxDueTimeExcess is how much later than this peer computes it a fetcher may set the due time.
+	maxDueTimeExcess = 2 * time.Second
+)
+
+// result is a fetcher's observation with the round that it computed from it.
+type result struct {
+	observation
+	// isOvertaken means that the request only has to be entered in the ledger.
+	isOvertaken bool
+	// deferral is how long the fetcher cannot pay again.
+	deferral     time.Duration
+	contentBytes int
+	round        round
+	members      []election.Member
+	ledger       schedule.Ledger
+}
+
+// outgoingResult is a result that the fetcher repeats until a holder has it and its content.
+type outgoingResult struct {
+	result
+	resendAt    Time
+	resendCount int
+}
+
+func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
+	w := wire.Writer{Bytes: make([]byte, 0, 256)}
+	sent.observation.encode(&w, stamp)
+	w.PutFlags(sent.isOvertaken)
+	w.PutDuration(sent.deferral)
+	w.PutUvarint(uint64(sent.contentBytes))
+	sent.round.encode(&w, stamp)
+	list.Encode(&w)
+	sent.ledger.Encode(&w, stamp)
+	return w.Bytes
+}
+
+func decodeResult(r *wire.Reader, stamp Time) *result {
+	received := &result{observation: decodeObservation(r, stamp)}
+	r.GetFlags(&received.isOvertaken)
+	received.deferral, received.contentBytes = min(r.GetDuration(), maxRetryAfter), r.GetCount(1<<20)
+	received.round.decode(r, stamp)
+	received.members = election.DecodeMembers(r)
+	received.ledger.Decode(r, stamp)
+	return received
+}
+
+func (p *Peer) getDeliveryTimeout(contentBytes int) time.Duration {
+	return deliverySteps*p.getStep() + time.Duration(contentBytes)*uploadTimePerByte
+}
+
+// publishResult computes the next round from this peer's own request, and sends it to the holders and the other members.
+func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertaken bool) {
+	e, own := f.election, f.membership
+	isNew := current.Compare(e.record) > 0
+	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.now, 0), round: e.round}
+	if isNew {
+		sent.contentBytes = len(current.Content)
+	}
+	if isOvertaken && o.responseTime > minHedgeDelay || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
+		f.volunteerAt = max(p.now+reregistrationDelay, f.cooldown.until)
+	}
+	// The members that this result drops get it too, so that one which is alive registers again.
+	former := slices.Clone(e.shortlist.ListMembers())
+	if sent.isOvertaken {
+		p.settleRequest(f, &e.round, current, o)
+	} else {
+		sent.round = p.advanceRound(f, &e.round, current, o)
+		p.completeRound(f, p.id, &sent)
+		e.shortlist.RankAll()
+	}
+	sent.ledger = e.ledger
+	p.noteObservation(f, o)
+	if !own.isAlone && !sent.isOvertaken {
+		p.sendVersion(f, isNew, false)
+	}
+	if !own.isAlone {
+		body, announcement := encodeResult(&sent, &e.shortlist, p.now), f.encodeRecord(e.record, false)
+		p.broadcast(f, msgResult, body, announcement)
+		for _, m := range former {
+			if !e.shortlist.Contains(m.Peer) {
+				p.sendToPeer(m.Address, msgResult, f.id, p.buildEnvelope(f, envelope{}, body), announcement)
+			}
+		}
+	}
+	if sent.isOvertaken {
+		return
+	}
+	if !own.isAlone {
+		e.askedAt, own.outbox = p.now, &outgoingResult{result: sent, resendAt: p.now + p.getDeliveryTimeout(sent.contentBytes)/2}
+		own.actAt = p.now
+	}
+	p.announceRound(f, OriginProvider)
+	p.prepareToFetch(f)
+	p.overspend(f)
+}
+
+// resendResult repeats an unconfirmed result with its content, on a random route. It returns when that is next due.
+func (p *Peer) resendResult(f *feed) Time {
+	own, e := f.membership, f.election
+	sent := own.outbox
+	switch {
+	case sent == nil:
+		return never
+	case p.now < sent.resendAt:
+	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
+		own.outbox = nil
+		return never
+	default:
+		sent.resendCount++
+		sent.resendAt, e.askedAt = p.now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.now
+		p.sendVersion(f, true, true)
+		m := p.newRouted(msgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.now)))
+		m.record, m.isScattered = f.encodeRecord(e.record, false), true
+		p.forwardRouted(m)
+	}
+	return sent.resendAt
+}
+
+func (p *Peer) noteObservation(f *feed, o *observation) {
+	e := f.election
+	if e.observationIDs.add(o.id); !o.isHeartbeat {
+		e.observationIDs.add(o.requestID)
+	}
+}
+
+// completeRound ends the round with fetcher's result, and starts that result's round.
+func (p *Peer) completeRound(f *feed, fetcher PeerID, done *result) {
+	e := f.election
+	timing := p.getTiming(f)
+	p.settleRequest(f, &e.round, done.round.record, &done.observation)
+	e.shortlist.Complete(fetcher, p.id, p.now, timing)
+	if done.deferral > 0 {
+		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.now)
+	}
+	p.startRound(f, done.round)
+	if done.isHeartbeat {
+		e.shortlist.Announce(fetcher, p.id, e.getDueTime()+e.responseTime, p.now, p.getTiming(f))
+	}
+}
+
+func (p *Peer) handleResult(m *routed, r *wire.Reader) {
+	f, header := p.openEnvelope(m, r)
+	body := r.Bytes
+	received := decodeResult(r, m.stamp)
+	if f == nil || r.HasFailed {
+		return
+	}
+	if len(m.record) > 0 {
+		if received.round.record = p.verifyRecord(f, m.record, m.origin.Peer); received.round.record == nil {
+			return
+		}
+	}
+	defer p.reviewElection(f)
+	e, current := f.election, received.round.record
+	hasContent := current == nil || f.findContent(current) != nil
+	isNew := current.Compare(e.record) > 0
+	// A holder relays only what it has stored.
+	if isNew && !hasContent && (header.isForHolder || !header.isRelayed) {
+		p.awaitContent(f, m, received)
+		return
+	}
+	if !e.observationIDs.contains(received.id) || isNew {
+		p.applyResult(f, m, received)
+	}
+	if header.isForHolder && current.Compare(e.record) == 0 {
+		if !p.isLiteral() || current.Compare(f.record) <= 0 {
+			p.announceRound(f, OriginPeer)
+		}
+	}
+	if m.mode != routeToKey {
+		return
+	}
+	switch {
+	case current.Compare(e.record) < 0:
+		p.sendRound(f, m.origin, roundReply{hasState: true}, false)
+	case current == nil || f.holding.getLatest().Compare(current) >= 0:
+		p.sendRound(f, m.origin, roundReply{confirmedID: received.id, hasState: e.hasUnlistedMember(received.members)}, false)
+	case hasContent:
+		p.holdRecord(f, f.findContent(current), m.origin)
+		p.sendRound(f, m.origin, roundReply{confirmedID: received.id}, false)
+	}
+	if f.root != nil && !p.faults.IsOverspending {
+		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
+		p.relayToMembers(f, m, body, func(peer PeerID) bool { return p.links.getUsable(peer) != nil || !isListed(received.members, peer) })
+	}
+}
+
+func isListed(members []election.Member, peer PeerID) bool {
+	return slices.ContainsFunc(members, func(m election.Member) bool { return m.Peer == peer })
+}
+
+func (e *electionState) hasUnlistedMember(listed []election.Member) bool {
+	return slices.ContainsFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return !isListed(listed, m.Peer) })
+}
+
+// awaitContent keeps a result until its content arrives. If the fetcher crashes first, the next member fetches it again.
+func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
+	e := f.election
+	if e.pending == nil || m.mode == routeToKey {
+		e.pending = m
+	}
+	deadline := received.servedAt + p.getDeliveryTimeout(received.contentBytes)
+	e.pendingUntil, e.actAt = deadline+FreshnessBound, p.now+p.getStep()/2
+	if p.hearMember(f, m) {
+		e.shortlist.Announce(m.origin.Peer, p.id, deadline, p.now, p.getTiming(f))
+	}
+}
+
+// adoptPendingResult looks at a kept result again, because some content has arrived.
+func (p *Peer) adoptPendingResult(f *feed) {
+	if e := f.election; e != nil && e.pending != nil {
+		p.loopback, e.pending = append(p.loopback, e.pending), nil
+	}
+}
+
+// applyResult repeats the fetcher's computation. It takes the fetcher's round, so that all
+// members agree on the due time, unless that differs too much from its own.
+func (p *Peer) applyResult(f *feed, m *routed, received *result) {
+	e, o, current, step := f.election, &received.observation, received.round.record, p.getStep()
+	p.noteObservation(f, o)
+	order := current.Compare(e.record)
+	isAnnounced := e.announcedIDs.contains(o.requestID)
+	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
+	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature || o.sentAt < e.answeredAt-p.getLead(f)-step/4 && !e.isPolling() && e.getFailure() == StatusLive && !o.hasFailed())) {
+		// The request did not end this round.
+		if isAnnounced {
+			p.settleRequest(f, &e.round, current, o)
+			e.shortlist.Release(m.origin.Peer)
+		}
+		return
+	}
+	p.sampleObservation(f, m.origin.Peer, current, o)
+	if e.hasRound() {
+		computed := p.advanceRound(f, &e.round, current, o)
+		isConsecutive := order == 0 || o.servedAt-e.getDueTime() < FreshnessBound
+		if excess := received.round.getDueTime() - computed.getDueTime(); isConsecutive && (excess < -step/2 || excess > maxDueTimeExcess) {
+			received.round = computed
+		}
+	}
+	own := f.membership
+	if own != nil && own.request != nil {
+		own.request.isOvertaken = true
+	}
+	p.hearMember(f, m)
+	p.completeRound(f, m.origin.Peer, received)
+	e.shortlist.Merge(received.members, p.now)
+	e.ledger.Merge(&received.ledger, p.now)
+	if f.root != nil && e.shortlist.CountAvailable(p.now) < election.ShortlistSize {
+		e.unansweredCallCount++
+	}
+	if own != nil && own.isConfirmed {
+		p.prepareToFetch(f)
+		if !isListed(received.members, p.id) && m.stamp-e.askedAt > maxTransitSteps*step && own.request == nil {
+			p.suspendMembership(f)
+		}
+	}
+	p.overspend(f)
+}

@@ -1,0 +1,169 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// electionLifetime keeps the ledger of a feed that nobody requests for as long as its window.
+const electionLifetime = 11 * time.Minute
+
+// holderView is what the holders know better than the members.
+type holderView struct {
+	holders      []PeerID // The closest first.
+	watcherCount uint32
+}
+
+func (v *holderView) encode(w *wire.Writer) {
+	w.PutPeers(v.holders)
+	w.PutUvarint(uint64(v.watcherCount))
+}
+
+func decodeHolderView(r *wire.Reader) holderView {
+	return holderView{r.GetPeers(HolderCount), uint32(r.GetCount(maxWeight))}
+}
+
+// electionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.
+type electionState struct {
+	round
+	shortlist election.Shortlist
+	ledger    schedule.Ledger
+	holderView
+	// pending is a result whose content neither this peer nor a holder is known to have.
+	pending      *routed
+	pendingUntil Time
+	// isHolder means that members have sent this peer their messages as a holder.
+	isHolder bool
+	// observationIDs and announcedIDs name the last results and announced requests.
+	observationIDs, announcedIDs recentIDs
+	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
+	blockedUntil        Time
+	unansweredCallCount int
+	// askedAt is when this peer last sent something that holders reply to.
+	askedAt         Time
+	activeAt, actAt Time
+}
+
+type recentIDs [8]uint32
+
+func (r *recentIDs) contains(id uint32) bool { return slices.Contains(r[:], id) }
+
+func (r *recentIDs) add(id uint32) {
+	copy(r[1:], r[:])
+	r[0] = id
+}
+
+// hasRound reports whether some request has had a result. e may be nil.
+func (e *electionState) hasRound() bool { return e != nil && e.answeredAt != 0 }
+
+// openElection returns f's state, which it creates if needed, and keeps it alive.
+func (p *Peer) openElection(f *feed) *electionState {
+	if f.election == nil {
+		f.election = &electionState{actAt: p.now + electionLifetime}
+		f.election.shortlist.StartRound(election.NewSeed(f.id, nil), 0, p.now)
+	}
+	f.election.activeAt = p.now
+	return f.election
+}
+
+// startRound replaces f's round, and ranks the members by the tickets for its record.
+func (p *Peer) startRound(f *feed, next round) {
+	e := f.election
+	e.round, e.pending = next, nil
+	e.shortlist.StartRound(election.NewSeed(f.id, e.record), e.getDueTime(), p.now)
+	e.shortlist.RemoveSilent(p.id, p.now)
+	if own := f.membership; own != nil {
+		own.hasRead, own.wasLate = false, false
+	}
+}
+
+// reviewElection makes the peer act on a change of f's state before the current call ends.
+func (p *Peer) reviewElection(f *feed) {
+	if f.membership != nil {
+		f.membership.actAt = p.now
+	}
+	if f.root != nil {
+		f.root.actAt = p.now
+	}
+	p.scheduleFeed(f)
+}
+
+func (p *Peer) runElectionTimer(f *feed) {
+	e := f.election
+	if p.now >= e.pendingUntil {
+		e.pending = nil
+	}
+	// The content can also reach a holder's store, by replication.
+	p.adoptPendingResult(f)
+	if e.actAt = p.now + electionLifetime/4; p.now-e.activeAt >= electionLifetime && f.membership == nil {
+		f.election, p.feeds.hasIdle = nil, true
+	}
+}
+
+// getElectionShare returns the share of the budget with which this peer pays for f.
+func (p *Peer) getElectionShare(f *feed) float64 {
+	if p.isBuyingAlone(f) {
+		return 1
+	}
+	return p.getShare()
+}
+
+// getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
+func (p *Peer) getTiming(f *feed) election.Timing {
+	e := f.election
+	startAt := max(e.getDueTime(), p.getEarliestUsefulTime(f)) - p.getLead(f)
+	if allowedAt := e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)); allowedAt > p.now {
+		// The share can return at any time. The members must then still be a step apart.
+		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
+	}
+	return election.Timing{StartAt: max(startAt, e.blockedUntil), Step: p.getStep()}
+}
+
+// countWatchers returns the best known number of f's watchers.
+func (f *feed) countWatchers() uint32 {
+	if f.root != nil || f.election == nil {
+		return f.sumWeights()
+	}
+	return max(f.election.watcherCount, f.sumWeights())
+}
+
+// findContent returns a record with the content that announced names, or nil.
+func (f *feed) findContent(announced *Record) *Record {
+	for _, known := range [...]*Record{announced, f.record, f.holding.getLatest()} {
+		if known != nil && known.HasContent && known.Compare(announced) == 0 {
+			return known
+		}
+	}
+	return nil
+}
+
+// stepState holds the measurements from which the time between attempts follows.
+type stepState struct {
+	election.StepEstimator
+	linkRoundTrip time.Duration
+	measuredAt    Time
+}
+
+// getLinkRoundTrip returns the median round trip of the peer's links, as of the last second.
+func (p *Peer) getLinkRoundTrip() time.Duration {
+	s := &p.steps
+	if p.now-s.measuredAt >= tickInterval {
+		var buffer [64]time.Duration
+		roundTrips := buffer[:0]
+		for _, l := range p.links.all {
+			if l.isUsable() {
+				roundTrips = append(roundTrips, l.roundTrip)
+			}
+		}
+		if slices.Sort(roundTrips); len(roundTrips) > 0 {
+			s.linkRoundTrip, s.measuredAt = roundTrips[len(roundTrips)/2], p.now
+		}
+	}
+	return s.linkRoundTrip
+}
+
+func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.getLinkRoundTrip()) }

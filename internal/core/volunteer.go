@@ -1,0 +1,202 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab.
+	ticketPenalty = 4
+	// callInterval is the time after which an unanswered call widens its threshold.
+	callInterval         = 900 * time.Millisecond
+	maxCallInterval      = 5 * time.Second
+	maxRegistrationCount = 4
+	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
+	confirmingHolderCount = 2
+)
+
+// registration is a volunteer's progress toward a place on the shortlist.
+type registration struct {
+	isConfirmed bool
+	askAt       Time
+	askCount    int
+	// listedBy and unlistedBy are the holders whose replies did and did not have this peer on the shortlist.
+	listedBy, unlistedBy []PeerID
+}
+
+// considerVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
+func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
+	if level == 0 || !f.isWatched || f.membership != nil || p.options.IsReceiveOnly || p.isBuyingAlone(f) {
+		return
+	}
+	ticket, threshold := election.NewSeed(f.id, f.record).DrawTicket(p.id), level.GetThreshold()
+	if p.areTimersThrottled || p.options.IsMobile {
+		ticket *= ticketPenalty
+	}
+	// A tab that has failed or was refused stays out, unless nobody else volunteers.
+	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !f.isOverdue(p.now))
+	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
+		return
+	}
+	p.openElection(f).askedAt = 0
+	// The lowest tickets register first, and so get the places.
+	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
+	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
+	p.preconnect(f)
+}
+
+func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
+
+// runRegistration registers with the holders until enough of them have answered.
+func (p *Peer) runRegistration(f *feed) {
+	own := f.membership
+	switch {
+	case p.now < own.askAt:
+	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0:
+		// No second holder answers, on either of two routes.
+		p.confirmRegistration(f)
+		return
+	case own.askCount >= maxRegistrationCount || (len(own.unlistedBy) > 0 && own.askCount >= 2):
+		p.withdraw(f)
+		return
+	default:
+		var excluded PeerID
+		if len(own.listedBy) > 0 {
+			excluded = own.listedBy[0]
+		}
+		p.askHolders(f, claimRegister, excluded)
+		own.askCount++
+		own.askAt = p.now + 3*p.getStep()
+	}
+	own.actAt = min(own.actAt, own.askAt)
+}
+
+// noteListing takes in whether a holder's reply lists this peer.
+func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
+	own := f.membership
+	if own.isConfirmed || own.askCount == 0 || slices.Contains(own.listedBy, holder) || slices.Contains(own.unlistedBy, holder) {
+		return
+	}
+	if isListed {
+		own.listedBy = append(own.listedBy, holder)
+	} else {
+		own.unlistedBy = append(own.unlistedBy, holder)
+	}
+	routerCount := len(p.table.routers) + compareBools(p.role == roleRouter, false)
+	switch {
+	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
+		p.confirmRegistration(f)
+	case len(own.unlistedBy) > len(own.listedBy) && (len(own.unlistedBy) > 1 || len(f.election.holders) == 0 || holder == f.election.holders[0]):
+		p.withdraw(f)
+	}
+}
+
+func (p *Peer) confirmRegistration(f *feed) {
+	own := f.membership
+	own.isConfirmed, own.actAt, own.renewAt = true, p.now, p.now+election.RenewalInterval
+	p.prepareToFetch(f)
+}
+
+// withdraw gives up a registration that the holders do not list.
+func (p *Peer) withdraw(f *feed) {
+	if len(f.membership.listedBy) > 0 {
+		p.resign(f)
+	} else {
+		p.endMembership(f)
+	}
+	f.volunteerAt = max(f.volunteerAt, p.now+callInterval)
+}
+
+// computeCallLevel returns the threshold for volunteers that fills f's shortlist.
+func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
+	e := f.election
+	if e == nil || p.isBuyingAlone(f) {
+		return 0
+	}
+	level := election.ComputeCallLevel(p.distortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.now), e.unansweredCallCount)
+	if p.faults.IsOverspending {
+		return election.CallEveryone
+	}
+	return level
+}
+
+// removeFailedMembers takes off a holder's list the members whose link has failed, and all once their attempts are overdue.
+// It returns when that will be. Members keep their own lists, so this only opens places for volunteers.
+func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
+	list := &f.election.shortlist
+	for _, m := range slices.Clone(list.ListMembers()) {
+		if l := p.links.getByPeer(m.Peer); l != nil && l.state == linkReady && !l.isUsable() && f.membership == nil {
+			list.Remove(m.Peer, p.now, p.now)
+		}
+	}
+	list.RemoveSilent(p.id, p.now)
+	if overdueAt = list.GetAttemptTime(0, p.getTiming(f)); p.now < overdueAt {
+		return overdueAt
+	}
+	list.RemoveAvailable(p.id, p.now)
+	return p.now + tickInterval
+}
+
+// runCalls calls for volunteers down the tree while no member is left to fetch an update that would carry the call.
+// It returns when to look again.
+func (p *Peer) runCalls(f *feed) Time {
+	e, root := p.openElection(f), f.root
+	p.announceOverdueVersion(f)
+	// The other holders, which the volunteers also ask, may count a longer step.
+	overdueAt := p.removeFailedMembers(f)
+	switch {
+	case e.shortlist.CountAvailable(p.now) > 0:
+		return min(overdueAt, p.now+maxCallInterval)
+	case !p.isConfirmedRoot(f):
+		return p.now + tickInterval
+	case p.now >= root.callAt:
+		root.callAt = p.now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
+		level := p.computeCallLevel(f)
+		e.unansweredCallCount++
+		p.spreadCall(f, level, e.getFailure())
+	}
+	return root.callAt
+}
+
+// spreadCall sends a call for volunteers down the tree, separately from any update.
+func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
+	w := wire.Writer{}
+	w.PutUint64(uint64(f.id))
+	w.PutRaw([]byte{byte(level), byte(failure)})
+	for _, c := range f.children {
+		if c.weight > 0 && c.link.isUsable() {
+			p.send(c.link, message{kind: msgCall, head: w.Bytes})
+		}
+	}
+	if f.record == nil && f.notice.failure != failure {
+		f.notice.failure = failure
+		p.updateStatus(f)
+	}
+	if own := f.membership; own != nil && own.isConfirmed && level != 0 && p.now-f.election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.now {
+		// The top of the tree does not know of this member.
+		own.renewAt, own.actAt = p.now, p.now
+	}
+	p.considerVolunteering(f, level)
+}
+
+func (p *Peer) handleCall(l *link, r *wire.Reader) {
+	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
+	if !r.HasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+		p.spreadCall(f, level, failure)
+		p.scheduleFeed(f)
+	}
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
