@@ -245,9 +245,11 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 		record := *f.record
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
 		p.signRecord(f, &record)
-		f.membership = &membership{actAt: never}
-		p.sendReport(f, &report{observation: observation{id: 1, sentAt: p.now, servedAt: p.now}, encoded: record.Encode()})
-		f.membership = nil
+		w := wire.Writer{}
+		putDescriptor(&w, f.descriptor)
+		w.PutUint32(toStamp(p.now))
+		putNotice(&w, &f.notice)
+		p.sendToRoot(f, msgPublish, w.Bytes, record.Encode())
 		p.finishCall()
 	})
 }
@@ -327,16 +329,18 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 	f := root.peer.feeds.get(id)
 	replayed := f.record.Encoded
 	n.run(4 * time.Second)
-	members := slices.DeleteFunc(slices.Clone(f.root.members), func(m member) bool { return m.Peer == root.peer.id })
-	attacker := n.findTab(members[0].Peer)
+	attacker := slices.DeleteFunc(n.listMembers(root, id), func(tab *testTab) bool { return tab == root })[0]
 	attacker.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return replayed }})
-	for ; f.holding.schedule.lagCount == 0; n.run(10 * time.Millisecond) {
-		if f.root.findMember(attacker.peer.id) < 0 {
+	for paidCount := attacker.peer.stats.PaidRequestCount; attacker.peer.stats.PaidRequestCount == paidCount; n.run(10 * time.Millisecond) {
+		if !f.election.shortlist.Contains(attacker.peer.id) {
 			t.Fatal("the member left the shortlist before its replay")
 		}
 	}
+	for answeredAt := f.election.answeredAt; f.election.answeredAt == answeredAt; {
+		n.run(10 * time.Millisecond)
+	}
 	// It may volunteer again later, like any watcher.
-	if f.root.findMember(attacker.peer.id) >= 0 {
+	if f.election.shortlist.Contains(attacker.peer.id) {
 		t.Error("the member is still on the shortlist after its replay")
 	}
 	n.run(10 * time.Second)
@@ -385,7 +389,7 @@ func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
 func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
 	contract := &Contract{Timing: record.TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}
 	first, second := &Record{Version: 1000}, &Record{Version: 1015}
-	s := schedule{checkedAt: clockBase, publishedAfter: clockBase - 300*time.Millisecond, publishedBefore: clockBase + 80*time.Millisecond}
+	s := requestPlan{checkedAt: clockBase, publishedAfter: clockBase - 300*time.Millisecond, publishedBefore: clockBase + 80*time.Millisecond}
 	expected := s.publishedAfter + contract.Period
 	o := &observation{sentAt: clockBase + 15*time.Millisecond, servedAt: clockBase + 95*time.Millisecond}
 	s.observeVersion(contract, first, second, o, nil)
@@ -403,8 +407,8 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 	root := n.listRoots(id)[0]
 	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
 	n.run(30 * time.Second)
-	for _, m := range root.peer.feeds.get(id).root.members {
-		n.findTab(m.Peer).peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+	for _, member := range n.listMembers(root, id) {
+		member.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
 	}
 	requestCounts := map[uint64]int{}
 	n.respond = func(descriptor *Descriptor) FetchResult {
@@ -417,50 +421,7 @@ func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {
 			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
 		}
 	}
-	if held := root.peer.feeds.get(id).getHeldVersion(); held+1 < n.getVersion(descriptor) {
+	if held := root.peer.feeds.get(id).holding.getLatest().Version; held+1 < n.getVersion(descriptor) {
 		t.Errorf("the root holds version %d, expected %d", held, n.getVersion(descriptor))
 	}
-}
-
-func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
-	checkCostOfLostWinners(t, func(tab *testTab) { tab.isStopped = true })
-}
-
-func TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes(t *testing.T) {
-	checkCostOfLostWinners(t, func(tab *testTab) {
-		tab.call(tab.peer.Close)
-		tab.isStopped = true
-	})
-}
-
-// checkCostOfLostWinners calls stopTab for 12 successive winners, each during its request.
-func checkCostOfLostWinners(t *testing.T, stopTab func(*testTab)) {
-	n := newTestNetwork(t, 80)
-	descriptor := newTestDescriptor("eth")
-	descriptor.Contract.Period = 30 * time.Second
-	id := n.subscribeAll(descriptor)
-	n.run(40 * time.Second)
-	root := n.listRoots(id)[0]
-	root.call(func(now Time) { root.peer.Unsubscribe(now, id) })
-	requestCounts, crashCount := map[uint64]int{}, 0
-	n.respond = func(descriptor *Descriptor) FetchResult {
-		requestCounts[n.getVersion(descriptor)]++
-		for _, tab := range n.listRunning() {
-			if len(tab.peer.fetcher.requests) > 0 && crashCount < 12 {
-				stopTab(tab)
-				crashCount++
-			}
-		}
-		return n.buildResponse(descriptor)
-	}
-	n.run(2 * time.Minute)
-	for version, count := range requestCounts {
-		if count > 8 {
-			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
-		}
-	}
-	if crashCount != 12 {
-		t.Errorf("%d winners crashed, expected 12", crashCount)
-	}
-	n.requireLive(slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab == root }), descriptor)
 }

@@ -38,28 +38,26 @@ func TestEachUpdateIsBoughtOnce(t *testing.T) {
 	}
 }
 
-func TestEveryElectionAndDeliveryKeepsFeedsLive(t *testing.T) {
-	for _, election := range []Election{ElectionOpen, ElectionShortlist, ElectionClaims} {
-		for _, delivery := range []Delivery{DeliveryAnnouncePull, DeliveryStandingPull} {
-			for _, tabCount := range []int{1, 30} {
-				t.Run(fmt.Sprint(election, delivery, tabCount), func(t *testing.T) {
-					n := newTestNetwork(t, 0)
-					n.config.Election, n.config.Delivery = election, delivery
-					n.grow(tabCount)
-					descriptor := newTestDescriptor("eth")
-					descriptor.Contract.Period = 10 * time.Second
-					id := n.subscribeAll(descriptor)
-					n.run(20 * time.Second)
-					if count := n.countRequests(200*time.Second - n.now%(10*time.Second) + 9*time.Second); count > 60 {
-						t.Errorf("21 updates cost %d requests", count)
+func TestEveryDeliveryKeepsFeedsLive(t *testing.T) {
+	for _, delivery := range []Delivery{DeliveryAnnouncePull, DeliveryStandingPull} {
+		for _, tabCount := range []int{1, 30} {
+			t.Run(fmt.Sprint(delivery, tabCount), func(t *testing.T) {
+				n := newTestNetwork(t, 0)
+				n.config.Delivery = delivery
+				n.grow(tabCount)
+				descriptor := newTestDescriptor("eth")
+				descriptor.Contract.Period = 10 * time.Second
+				id := n.subscribeAll(descriptor)
+				n.run(20 * time.Second)
+				if count := n.countRequests(200*time.Second - n.now%(10*time.Second) + 9*time.Second); count > 60 {
+					t.Errorf("21 updates cost %d requests", count)
+				}
+				for _, tab := range n.tabs {
+					if value := tab.values[id]; value.Record == nil || value.Record.Version != n.getVersion(descriptor) {
+						t.Fatalf("tab %d shows %+v, expected version %d", tab.index, value, n.getVersion(descriptor))
 					}
-					for _, tab := range n.tabs {
-						if value := tab.values[id]; value.Record == nil || value.Record.Version != n.getVersion(descriptor) {
-							t.Fatalf("tab %d shows %+v, expected version %d", tab.index, value, n.getVersion(descriptor))
-						}
-					}
-				})
-			}
+				}
+			})
 		}
 	}
 }

@@ -80,6 +80,8 @@ type testTab struct {
 	values      map[FeedID]Value
 	gets        map[RequestID]*Record
 	events      []Event
+	// alterResponse replaces and delays the provider's responses to this tab.
+	alterResponse func(FetchResult) (FetchResult, time.Duration)
 }
 
 func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
@@ -294,8 +296,11 @@ func (tab *testTab) Fetch(request FetchRequest) {
 	n := tab.network
 	n.after(testLatency, func() {
 		n.requestTimes = append(n.requestTimes, n.now)
-		result := n.respond(tab.descriptors[request.Feed])
-		tab.callAfter(testLatency, func(now Time) { tab.peer.HandleFetchResult(now, request.ID, result) })
+		result, delay := n.respond(tab.descriptors[request.Feed]), time.Duration(0)
+		if tab.alterResponse != nil {
+			result, delay = tab.alterResponse(result)
+		}
+		tab.callAfter(testLatency+delay, func(now Time) { tab.peer.HandleFetchResult(now, request.ID, result) })
 	})
 }
 

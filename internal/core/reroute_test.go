@@ -90,7 +90,7 @@ func TestBackupBypassesAWithholdingParentTwoHopsAway(t *testing.T) {
 	n.requireLive([]*testTab{watcher}, descriptor)
 }
 
-func TestFeedResumesWhileAskingTheRootTakesOverASecond(t *testing.T) {
+func TestFeedResumesWhileRegisteringTakesOverASecond(t *testing.T) {
 	n := newTestNetwork(t, 10)
 	descriptor := newTestDescriptor("eth")
 	id := descriptor.ComputeID("test")
@@ -98,9 +98,7 @@ func TestFeedResumesWhileAskingTheRootTakesOverASecond(t *testing.T) {
 	first, second := closest[len(closest)-1], closest[len(closest)-2]
 	first.subscribe(descriptor, SubscribeOptions{})
 	n.run(10 * time.Second)
-	// An overdue feed's members must ask before they fetch.
 	first.call(func(now Time) { first.peer.Unsubscribe(now, id) })
-	closest[0].peer.feeds.get(id).root.isCertain = false
 	for ; n.extraDelay < 500*time.Millisecond; n.run(5 * time.Second) {
 		n.extraDelay += 100 * time.Millisecond
 	}
