@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -30,6 +31,8 @@ type ServerOptions struct {
 	// PingInterval is the time between pings and the timeout of each, so a dead
 	// peer is counted for at most twice as long.
 	PingInterval time.Duration
+	// Metrics serves /metrics. It may be nil.
+	Metrics http.Handler
 }
 
 // DefaultServerOptions returns the default limits.
@@ -63,7 +66,7 @@ type ServerStats struct {
 	RefusedCount uint64 `json:"refused_count"`
 }
 
-// Server is an http.Handler that accepts WebSocket connections at any path but /stats.
+// Server is an http.Handler that accepts WebSocket connections at any path but /stats, /healthz and /metrics.
 type Server struct {
 	options ServerOptions
 	ctx     context.Context
@@ -105,14 +108,25 @@ func (s *Server) GetStats() ServerStats {
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if request.URL.Path == "/stats" {
+	switch path := request.URL.Path; {
+	case path == "/stats":
 		writer.Header().Set("Content-Type", "application/json")
 		writer.Header().Set("Access-Control-Allow-Origin", "*")
 		_ = json.NewEncoder(writer).Encode(s.GetStats()) // It fails only if the client has left.
-		return
+	case path == "/healthz":
+		// A full tracker is healthy: a restart would only add its peers to the load.
+		_, _ = io.WriteString(writer, "ok\n")
+	case path == "/metrics" && s.options.Metrics != nil:
+		s.options.Metrics.ServeHTTP(writer, request)
+	default:
+		s.acceptWebSocket(writer, request)
 	}
+}
+
+func (s *Server) acceptWebSocket(writer http.ResponseWriter, request *http.Request) {
 	address, _, _ := net.SplitHostPort(request.RemoteAddr)
 	if err := s.admitConnection(address); err != nil {
+		writer.Header().Set("Connection", "close") // It frees the file descriptor at once.
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
