@@ -18,6 +18,8 @@ import (
 const (
 	width, height = 460 * vg.Length(1), 260 * vg.Length(1)
 	legendWidth   = 85 * vg.Length(1)
+	// compactWidth keeps the 10 pt labels above 11 px on a screen of 360 px.
+	compactWidth, compactHeight = 280 * vg.Length(1), 190 * vg.Length(1)
 	// maxMarkerCount is the number of points up to which a line marks each one.
 	maxMarkerCount = 20
 )
@@ -49,7 +51,12 @@ type Chart struct {
 	PointLabels []string
 	// Limit bounds the value of all feeds together. It is drawn as a dashed horizontal line, unless it is zero.
 	Limit float64
+	// IsCompact draws a narrow chart with no title or legend, for a page that has those as text.
+	IsCompact bool
 }
+
+// GetColor returns the color of the series at index.
+func GetColor(index int) color.RGBA { return palette[index%len(palette)] }
 
 // RenderSVG returns c as an svg element, which is also a complete SVG file.
 func (c Chart) RenderSVG() ([]byte, error) {
@@ -79,12 +86,18 @@ func (c Chart) RenderSVG() ([]byte, error) {
 	}
 	figure.Y.Tick.Marker = buildTicks(listRoundValues(figure.Y.Max))
 
-	canvas := vgsvg.New(width, height)
+	canvas, reservedWidth := vgsvg.New(width, height), legendWidth
+	if c.IsCompact {
+		canvas, reservedWidth, figure.Title.Text = vgsvg.New(compactWidth, compactHeight), 8, ""
+		figure.X.Label.TextStyle.Font.Size, figure.Y.Label.TextStyle.Font.Size = 10, 10
+	}
 	area := draw.New(canvas)
 	area.SetColor(color.White)
 	area.Fill(area.Path())
-	figure.Draw(draw.Crop(area, 4, -legendWidth, 4, -4))
-	legend.Draw(draw.Crop(area, width-legendWidth, 0, 0, 0))
+	figure.Draw(draw.Crop(area, 4, -reservedWidth, 4, -4))
+	if !c.IsCompact {
+		legend.Draw(draw.Crop(area, width-legendWidth, 0, 0, 0))
+	}
 	var output bytes.Buffer
 	if _, err := canvas.WriteTo(&output); err != nil {
 		return nil, err
@@ -102,7 +115,7 @@ func (c Chart) addBars(figure *plot.Plot, legend *plot.Legend) error {
 		if err != nil {
 			return err
 		}
-		bars.Color, bars.LineStyle.Width = palette[index%len(palette)], 0
+		bars.Color, bars.LineStyle.Width = GetColor(index), 0
 		bars.Offset = barWidth * (vg.Length(index) - vg.Length(len(c.Series)-1)/2)
 		figure.Add(bars)
 		legend.Add(series.Name, bars)
@@ -122,7 +135,7 @@ func (c Chart) addLines(figure *plot.Plot, legend *plot.Legend) error {
 		if err != nil {
 			return err
 		}
-		line.Color, line.Width = palette[index%len(palette)], 1.5
+		line.Color, line.Width = GetColor(index), 1.5
 		markers.Color, markers.Shape = line.Color, plotutil.Shape(index)
 		figure.Add(line)
 		if len(points) > maxMarkerCount {

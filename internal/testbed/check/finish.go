@@ -59,8 +59,7 @@ func (o *Observer) Finish() *Report {
 		Classes:               map[string]ClassReport{},
 		Timeline:              o.buildTimeline(&merged),
 	}
-	report.PromisesHeld = report.Violations == Violations{} &&
-		report.FetchesPerUpdate <= MaxFetchesPerUpdate && report.MaxFetchesPerVersion <= MaxFetchesPerVersion
+	report.PromisesHeld = !slices.ContainsFunc(report.ListVerdicts(), func(verdict Verdict) bool { return !verdict.IsHeld() })
 	o.fillSaves(report)
 	if report.NetworkLoad != nil {
 		report.SignalingConnections = &Maximum{o.maxSignalingConnections}

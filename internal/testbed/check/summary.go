@@ -37,7 +37,7 @@ func (r *Report) FormatSummary() string {
 	if len(r.StaleTimeByStatus) > 0 {
 		addLine("stale\t%s", formatEntries(r.StaleTimeByStatus, func(fraction float64) string { return fmt.Sprintf("%.3f%%", 100*fraction) }))
 	}
-	addLine("saved\t%.2f%%, p99 %.0f ms; %d probes, %d failed, %d skipped, p99 %.0f ms", 100*r.SavedFraction, r.SaveMilliseconds.P99,
+	addLine("replicated\t%.2f%% of fetched versions, p99 %.0f ms; %d probes, %d failed, %d skipped, p99 %.0f ms", 100*r.SavedFraction, r.SaveMilliseconds.P99,
 		r.RetrievalProbes, r.FailedProbes, r.SkippedProbes, r.RetrievalMilliseconds.P99)
 	addLine("first value\tp50 %.0f ms, p99 %.0f ms; after subscribe p50 %.0f ms, p99 %.0f ms", r.FirstValueMilliseconds.P50,
 		r.FirstValueMilliseconds.P99, r.SubscribeMilliseconds.P50, r.SubscribeMilliseconds.P99)
@@ -54,11 +54,12 @@ func (r *Report) FormatSummary() string {
 	addLine("violations\thash_mismatch %d, version_regression %d, unmarked_stale %d, saved_unretrievable %d, false_saved %d",
 		v.HashMismatch, v.VersionRegression, v.UnmarkedStale, v.SavedUnretrievable, v.FalseSaved)
 	addLine("promises held\t%t", r.PromisesHeld)
-	for _, kind := range slices.Sorted(maps.Keys(r.ViolationSamples)) {
-		samples := r.ViolationSamples[kind]
-		for _, sample := range samples[:min(len(samples), summarySampleCount)] {
-			addLine("  %s at %.3f s: tab %s, feed %s, version %d: %s", kind, divide(sample.TimeMicroseconds, second, 0),
-				r.getName("tab", sample.Tab), r.getName("feed", sample.Feed), sample.Version, sample.Detail)
+	for _, verdict := range r.ListVerdicts() {
+		if !verdict.IsHeld() {
+			addLine("  %s failed: %s is %.5g, expected at most %g", verdict.Promise, verdict.Key, verdict.Value, verdict.Limit)
+		}
+		for _, sample := range verdict.Samples {
+			addLine("    %s %s", verdict.Key, sample)
 		}
 	}
 	_ = table.Flush()

@@ -49,14 +49,27 @@ func TestRenderShowsKeysAndEscapesNames(t *testing.T) {
 	if strings.Contains(page, "<script") {
 		t.Error("page has a script element")
 	}
-	if len(images) != 6 || !strings.Contains(images[0], html.EscapeString(name)) {
-		t.Errorf("got %d images, expected 6 with the group's name in the first", len(images))
+	if rowCount := strings.Count(page, "<th>"+html.EscapeString(name)+"</th>"); len(images) != 3 || rowCount != 3 || strings.Contains(page, "ZgotmplZ") {
+		t.Errorf("got %d images and %d bars with the name, expected 3 of each and no value that the template refused", len(images), rowCount)
 	}
 }
 
 func TestRenderAcceptsEmptyReport(t *testing.T) {
 	page, images := renderPage(t, "empty", &check.Report{})
-	if !strings.Contains(page, "A promise did not hold") || len(images) != 5 {
-		t.Errorf("got %d images, expected 5 and a failed verdict", len(images))
+	if figureCount := strings.Count(page, "<figure>"); figureCount != 5 || len(images) != 3 || strings.Contains(page, "NaN") {
+		t.Errorf("got %d figures with %d images, expected 5 with 3 and no NaN", figureCount, len(images))
+	}
+}
+
+func TestRenderNamesEachFailedPromise(t *testing.T) {
+	for expected, report := range map[string]*check.Report{
+		"integrity":       {Violations: check.Violations{HashMismatch: 1, VersionRegression: 1}},
+		"durability":      {Violations: check.Violations{FalseSaved: 1}},
+		"freshness, cost": {Violations: check.Violations{UnmarkedStale: 1}, Cost: check.Cost{FetchesPerUpdate: 1.501}},
+		"cost":            {Cost: check.Cost{MaxFetchesPerVersion: 9}},
+	} {
+		if page, _ := renderPage(t, "failed", report); !strings.Contains(page, "of measurement: "+expected+".") || strings.Contains(page, "Every promise held") {
+			t.Errorf("the verdict does not name exactly %q", expected)
+		}
 	}
 }
