@@ -56,7 +56,13 @@ func (m *Model) GetVersion(feed int, now time.Duration) uint64 {
 // GetPublishTime returns when version is published, in whole milliseconds. It
 // is zero or negative for version 1. Its cost grows with version.
 func (m *Model) GetPublishTime(feed int, version uint64) time.Duration {
-	return m.timelines[feed].getPublishTime(version)
+	return m.FindPublishTime(feed, version, workload.Never)
+}
+
+// FindPublishTime is GetPublishTime, but returns workload.Never for a version that is not published
+// by until. Its cost does not grow with a feed_quiet event that lasts beyond until.
+func (m *Model) FindPublishTime(feed int, version uint64, until time.Duration) time.Duration {
+	return m.timelines[feed].findPublishTime(version, until)
 }
 
 // BuildContent returns the content of one version in a new slice.

@@ -257,3 +257,14 @@ func TestClassStatusAnswersEveryRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestLongQuietEventIsComputedOnlyAsFarAsItIsRead(t *testing.T) {
+	m := buildModel(t, testScenario+"events: [{at: 1s, type: feed_quiet, feed_fraction: 1, for: 720h}]", Options{})
+	m.NewPublishCursor(0).ListUntil(time.Minute)
+	m.Respond(Request{Feed: longPollFeed, ArrivedAt: time.Minute, KnownVersion: 9, HasKnownVersion: true}, http.StatusOK)
+	for feed, timeline := range m.timelines {
+		if last := timeline.checkpoints[len(timeline.checkpoints)-1]; last.nextTickAt > time.Hour {
+			t.Errorf("feed %d is computed until %v after a read at 1m0s", feed, last.nextTickAt)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (m *Model) planLongPoll(request Request, version uint64, delay time.Duratio
 		return Reply{Feed: request.Feed, SentAt: at + delay, Status: status, Version: version, readAt: at}
 	}
 	final := buildReply(request.ArrivedAt+LongPollTimeout, http.StatusNotModified, version)
-	if publishAt := m.GetPublishTime(request.Feed, version+1); publishAt <= final.readAt {
+	if publishAt := m.FindPublishTime(request.Feed, version+1, final.readAt); publishAt <= final.readAt {
 		final = buildReply(publishAt, http.StatusOK, version+1)
 	}
 	if outageAt := m.findOutage(request.ArrivedAt); outageAt <= final.readAt {

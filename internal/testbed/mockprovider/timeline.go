@@ -105,6 +105,10 @@ func (t *timeline) getStateAt(now time.Duration) state {
 	return t.findState(func(candidate state) bool { return candidate.nextTickAt > now })
 }
 
-func (t *timeline) getPublishTime(version uint64) time.Duration {
-	return t.findState(func(candidate state) bool { return candidate.version >= version }).publishedAt
+func (t *timeline) findPublishTime(version uint64, until time.Duration) time.Duration {
+	found := t.findState(func(candidate state) bool { return candidate.version >= version || candidate.nextTickAt > until })
+	if found.version < version {
+		return workload.Never
+	}
+	return found.publishedAt
 }

@@ -15,10 +15,13 @@ import (
 // traceFlushInterval is the longest time for which a Tracer buffers an event.
 const traceFlushInterval = 250 * time.Millisecond
 
+// lookahead bounds the search for the next version of a quiet feed.
+const lookahead = time.Minute
+
 // PublishCursor lists the publish events of a Model. It is not safe for concurrent use.
 type PublishCursor struct {
 	model *Model
-	// next has, for each feed, the first event that has not been listed, without its Hash.
+	// next has, for each feed, the first event that has not been listed, without its Hash. Its Time may be too early.
 	next []check.Event
 }
 
@@ -38,10 +41,12 @@ func (m *Model) NewPublishCursor(start time.Duration) *PublishCursor {
 func (c *PublishCursor) ListUntil(now time.Duration) []check.Event {
 	var events []check.Event
 	for feed := range c.next {
-		for next := &c.next[feed]; next.Time <= now; next.Time = c.model.GetPublishTime(feed, next.Version) {
-			next.Hash = c.model.ComputeHash(feed, next.Version)
-			events = append(events, *next)
-			next.Version++
+		for next := &c.next[feed]; next.Time <= now; {
+			if next.Time = min(c.model.FindPublishTime(feed, next.Version, now+lookahead), now+lookahead); next.Time <= now {
+				next.Hash = c.model.ComputeHash(feed, next.Version)
+				events = append(events, *next)
+				next.Version++
+			}
 		}
 	}
 	slices.SortStableFunc(events, func(a, b check.Event) int { return cmp.Compare(a.Time, b.Time) })

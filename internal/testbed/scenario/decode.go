@@ -226,7 +226,7 @@ func bindText(target *string) decoder {
 }
 
 // namePattern excludes the dot, which separates the parts of a report key.
-var namePattern = regexp.MustCompile(`^[^.\pC]{1,60}$`)
+var namePattern = regexp.MustCompile(`^[^.\p{Cc}]{1,60}$`)
 
 func bindName(target *string) decoder {
 	return bindScalar(target, "a name of 1 to 60 characters without a dot", func(text string) (string, bool) {

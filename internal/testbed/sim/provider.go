@@ -63,8 +63,9 @@ func (p *provider) getReplyBytes(reply mockprovider.Reply) int {
 // publishVersions tells the observer about the versions of the next window, before any tab can display them.
 func (p *provider) publishVersions() {
 	s := p.simulation
+	until := s.workload.MeasureEnd + check.SaveTimeout + s.window
 	for feed := range p.publishes {
-		for next := &p.publishes[feed]; next.at < s.windowEnd; next.at = p.model.GetPublishTime(feed, next.version+1) {
+		for next := &p.publishes[feed]; next.at < s.windowEnd; next.at = p.model.FindPublishTime(feed, next.version+1, until) {
 			next.version++
 			e := check.Event{Time: next.at, Kind: check.KindPublish, Feed: feed, Version: next.version, Hash: p.model.ComputeHash(feed, next.version)}
 			if next.version == 1 {
