@@ -122,7 +122,7 @@ func (p *Peer) sendFragment(b *bulkTransfer) bool {
 	if l.bulkInFlight == 0 && p.now-l.bulkAckedAt > tickInterval {
 		l.bulkWindow = initialLinkWindow
 	}
-	if b.nextIndex == b.countFragments() || (b.stream != nil && b.stream.getStreamed(b.nextIndex) == nil) || l.health != healthGood || l.isBacklogged() ||
+	if b.nextIndex == b.countFragments() || (b.stream != nil && b.stream.getStreamed(b.nextIndex) == nil) || l.isBacklogged() ||
 		l.bulkInFlight >= l.bulkWindow || len(t.unacknowledged) >= maxUnacknowledged {
 		return false
 	}

@@ -66,7 +66,7 @@ func (p *Peer) runGossip() {
 	}
 	for _, l := range p.links.all {
 		if l != quietest && l.state == linkReady && l.health == healthGood && p.now-l.heardAt > idleLinkInterval {
-			p.sendReliable(l, message{kind: msgPing})
+			p.probeLink(l)
 		}
 	}
 	if quietest != nil {

@@ -166,6 +166,6 @@ func (p *Peer) maintainHolding(f *feed) {
 
 func (p *Peer) watchLink(l *link) {
 	if l != nil && l.state == linkReady && l.health == healthGood && p.now-l.heardAt > holderWatchInterval {
-		p.sendReliable(l, message{kind: msgPing})
+		p.probeLink(l)
 	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,9 +11,11 @@ import (
 const (
 	// signalTimeout bounds candidate gathering and the exchange of descriptions.
 	signalTimeout = 10 * time.Second
-	// connectTimeout bounds the time from the answer to the hello.
-	connectTimeout  = 5 * time.Second
-	maxRelayedLinks = 12
+	// connectTimeout is the least time allowed from the answer to the hello, which is connectRoundTripCount round trips with a retry.
+	connectTimeout        = 5 * time.Second
+	connectRoundTripCount = 6
+	maxSupportedRoundTrip = 2 * time.Second
+	maxRelayedLinks       = 12
 	// establishedAge is the time as a router after which all near peers should know a peer.
 	establishedAge = 8 * time.Second
 )
@@ -42,15 +45,14 @@ const (
 
 // link is one connection to a neighbor, direct or relayed.
 type link struct {
-	id     LinkID
-	state  linkState
-	health health
-	role   role
+	id    LinkID
+	state linkState
+	// role is declaredRole, or roleLeaf while the link is slow, so that nothing is routed through or stored on it.
+	role, declaredRole role
 	// hasHello and hasClock are the two conditions of linkReady.
 	hasHello, hasClock bool
 	peer               PeerID // Zero until a tracker offer or an open dial is answered.
 	via                *link  // The common neighbor of a relayed link.
-	heardAt            Time
 	channel
 
 	device        uint32
@@ -130,15 +132,21 @@ func (l *link) isUsable() bool {
 	return l.state == linkReady && l.health < healthUnresponsive && !l.isUnverified
 }
 
-// isAvoided reports whether l is failing or its neighbor is distrusted.
-func (l *link) isAvoided(now Time) bool { return l.health != healthGood || now < l.distrustedUntil }
+// isAvoided reports whether l is failing or slow, or its neighbor is distrusted.
+func (l *link) isAvoided(now Time) bool {
+	return l.health != healthGood || l.isSlow || now < l.distrustedUntil
+}
 
 func (p *Peer) addLink(peer PeerID, via *link) *link {
 	s := &p.links
+	if via == nil && s.directCount >= p.options.Config.MaxLinkCount {
+		p.closeLongestSilentLink()
+	}
 	s.lastID++
-	l := &link{id: s.lastID, state: linkDescribing, peer: peer, via: via, setup: &linkSetup{expiresAt: p.now + signalTimeout}}
+	l := &link{id: s.lastID, state: linkDescribing, peer: peer, via: via, setup: &linkSetup{expiresAt: p.now + max(signalTimeout, 2*p.getConnectTimeout())}}
 	l.nextSequence = uint16(p.random.Uint64())
-	l.roundTrip, l.variation = initialRoundTrip, initialRoundTrip/8
+	l.roundTrip = cmp.Or(p.transport.typicalRoundTrip, initialRoundTrip)
+	l.variation = l.roundTrip / 8
 	s.ids, s.peers, s.all = append(s.ids, l.id), append(s.peers, peer), append(s.all, l)
 	s.setupCount++
 	if via == nil {
@@ -147,10 +155,37 @@ func (p *Peer) addLink(peer PeerID, via *link) *link {
 	return l
 }
 
-// hasLinkCapacity reports whether a new link would leave reserve links free.
+// hasLinkCapacity reports whether a new link would leave reserve links free. Silent links give way to new ones.
 func (p *Peer) hasLinkCapacity(reserve int) bool {
 	limit := p.options.Config.MaxLinkCount
-	return p.links.directCount < limit-min(reserve, reserve*limit/64)
+	excessCount := p.links.directCount - limit + min(reserve, reserve*limit/64)
+	for index := 0; excessCount >= 0 && index < len(p.links.all); index++ {
+		if p.links.all[index].isReplaceable(p.now) {
+			excessCount--
+		}
+	}
+	return excessCount < 0
+}
+
+func (l *link) isReplaceable(now Time) bool {
+	return l.via == nil && l.isSilent && now-l.waitingSince >= l.getUnresponsiveTimeout()
+}
+
+func (p *Peer) closeLongestSilentLink() {
+	var longest *link
+	for _, l := range p.links.all {
+		if l.isReplaceable(p.now) && (longest == nil || l.waitingSince < longest.waitingSince) {
+			longest = l
+		}
+	}
+	if longest != nil {
+		p.closeLink(longest)
+	}
+}
+
+// getConnectTimeout returns the time allowed from the answer to the hello. A peer that has measured no link assumes slow ones.
+func (p *Peer) getConnectTimeout() time.Duration {
+	return max(connectTimeout, connectRoundTripCount*cmp.Or(p.transport.typicalRoundTrip, maxSupportedRoundTrip))
 }
 
 // openRelayedLink starts a link to peer through a common neighbor, or returns nil at the limit.
@@ -188,7 +223,7 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 
 func (p *Peer) openLink(l *link) {
 	l.state, l.heardAt = linkOpen, p.now
-	l.setup.expiresAt = p.now + connectTimeout
+	l.setup.expiresAt = p.now + p.getConnectTimeout()
 	p.sendHello(l)
 }
 
@@ -225,7 +260,8 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 	if count > l.remoteHelloCount {
 		wasRouter, wasMain := l.hasHello && l.role == roleRouter, l.isMain
 		l.remoteHelloCount, l.hasHello = count, true
-		l.role, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
+		l.declaredRole, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
+		l.updateRole()
 		l.isMain, l.isFull, l.isMobile, l.isInRushAfterOutage = isMain, isFull, isMobile, isInRushAfterOutage
 		if l.state == linkReady {
 			p.invalidateTable()
@@ -344,6 +380,25 @@ func (p *Peer) setHealth(l *link, value health) {
 		p.rerouteUnacknowledged(l)
 	} else {
 		p.inheritMain(l)
+	}
+}
+
+func (l *link) updateRole() {
+	if l.role = l.declaredRole; l.isSlow {
+		l.role = roleLeaf
+	}
+}
+
+func (p *Peer) setSlow(l *link, isSlow bool) {
+	if l.isSlow == isSlow {
+		return
+	}
+	if isSlow && l.state == linkReady && l.health == healthGood {
+		p.noteLostRouter(l)
+	}
+	l.isSlow = isSlow
+	if l.updateRole(); l.state == linkReady {
+		p.rebuildRouters()
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	tickInterval = time.Second
 	// pauseThreshold is the gap between calls that shows that the peer was paused.
 	pauseThreshold = 2500 * time.Millisecond
+	// longPause is the gap after which the neighbors have replaced the peer in their tables.
+	longPause = 5 * time.Second
 )
 
 // role is a peer's part in the overlay.
@@ -189,6 +191,9 @@ func (p *Peer) beginCall(now Time) bool {
 	}
 	gap := now + clockBase - p.now
 	p.now += max(gap, 0)
+	if lateness := p.now - p.deadline; lateness > schedulingAllowance/2 && (!p.areTimersThrottled || lateness > tickInterval) {
+		p.suspectSelf(min(lateness, pauseThreshold))
+	}
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
 	}
@@ -201,13 +206,13 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.updateAllStatuses()
 	p.transport.discardQueued(p.links.all)
 	// After a longer pause the only links left may lead to peers that were paused too.
-	wasMain := p.join.isMain && len(p.table.routers) > 0 && gap < linkTimeout
+	wasMain := p.join.isMain && len(p.table.routers) > 0 && gap < longPause
 	p.noteAlone()
 	p.join.isMain = wasMain
-	if gap > 3*linkTimeout {
+	if gap > 3*longPause {
 		// The neighbors have closed their links.
 		p.restartJoin()
-	} else if gap >= linkTimeout && p.role == roleRouter {
+	} else if gap >= longPause && p.role == roleRouter {
 		// Routers with so few links would confirm each other as the roots of most feeds.
 		p.restartTable(p.getInitialRole())
 	}
@@ -220,7 +225,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	}
 	for _, l := range p.links.all {
 		if l.state == linkReady {
-			l.isMain, l.isUnverified = l.isMain && wasMain, l.isUnverified || gap >= linkTimeout
+			l.isMain, l.isUnverified = l.isMain && wasMain, l.isUnverified || gap >= longPause
 			p.sendHello(l)
 		}
 	}
@@ -232,6 +237,9 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 func (p *Peer) finishCall() {
 	if p.now >= p.transport.deadline {
 		p.retransmitDue()
+	}
+	if p.now >= p.transport.checkAt {
+		p.checkDueLinks()
 	}
 	if p.now >= p.tickAt {
 		p.tickAt = p.now + tickInterval
@@ -258,11 +266,12 @@ func (p *Peer) finishCall() {
 		}
 	}
 	p.pumpQueues()
-	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.table.maintainAt, p.feeds.getDeadline()))
+	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.transport.checkAt, p.table.maintainAt, p.feeds.getDeadline()))
 }
 
 func (p *Peer) runTick() {
 	p.expireLinks()
+	p.reviewLinks()
 	p.expireAllAssemblies(maxAssembliesPerLink)
 	p.runJoin()
 	p.runGossip()

@@ -47,9 +47,8 @@ func (p *Peer) repairFeed(f *feed) {
 	}
 	switch l := f.parent; {
 	case f.repairCount == 0:
-		if p.now-max(l.heardAt, l.pingedAt) > overdueMargin {
-			l.pingedAt = p.now
-			p.sendReliable(l, message{kind: msgPing})
+		if p.now-l.ackedAt > overdueMargin && (p.now-l.heardAt > overdueMargin || p.now-l.ackedAt > FreshnessBound) {
+			p.probeLink(l)
 		}
 	case p.isCongested() || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(backupDelay)

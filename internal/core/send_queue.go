@@ -23,11 +23,11 @@ const (
 	maxWindowDuration = 400 * time.Millisecond
 	// backloggedLinkWindow is about the congestion window of a lossy link.
 	backloggedLinkWindow = 5_000
-	// A relay's congestion shows as loss and not as delay. After relayLossCount losses of one
-	// packet, its link is limited to relayedLinkWindow bytes for relayRecoveryAcks acknowledgements.
-	relayedLinkWindow = 16_000
-	relayLossCount    = 4
-	relayRecoveryAcks = 200
+	// A relay's congestion shows as loss and not as delay. A link that loses over congestedLossRate of its round trips
+	// is limited to lossyLinkWindow bytes. Random loss stays under that: 5% on each hop of a relayed link makes 19%.
+	lossyLinkWindow   = 16_000
+	congestedLossRate = 0.32
+	lossRateGain      = 1.0 / 64
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 	// getWindowFactor lets a Get and its one-packet reply exceed the window, which one slow link can fill for seconds.
@@ -51,9 +51,18 @@ func (m message) getWireBytes() int { return m.size() + headerBytes + 2*packetOv
 
 func (t *transport) hasRoom() bool { return float64(t.inFlightBytes) < t.window }
 
-// isBacklogged reports whether more packets would only wait in the send buffer of this one link, or be dropped by its relay.
+// isBacklogged reports whether more packets would only wait in the send buffer of this one link, or be dropped on its path.
 func (c *channel) isBacklogged() bool {
-	return (c.inFlightBytes > backloggedLinkWindow && c.queueDelay > maxLinkQueueDelay) || (c.inFlightBytes > relayedLinkWindow && c.limitedAckCount > 0)
+	return c.isSilent || (c.inFlightBytes > backloggedLinkWindow && (c.queueDelay > maxLinkQueueDelay || c.isSlow)) ||
+		(c.inFlightBytes > lossyLinkWindow && c.lossRate > congestedLossRate)
+}
+
+// sampleLoss takes in a packet that was acknowledged after lossCount lost attempts.
+func (c *channel) sampleLoss(lossCount uint8) {
+	for range lossCount {
+		c.lossRate += (1 - c.lossRate) * lossRateGain
+	}
+	c.lossRate -= c.lossRate * lossRateGain
 }
 
 func (p *Peer) isCongested() bool {
@@ -72,7 +81,7 @@ func (p *Peer) sendForFeed(l *link, m message, feed FeedID) uint16 {
 	case m.size() > maxBodyBytes:
 		p.queueBulk(l, m, feed)
 		return 0
-	case feed != 0 && t.hasRoom() && len(t.updates) == 0 && !l.isBacklogged():
+	case feed != 0 && t.hasRoom() && !l.isBacklogged():
 		return p.sendReliable(l, m)
 	case (m.kind == msgGet || m.kind == msgGot) && float64(t.inFlightBytes) < getWindowFactor*t.window:
 		return p.sendReliable(l, m)
@@ -120,7 +129,7 @@ func (p *Peer) sendBundle(queue *[]queuedMessage) bool {
 		return false
 	}
 	first := (*queue)[index]
-	if p.now-first.queuedAt > congestionDelay && first.link.queueDelay <= maxLinkQueueDelay {
+	if l := first.link; p.now-max(first.queuedAt, l.resumedAt) > congestionDelay && l.queueDelay <= maxLinkQueueDelay && !l.isSilent && !l.isSlow {
 		p.transport.congestedAt = p.now
 	}
 	var bundle wire.Writer

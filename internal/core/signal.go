@@ -153,7 +153,7 @@ func (p *Peer) sendDescription(l *link, description []byte) {
 		p.closeLink(l)
 		return
 	}
-	l.state, l.setup.expiresAt = linkConnecting, p.now+connectTimeout+time.Second
+	l.state, l.setup.expiresAt = linkConnecting, p.now+p.getConnectTimeout()+time.Second
 	if l.isOfferer {
 		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.now+answerTimeout
 	}
@@ -250,6 +250,6 @@ func (p *Peer) acceptAnswer(l *link, description []byte) {
 		p.closeLink(l)
 		return
 	}
-	l.state, l.setup.expiresAt = linkConnecting, p.now+connectTimeout
+	l.state, l.setup.expiresAt = linkConnecting, p.now+p.getConnectTimeout()
 	p.host.AcceptAnswer(l.id, description)
 }

@@ -99,9 +99,9 @@ func (p *Peer) invalidateTable() {
 }
 
 // getProgressLimit returns the distance to key that a next hop must be under.
-// Nothing is routed through a leaf, so any router makes progress for it.
+// Nothing is routed through a leaf or a slow peer, so any router makes progress for it.
 func (p *Peer) getProgressLimit(key uint64) uint64 {
-	if p.role == roleRouter {
+	if p.role == roleRouter && !p.transport.isSlow {
 		return uint64(p.id) ^ key
 	}
 	return maxDistance

@@ -4,32 +4,33 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A packet is one byte of type, one of attempt, a 16-bit sequence number and a body.
-// Its acknowledgement repeats both and adds the receiver's clock and uplink delay.
+// A packet is a type, an attempt, a 16-bit sequence number and a body.
 const (
 	attemptMask = 7
-	// attemptUnreliable marks a packet that is not acknowledged.
+	// Attempts count from zero to maxAttempt. The other values mark a probe, and a packet that is not acknowledged.
+	maxAttempt        = 5
+	attemptProbe      = 6
 	attemptUnreliable = 7
-	headerBytes       = 4
-	relayHeaderBytes  = 9
-	maxBodyBytes      = MaxPacketBytes - headerBytes - relayHeaderBytes
+	// slowFlag, in the attempt's byte, says that the sender finds the receiver slow.
+	slowFlag = 0x80
+
+	headerBytes      = 4
+	relayHeaderBytes = 9
+	maxBodyBytes     = MaxPacketBytes - headerBytes - relayHeaderBytes
 	// packetOverheadBytes is what IP, UDP, DTLS and SCTP add to a packet.
 	packetOverheadBytes = 78
 
-	initialRoundTrip  = 250 * time.Millisecond
-	minRetryTimeout   = 60 * time.Millisecond
-	unresponsiveAfter = time.Second
-	linkTimeout       = 5 * time.Second
-	// maxOneWayDelay caps the share of a round trip attributed to the outward
-	// path. Queueing then makes converted times earlier, which shortens leases.
-	maxOneWayDelay = 90 * time.Millisecond
+	// initialRoundTrip is assumed until a first link has been measured.
+	initialRoundTrip = 250 * time.Millisecond
+	minRetryTimeout  = 60 * time.Millisecond
+	// maxRetryBackoff ends the exponential backoff of retransmissions.
+	maxRetryBackoff = 2 * time.Second
+	// packetLifetime is the age at which a packet is given up, unless it is a hello.
+	packetLifetime = 2 * FreshnessBound
 	// byteTime is the assumed uplink: 1 Mbit/s. It only delays retransmissions.
 	byteTime       = 8 * time.Microsecond
-	ackDelayUnit   = 4 * time.Millisecond
 	maxUplinkDelay = 600 * time.Millisecond
 	// maxUnacknowledged bounds the retransmission queue; further packets are sent once.
 	maxUnacknowledged = 2048
@@ -40,16 +41,16 @@ type channel struct {
 	nextSequence uint16
 	// newestSequence and received are the window that removes duplicates.
 	newestSequence uint16
-	// clockOffset is the neighbor's clock minus this peer's, in wrapping milliseconds.
+	// clockOffset is the neighbor's clock minus this peer's, in wrapping milliseconds. It includes
+	// clockUncertainty, so that a converted time errs early by up to that much, and not late.
 	clockOffset uint32
 	received    uint64
-	roundTrip   time.Duration
-	variation   time.Duration
-	// clockRoundTrip is the round trip of the sample behind clockOffset.
-	clockRoundTrip time.Duration
-	clockSampledAt Time
+	linkHealth
+	roundTrip, variation time.Duration
+	sampledSentAt        Time // When the packet of the last sample was sent.
+	clockUncertainty     time.Duration
+	clock                clockBounds
 
-	pingedAt Time
 	// remoteDelay is the uplink delay in the neighbor's last acknowledgement.
 	remoteDelay time.Duration
 
@@ -60,10 +61,17 @@ type channel struct {
 	bulkAckedAt                  Time
 	bulkFeed                     FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow     uint16
-	limitedAckCount              uint8 // See relayedLinkWindow.
+	lossRate                     float32 // The recent fraction of attempts that were not acknowledged.
 	helloCount, remoteHelloCount uint32
 	assemblies                   []*assembly
 	greeting                     []byte // The estimates in the hello, until the clock offset is known.
+}
+
+func (c *channel) encodeAttempt(attempt uint8) byte {
+	if c.isSlow {
+		return attempt | slowFlag
+	}
+	return attempt
 }
 
 // unacknowledged is a reliable packet in flight.
@@ -77,13 +85,14 @@ type unacknowledged struct {
 	retryAt     Time
 	// firstSentAt and sentAt are when the first and the last attempt were passed to the driver.
 	firstSentAt, sentAt Time
-	// uplinkDelay and firstUplinkDelay are their modelled waits in the driver's queue.
-	uplinkDelay, firstUplinkDelay time.Duration
+	// uplinkDelay is the last attempt's modelled wait in the driver's queue.
+	uplinkDelay time.Duration
 	message
 }
 
 // transport is the reliability state shared by all links.
 type transport struct {
+	detector
 	deadline                  Time
 	unacknowledged            []unacknowledged
 	uplinkFreeAt              Time
@@ -114,7 +123,7 @@ func (p *Peer) sendReliable(l *link, m message) uint16 {
 	packet := unacknowledged{link: l, sequence: l.nextSequence, firstSentAt: p.now, message: m}
 	p.transmitAttempt(&packet)
 	if len(t.unacknowledged) < maxUnacknowledged {
-		packet.windowBytes, packet.firstUplinkDelay = uint16(m.getWireBytes()), packet.uplinkDelay
+		packet.windowBytes = uint16(m.getWireBytes())
 		t.inFlightBytes += m.getWireBytes()
 		l.inFlightBytes += m.getWireBytes()
 		t.unacknowledged = append(t.unacknowledged, packet)
@@ -126,24 +135,24 @@ func (p *Peer) sendReliable(l *link, m message) uint16 {
 // sendUnreliable transmits m once. With the sequence number of a reliable
 // packet it is a duplicate that hides one loss.
 func (p *Peer) sendUnreliable(l *link, m message, sequence uint16) {
-	header := [...]byte{byte(m.kind), attemptUnreliable, byte(sequence >> 8), byte(sequence)}
+	header := [...]byte{byte(m.kind), l.encodeAttempt(attemptUnreliable), byte(sequence >> 8), byte(sequence)}
 	p.transmit(l, header[:], m.head, m.record)
 }
 
 func (p *Peer) transmitAttempt(packet *unacknowledged) {
 	l := packet.link
-	attempt := min(packet.attempt, attemptUnreliable-1)
-	header := [...]byte{byte(packet.kind), attempt, byte(packet.sequence >> 8), byte(packet.sequence)}
+	header := [...]byte{byte(packet.kind), l.encodeAttempt(packet.attempt), byte(packet.sequence >> 8), byte(packet.sequence)}
 	p.transmit(l, header[:], packet.head, packet.record)
-	timeout := max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
+	p.startWaiting(l)
+	timeout := l.getRetryTimeout()
 	if p.now-l.heardAt < tickInterval {
-		timeout = max(timeout, l.clockRoundTrip+l.remoteDelay*3/2)
+		timeout = max(timeout, l.clock.getBaseRoundTrip()+l.remoteDelay*3/2)
 	}
 	if packet.attempt > 1 {
-		timeout <<= min(packet.attempt-1, 3)
+		timeout = max(timeout, min(timeout<<min(packet.attempt-1, 3), maxRetryBackoff))
 	}
 	packet.sentAt, packet.uplinkDelay = p.now, p.transport.uplinkFreeAt-p.now
-	packet.retryAt = p.transport.uplinkFreeAt + min(timeout, 2*time.Second)
+	packet.retryAt = p.transport.uplinkFreeAt + timeout
 }
 
 // transmit passes one packet to the driver, through the relay if l has one.
@@ -197,8 +206,7 @@ func (p *Peer) receivePacket(l *link, packet []byte) {
 		return
 	}
 	kind := messageType(packet[0])
-	l.heardAt = p.now
-	p.setHealth(l, healthGood)
+	p.noteHeard(l, kind)
 	switch {
 	case kind == msgBye:
 		if l.via == nil {
@@ -209,13 +217,12 @@ func (p *Peer) receivePacket(l *link, packet []byte) {
 		p.handleRelay(l, kind, packet)
 	case len(packet) < headerBytes:
 	case kind == msgAck:
-		p.handleAck(l, packet[1]&attemptMask, &wire.Reader{Bytes: packet[2:]})
+		l.isReportedSlow = packet[1]&slowFlag != 0
+		p.handleAck(l, packet)
 	case kind == msgHello || l.state == linkReady:
-		if attempt := packet[1] & attemptMask; attempt != attemptUnreliable {
-			ack := [9]byte{byte(msgAck), attempt, packet[2], packet[3]}
-			ack[8] = byte(max(p.transport.uplinkFreeAt-p.now, 0) / ackDelayUnit)
-			binary.BigEndian.PutUint32(ack[headerBytes:], toStamp(p.now))
-			p.transmit(l, ack[:], nil, nil)
+		l.isReportedSlow = packet[1]&slowFlag != 0
+		if packet[1]&attemptMask != attemptUnreliable {
+			p.sendAck(l, packet)
 		}
 		if kind != msgPing && l.markReceived(binary.BigEndian.Uint16(packet[2:])) {
 			p.dispatchMessage(l, kind, packet[headerBytes:])
@@ -284,6 +291,7 @@ func (t *transport) discardLink(l *link) {
 func (t *transport) discardQueued(links []*link) {
 	for _, l := range links {
 		t.discardLink(l)
+		l.waitingSince, l.checkAt, l.timeoutCount, l.isSilent = 0, 0, 0, false
 	}
 	t.overlay, t.control, t.updates = nil, nil, nil
 	t.updateDeadline()

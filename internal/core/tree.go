@@ -75,6 +75,11 @@ func (p *Peer) reviewFeed(f *feed) {
 		if best != f.parent && p.mayKeepParent(f) {
 			best = f.parent
 		}
+		// Leaving a parent that still works is optional.
+		if best != f.parent && best != nil && f.parent != nil && !p.takeRepairTokens(1, f.parent.isUsable() && !f.parent.isAvoided(p.now)) {
+			best = f.parent
+			p.scheduleReview(f, p.now+p.addJitter(tickInterval/2))
+		}
 	}
 	isCarried := len(f.children) > 0 || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
 	isRoot := !p.isBuyingAlone(f) && best == nil && p.role == roleRouter
