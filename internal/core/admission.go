@@ -19,7 +19,7 @@ func (p *Peer) reviewComponent() {
 	size := max(p.estimatePeerCount(), float64(p.links.directCount-p.links.setupCount+1))
 	if len(p.table.routers) == 0 {
 		// A tab that others share the tracker with first tries to reach them.
-		if size = float64(p.links.directCount - p.links.setupCount + 1); j.swarmSize > 1 && p.now-max(j.aloneAt, p.startedAt) < 2*joinInterval {
+		if size = float64(p.countUsableLinks() + 1); j.swarmSize > 1 && p.now-max(j.aloneAt, p.startedAt) < 2*joinInterval {
 			return
 		}
 	}
@@ -66,6 +66,7 @@ func (p *Peer) markMain() {
 // noteAlone asks the tracker for a new count.
 func (p *Peer) noteAlone() {
 	p.join.aloneAt, p.join.announceAt, p.join.isMain = p.now, p.now, false
+	p.updateAllStatuses()
 }
 
 // mayStayAlone reports whether a router without links remains a mesh of its own.

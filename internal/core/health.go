@@ -88,13 +88,6 @@ func (c *channel) getUnresponsiveTimeout() time.Duration {
 	return schedulingAllowance + 3*c.getRetryTimeout()
 }
 
-// areAllLinksSilent reports whether a link is silent and no other has answered since, so that the fault may be this peer's own.
-func (p *Peer) areAllLinksSilent() bool {
-	return slices.ContainsFunc(p.links.all, func(l *link) bool {
-		return l.isSilent && l.waitingSince > p.transport.witnessedAt && p.now-l.waitingSince >= l.getUnresponsiveTimeout()
-	})
-}
-
 // probeLink tests l, unless a test is under way. The result is a change of its health or none.
 func (p *Peer) probeLink(l *link) {
 	if l.state == linkReady && l.waitingSince == 0 && p.sendProbe(l, false) {
@@ -153,18 +146,19 @@ func (p *Peer) checkLink(l *link) {
 	// A neighbor that is heard may have its acknowledgement queued behind other packets, but not for long.
 	silence := p.now - max(l.waitingSince, min(l.heardAt, l.waitingSince+2*unresponsiveTimeout))
 	isWitnessed := p.transport.witnessedAt >= l.waitingSince
-	if l.health == healthUnresponsive {
-		timeout = max(timeout, min(silence, maxProbeInterval))
+	probeInterval, isProbeOptional := timeout, silence >= unresponsiveTimeout
+	if isProbeOptional {
+		probeInterval = max(timeout, min(silence/2, maxProbeInterval))
 	}
-	l.checkAt = p.now + max(timeout, min(silence/3, maxProbeInterval))
-	if p.now-l.probedAt >= timeout/2 && !p.sendProbe(l, l.health == healthUnresponsive) && silence < unresponsiveTimeout {
-		timeout *= 2
+	l.checkAt = p.now + probeInterval
+	if p.now-l.probedAt >= probeInterval/2 {
+		p.sendProbe(l, isProbeOptional)
 	}
-	if silence < l.getRetryTimeout() {
+	if silence < timeout {
 		return
 	}
 	if l.timeoutCount = min(l.timeoutCount+1, 2); l.timeoutCount == 1 {
-		if !isWitnessed {
+		if !isWitnessed && !slices.ContainsFunc(p.links.all, func(other *link) bool { return other.waitingSince > l.waitingSince }) {
 			p.probeQuietLinks(1, l.waitingSince)
 		}
 		return
@@ -182,9 +176,10 @@ func (p *Peer) checkLink(l *link) {
 		p.closeLink(l)
 	case blamed >= unresponsiveTimeout:
 		p.setHealth(l, healthUnresponsive)
-	case blamed >= timeout:
-		l.checkAt = min(l.checkAt, p.now+unresponsiveTimeout-blamed)
-		p.setHealth(l, max(l.health, healthSuspect))
+	default:
+		if l.checkAt = min(l.checkAt, p.now+unresponsiveTimeout-blamed); blamed >= timeout {
+			p.setHealth(l, max(l.health, healthSuspect))
+		}
 	}
 }
 

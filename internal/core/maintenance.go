@@ -119,9 +119,12 @@ func (p *Peer) updateRole(isTableComplete bool) {
 	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
 		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
 		p.restartTable(roleJoining)
-	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge && p.isRedundantRouter() &&
-		// Phones step down a few at a time.
-		p.drawFraction() < 0.3:
+	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge && p.isRedundantRouter():
+		if p.drawFraction() >= 0.3 {
+			// Phones step down a few at a time.
+			p.table.maintainAt = min(p.table.maintainAt, p.now+p.addJitter(gossipInterval))
+			return
+		}
 		p.setRole(roleLeaf)
 		p.table.discovery = discovery{}
 	}
