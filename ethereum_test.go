@@ -59,7 +59,7 @@ func TestEthereumSourcesAgainstAnvil(t *testing.T) {
 	}
 	token, echo, reverting := formatAddress(5001), formatAddress(5002), formatAddress(5003)
 	// The token returns its argument, so each balance equals its address. echo returns its call data.
-	for address, code := range map[string]string{token: "0x60043560005260206000f3", echo: "0x366000600037366000f3", reverting: "0x600080fd"} {
+	for address, code := range map[string]string{token: "0x60043560005260206000f3", echo: "0x366000600037366000f3", reverting: "0x63d93c06656000526004601cfd"} {
 		call("anvil_setCode", fmt.Sprintf("%q,%q", address, code))
 	}
 	call("anvil_setBalance", fmt.Sprintf(`%q,"0x10000000000000001"`, addresses[255]))
@@ -83,9 +83,18 @@ func TestEthereumSourcesAgainstAnvil(t *testing.T) {
 	if value, err := FetchDirect(t.Context(), mesh, parseFeed(t, buildDocument(multicall+`"query":"call","to":"`+echo+`","data":"`+data+`"`), FeedOptions[CallResult]{})); err != nil || value.Data.Result != data {
 		t.Errorf("got %+v, error %v", value.Data, err)
 	}
-	for members, expected := range map[string]string{multicall + `"query":"call","to":"` + reverting + `","data":"0x"`: "revert", balances: "no Multicall3"} {
+	for members, expected := range map[string]string{multicall + `"query":"call","to":"` + reverting + `","data":"0x"`: `reverted with the data "0xd93c0665"`, balances: "no Multicall3"} {
 		if _, err := FetchDirect(t.Context(), mesh, parseFeed(t, buildDocument(members), FeedOptions[any]{})); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)
+		}
+	}
+
+	// The first program is ArbSys on an Arbitrum chain, and the second a precompile that fails and uses up its gas.
+	for code, expected := range map[string]uint64{"0x6317d7840060005260206000f3": 400_000_000, "0xfe": 3} {
+		call("anvil_setCode", fmt.Sprintf("%q,%q", formatAddress(0x64), code))
+		value, err := FetchDirect(t.Context(), mesh, parseFeed(t, buildDocument(multicall+balances), FeedOptions[Balances]{}))
+		if err != nil || value.Version != expected || value.Data.BlockNumber != expected {
+			t.Errorf("got version %d, error %v, expected %d", value.Version, err, expected)
 		}
 	}
 

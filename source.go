@@ -113,12 +113,16 @@ type HTTPSource struct {
 	URL      string            `json:"url,omitempty"`
 	Method   string            `json:"method,omitempty"`
 	Headers  map[string]string `json:"headers,omitempty"`
+	// Secrets has the values of the placeholders that are credentials. Peers with different values share feeds.
+	Secrets map[string]string `json:"secrets,omitempty"`
+	// EndpointGroup replaces URL in the identity of the feeds. It declares that different URLs give the same answers.
+	EndpointGroup string `json:"endpointGroup,omitempty"`
 	// Body is sent as JSON.
 	Body                 any      `json:"body,omitempty"`
 	Response             Response `json:"response,omitzero"`
 	Timing               Timing   `json:"timing,omitzero"`
 	HasReorgs            bool     `json:"hasReorgs,omitempty"`
-	MaxRequestsPerMinute int      `json:"maxRequestsPerMinute,omitempty"`
+	MaxRequestsPerMinute float64  `json:"maxRequestsPerMinute,omitempty"`
 	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
 }
 
@@ -143,6 +147,9 @@ type EthereumSource struct {
 	Provider string            `json:"provider,omitempty"`
 	URL      string            `json:"url,omitempty"`
 	Headers  map[string]string `json:"headers,omitempty"`
+	// Secrets and EndpointGroup are as in HTTPSource.
+	Secrets       map[string]string `json:"secrets,omitempty"`
+	EndpointGroup string            `json:"endpointGroup,omitempty"`
 	// BlockTime or Timing is required, except on chain 1.
 	BlockTime time.Duration `json:"-"`
 	Timing    Timing        `json:"timing,omitzero"`
@@ -156,7 +163,7 @@ type EthereumSource struct {
 	// Addresses and Token belong to QueryBalances. Without Token the balances are in wei.
 	Addresses            []string `json:"addresses,omitempty"`
 	Token                string   `json:"token,omitempty"`
-	MaxRequestsPerMinute int      `json:"maxRequestsPerMinute,omitempty"`
+	MaxRequestsPerMinute float64  `json:"maxRequestsPerMinute,omitempty"`
 	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
 }
 

@@ -18,16 +18,16 @@ func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
 			}
 		}
 	}
-	expectSame(`{"key":"k","scope":"public","trust":{"publicKey":"` + strings.Repeat("00", 32) + `"},"url":"/p/{a}","feed":"{a}","response":"envelope",
+	expectSame(`{"key":"k","scope":"public","trust":{"publicKey":"` + strings.Repeat("00", 32) + `"},"url":"http://api.test/p/{a}","feed":"{a}","response":"envelope",
 		"timing":{"mode":"long_poll","minIntervalMs":2000,"maxIntervalMs":86400000}}`)(NewHTTPSource(HTTPSource{
-		Key: "k", Scope: ScopePublic, Trust: Trust{PublicKey: make([]byte, 32)}, URL: "/p/{a}", Feed: "{a}", Response: EnvelopeResponse(),
+		Key: "k", Scope: ScopePublic, Trust: Trust{PublicKey: make([]byte, 32)}, URL: "http://api.test/p/{a}", Feed: "{a}", Response: EnvelopeResponse(),
 		Timing: Timing{Mode: TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 24 * time.Hour},
 	}))
 	expectSame(readCodeBlock(t, "sources.md", "node.example"))(NewEthereumSource(EthereumSource{
 		Query: QueryBalances, ChainID: 1, Addresses: []string{"0x00000000219ab540356cbb839cbe05303d7705fa"},
 		Scope: ScopePublic, Trust: Trust{TrustPeers: true}, URL: "https://node.example/YOUR_KEY",
 	}))
-	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "/rpc"})
+	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "http://api.test/rpc"})
 	if err != nil || source.parsed.Contract.Timing != record.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
 		t.Errorf("got %+v, error %v", source, err)
 	}
@@ -35,9 +35,9 @@ func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
 
 func TestGoSourcesHaveNoDefaultScopeTrustOrUnit(t *testing.T) {
 	for expected, definition := range map[string]HTTPSource{
-		"scope is missing":         {Key: "k", URL: "/p"},
-		"trust is missing":         {Key: "k", URL: "/p", Scope: ScopePublic},
-		"timing.periodMs is 0.002": {Key: "k", URL: "/p", Scope: ScopePrivate, Timing: Timing{Mode: TimingSampled, Period: 2000}},
+		"scope is missing":         {Key: "k", URL: "http://api.test/p"},
+		"trust is missing":         {Key: "k", URL: "http://api.test/p", Scope: ScopePublic},
+		"timing.periodMs is 0.002": {Key: "k", URL: "http://api.test/p", Scope: ScopePrivate, Timing: Timing{Mode: TimingSampled, Period: 2000}},
 	} {
 		if _, err := NewHTTPSource(definition); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)

@@ -46,7 +46,7 @@ var privateSource = source{privateKey, false, "declared", 4000}
 // buildDocument returns the source document of docs/sources.md. Its URL names the client, for the provider's record.
 func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[string]any {
 	document := map[string]any{
-		"key": s.key, "scope": "public", "provider": "audit", "feed": "{name}", "url": baseURL + "/" + s.key + "/{name}",
+		"key": s.key, "scope": "public", "provider": "audit", "endpointGroup": "audit", "feed": "{name}", "url": baseURL + "/" + s.key + "/{name}",
 		"trust": map[string]string{"publicKey": hex.EncodeToString(publicKey)}, "response": "envelope",
 		"timing": map[string]any{"mode": s.mode, "minIntervalMs": minIntervalMs, "maxIntervalMs": maxIntervalMs},
 	}

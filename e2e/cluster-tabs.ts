@@ -110,6 +110,7 @@ function drawSources({ feeds, public_key: publicKey }: Catalog): Source[] {
     scope: 'public',
     trust: publicKey ? { publicKey } : 'trustPeers',
     url: `http://${flags.provider}/feeds/{name}`,
+    endpointGroup: 'mock',
     response: 'envelope',
     timing: { mode: feed.timing, periodMs: feed.period_ms ?? 0, jitterMs: feed.jitter_ms ?? 0, minIntervalMs: feed.min_interval_ms, maxIntervalMs: feed.max_interval_ms },
     maxVersionsPerSecond: feed.max_versions_per_second,

@@ -87,11 +87,11 @@ export class Deployment {
     });
   }
 
-  /** A source's URL is not part of its identity, so each peer can name itself in it. */
+  /** Each peer names itself in its URLs, so an endpoint group keeps them equivalent. */
   private buildConfig(name: string, { options, sources = this.sources }: PeerOptions): PageConfig {
     return {
       options: { ...this.options, ...options },
-      sources: sources.map((source) => ({ ...source, url: `${source.url}${source.url.includes('?') ? '&' : '?'}tab=${name}` })),
+      sources: sources.map((source) => ({ endpointGroup: 'e2e', ...source, url: `${source.url}${source.url.includes('?') ? '&' : '?'}tab=${name}` })),
     };
   }
 }

@@ -114,9 +114,9 @@ func (d *demo) buildSource(feed mockprovider.CatalogFeed, peerName string) objec
 	}
 	return object{
 		"key": "demo/" + feed.Name, "feed": feed.Name, "provider": "demo", "scope": "public",
-		"trust":    object{"publicKey": hex.EncodeToString(d.catalog.PublicKey)},
-		"url":      d.providerURL + "/feeds/" + feed.Name + "?tab=" + peerName,
-		"response": "envelope", "timing": timing,
+		"trust":         object{"publicKey": hex.EncodeToString(d.catalog.PublicKey)},
+		"url":           d.providerURL + "/feeds/" + feed.Name + "?tab=" + peerName,
+		"endpointGroup": "demo", "response": "envelope", "timing": timing,
 	}
 }
 

@@ -156,7 +156,7 @@ func TestBillCountsOneBuyerOnlyForPublicSources(t *testing.T) {
 		"public":  {"k", 2, 103_680_000, 777_600, 207.36, 1.5552},
 		"private": {"k", 2, 103_680_000, 77_760_000, 207.36, 155.52},
 	} {
-		feed := newFeed(t, `"scope":"`+scope+`","url":"/p","timing":{"mode":"declared","periodMs":10000}`)
+		feed := newFeed(t, `"scope":"`+scope+`","url":"http://api.test/p","timing":{"mode":"declared","periodMs":10000}`)
 		if bill, _ := estimateBill(feed.Source, 2, 0, options); bill != expected {
 			t.Errorf("got %+v, expected %+v", bill, expected)
 		}

@@ -3,12 +3,16 @@ package node
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -68,13 +72,20 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 	}
 	defer httpResponse.Body.Close()
 	response := provider.Response{Status: httpResponse.StatusCode}
-	for name := range httpResponse.Header {
-		response.Headers = append(response.Headers, provider.Header{Name: name, Value: httpResponse.Header.Get(name)})
+	for name, values := range httpResponse.Header {
+		response.Headers = append(response.Headers, provider.Header{Name: name, Value: strings.Join(values, ", ")})
+	}
+	var body io.Reader = httpResponse.Body
+	// An http.Transport removes this header, unless the application's Fetch has set Accept-Encoding.
+	if strings.EqualFold(httpResponse.Header.Get("Content-Encoding"), "gzip") && response.Status/100 == 2 {
+		if body, err = gzip.NewReader(body); err != nil {
+			return failed, fmt.Errorf("read response: %w", err)
+		}
 	}
 	var result core.FetchResult
 	if request.IsStream && response.Status == http.StatusOK {
-		result, err = readStream(f.NewStream(response.Headers), httpResponse.Body, handleHeartbeat)
-	} else if response.Body, err = io.ReadAll(io.LimitReader(httpResponse.Body, provider.MaxResponseBytes+1)); err != nil {
+		result, err = readStream(f.NewStream(response.Headers), body, handleHeartbeat)
+	} else if response.Body, err = io.ReadAll(io.LimitReader(body, provider.MaxResponseBytes+1)); err != nil {
 		return failed, fmt.Errorf("read response: %w", err)
 	} else {
 		result, err = f.ParseResponse(response)
@@ -118,29 +129,37 @@ func (n *Node) applyDefaultFetch(feed Feed) Feed {
 	return feed
 }
 
-// countRequest records a request, unless isOptional and the source has reached its cap in the last minute.
+// getCapWindow returns a sliding window that keeps the source's cap: a cap under 1 allows one request in a longer window.
+func getCapWindow(source *provider.Source) (requestCount int, seconds float64) {
+	if source.MaxRequestsPerMinute == math.SmallestNonzeroFloat64 {
+		return 0, 0
+	}
+	return max(int(source.MaxRequestsPerMinute), 1), 60 / min(source.MaxRequestsPerMinute, 1)
+}
+
+// countRequest records a request, unless isOptional and the source has reached its cap.
 func (n *Node) countRequest(source *provider.Source, isOptional bool) bool {
 	if source.MaxRequestsPerMinute == 0 {
 		return true
 	}
-	times := n.requestTimes[source.Key]
-	for len(times) > 0 && times[0] <= n.now-time.Minute {
-		times = times[1:]
+	limit, windowSeconds := getCapWindow(source)
+	times := slices.DeleteFunc(n.requestTimes[source.Key], func(sentAt core.Time) bool { return (n.now - sentAt).Seconds() >= windowSeconds })
+	isAllowed := !isOptional || len(times) < limit
+	if isAllowed {
+		times = append(times, n.now)
 	}
-	if isOptional && len(times) >= source.MaxRequestsPerMinute {
-		return false
-	}
-	n.requestTimes[source.Key] = append(times, n.now)
-	return true
+	n.requestTimes[source.Key] = times
+	return isAllowed
 }
 
 // FetchDirect sends one paid request, bypassing the mesh. The result has verified content.
 func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, error) {
 	err := ErrClosed
-	n.call(func(core.Time) {
+	n.call(func(now core.Time) {
 		if err = ErrRateLimited; n.countRequest(feed.Source, true) {
 			err = nil
 			n.directCount++
+			n.peer.ChargeRequest(now, feed.Source.Key, false)
 		}
 	})
 	if err != nil {

@@ -1,11 +1,13 @@
 package provider
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/buger/jsonparser"
 
@@ -144,6 +146,14 @@ func formatHexData(data []byte) string { return string(appendHex([]byte("0x"), d
 
 func (f *ethereumFormat) buildName(map[string]string) string { return f.name }
 
+// appendIdentity adds the caller of a call, on which its result can depend.
+func (f *ethereumFormat) appendIdentity(buffer []byte) []byte {
+	if f.query == queryCall {
+		return append(buffer, f.batch.contract...)
+	}
+	return buffer
+}
+
 func (f *ethereumFormat) completeRequest(request *Request, _ map[string]string, _ core.FetchRequest) {
 	request.Method, request.Body = "POST", f.body
 }
@@ -166,12 +176,16 @@ func (f *ethereumFormat) parseBody(response Response, _ map[string]string) (core
 	return f.parseCallOutput(value)
 }
 
-// classifyRPCError follows JSON-RPC 2.0 and EIP-1474, and providers that put an HTTP status in the code.
+// classifyRPCError follows JSON-RPC 2.0, EIP-1474, QuickNode's limits (-32007, -32008 and -32012),
+// and providers that put an HTTP status in the code. Nodes have no common code for a revert.
 func classifyRPCError(failure *node) core.Outcome {
-	switch failure.findText("code") {
-	case "-32005", "429":
+	message := strings.ToLower(failure.findText("message") + " " + failure.findText("data"))
+	switch code := failure.findText("code"); {
+	case code == "3" || strings.Contains(message, "revert"):
+		return core.OutcomeRejected
+	case slices.Contains([]string{"-32005", "-32007", "-32008", "-32012", "429"}, code) || strings.Contains(message, "rate limit"):
 		return core.OutcomeThrottled
-	case "-32600", "-32601", "-32602", "-32004", "401", "403":
+	case slices.Contains([]string{"-32600", "-32601", "-32602", "-32004", "401", "403"}, code):
 		return core.OutcomeRejected
 	}
 	return core.OutcomeFailed
@@ -226,16 +240,32 @@ func (f *ethereumFormat) parseCallOutput(value *node) (core.FetchResult, error) 
 	if output.chainID != f.chainID {
 		return rejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
 	}
-	members := `,"result":"` + formatHexData(output.results[0]) + `"`
+	for index, result := range output.results {
+		if !result.isSuccess {
+			return rejected, errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data))
+		}
+	}
+	members := `,"result":"` + formatHexData(output.results[0].data) + `"`
 	if f.query == queryBalances {
 		balances := make([]string, len(f.addresses))
 		for index, address := range f.addresses {
-			if len(output.results[index]) != wordBytes {
+			if len(output.results[index].data) != wordBytes {
 				return rejected, errors.New("token did not return a balance, expected an ERC-20 contract")
 			}
-			balances[index] = `"` + address + `":"` + formatDecimal(output.results[index]) + `"`
+			balances[index] = `"` + address + `":"` + formatDecimal(output.results[index].data) + `"`
 		}
 		members = `,"balances":{` + strings.Join(balances, ",") + `}`
 	}
 	return buildBlockResult("blockNumber", output.blockNumber, output.timestamp, members), nil
+}
+
+// describeRevert returns the reason of Solidity's Error(string), or else the data in hex.
+func describeRevert(data []byte) string {
+	if arguments, isError := bytes.CutPrefix(data, []byte(selectorError)); isError {
+		r := abiReader{data: arguments}
+		if reason := r.getBytes(r.getInteger(0)); !r.hasFailed && utf8.Valid(reason) {
+			return ": " + quote(string(reason))
+		}
+	}
+	return " with the data " + quote(formatHexData(data))
 }

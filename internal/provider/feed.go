@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"github.com/buger/jsonparser"
@@ -21,22 +20,17 @@ import (
 // MaxResponseBytes is the size limit of a response body or of one line of a stream.
 const MaxResponseBytes = 2 << 20
 
-const (
-	maxNameBytes  = 256
-	maxRetryAfter = 24 * time.Hour
-)
+const maxNameBytes = 256
 
 // Feed is a source with values for its parameters. It is immutable.
 type Feed struct {
 	Source *Source
-	// Descriptor is all that other peers learn about the feed. It has no URL, header or body.
+	// Descriptor is all that other peers learn about the feed. It has a hash of the URL and the body, and no header.
 	Descriptor *core.Descriptor
 
+	// parameters also has the source's secrets.
 	parameters map[string]string
 }
-
-// Header is one HTTP header field.
-type Header struct{ Name, Value string }
 
 // Request is an HTTP request. Drivers send it with caches disabled.
 type Request struct {
@@ -53,15 +47,6 @@ type Response struct {
 	Status  int
 	Headers []Header
 	Body    []byte
-}
-
-func findHeader(headers []Header, name string) string {
-	for _, header := range headers {
-		if strings.EqualFold(header.Name, name) {
-			return strings.TrimSpace(header.Value)
-		}
-	}
-	return ""
 }
 
 // ParseParameters parses a JSON object of strings and numbers. Empty text means no parameters.
@@ -107,7 +92,8 @@ func (s *Source) NewFeed(parameters map[string]string) (*Feed, error) {
 	if len(name) > maxNameBytes && len(s.publicKey) == 0 {
 		name = hashName(name)
 	}
-	feed := &Feed{Source: s, Descriptor: s.buildDescriptor(name), parameters: maps.Clone(parameters)}
+	feed := &Feed{Source: s, Descriptor: s.buildDescriptor(name), parameters: maps.Clone(s.secrets)}
+	maps.Copy(feed.parameters, parameters)
 	if err := feed.Descriptor.Validate(); err != nil {
 		return nil, errors.New("source " + quote(s.Key) + ": " + err.Error())
 	}
@@ -122,7 +108,7 @@ func hashName(name string) string {
 
 // BuildSubscribeOptions returns the options for core.Peer.Subscribe.
 func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
-	return core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: float64(f.Source.MaxRequestsPerMinute)}
+	return core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute}
 }
 
 // BuildRequest returns the HTTP request for fetch. The zero fetch asks for the current version.
@@ -164,27 +150,13 @@ func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
 				outcome = result.Outcome
 			}
 		} else if len(result.Content) > record.MaxContentBytes {
-			err = errors.New("content has " + strconv.Itoa(len(result.Content)) + " bytes, expected at most 262144")
+			outcome, err = core.OutcomeRejected, errors.New("content has "+strconv.Itoa(len(result.Content))+" bytes, expected at most 262144")
 		} else {
+			readCacheHeaders(&result, response.Headers)
 			return result, nil
 		}
 	}
 	return core.FetchResult{Outcome: outcome, RetryAfter: parseRetryAfter(response.Headers)}, err
-}
-
-// parseRetryAfter reads a delay in seconds, or a date relative to the Date header.
-func parseRetryAfter(headers []Header) time.Duration {
-	text := findHeader(headers, "Retry-After")
-	milliseconds, ok := parseFixedPoint(text, 3)
-	if !ok {
-		retryAt, hasRetryAt := parseHTTPDate(text)
-		sentAt, hasSentAt := parseHTTPDate(findHeader(headers, "Date"))
-		if !hasRetryAt || !hasSentAt || retryAt < sentAt {
-			return 0
-		}
-		milliseconds = retryAt - sentAt
-	}
-	return time.Duration(min(milliseconds, uint64(maxRetryAfter.Milliseconds()))) * time.Millisecond
 }
 
 // VerifySignature checks a result with content that does not pass through a

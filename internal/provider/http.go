@@ -1,6 +1,7 @@
 package provider
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -61,13 +62,15 @@ func (s *Source) readHTTP(root section) *httpFormat {
 		if f.body.kind != jsonparser.Object && f.body.kind != jsonparser.Array {
 			root.fail("body", "has type "+f.body.kind.String()+", expected object or array")
 		}
-		f.body.appendJSON(nil, func(text string) string { s.addTemplate(text); return text })
+		f.body.appendJSON(nil, func(text string) string { s.addRequestTemplate(text); return text })
 	}
 	if f.method = strings.ToUpper(root.getString("method", f.method)); f.method != "POST" && (f.method != "GET" || f.body != nil) {
 		root.fail("method", "is "+quote(f.method)+", expected POST, or GET with no body")
 	}
 	if timing := s.readTiming(root); s.Contract.Timing == record.TimingLongPoll {
-		f.afterParameter = escapeComponent(timing.getString("afterParameter", "after"))
+		f.afterParameter = escapeComponent(cmp.Or(timing.getString("afterParameter", ""), "after"))
+	} else if timing.object == nil && s.PollInterval != 0 {
+		s.Contract.Timing, s.Contract.Period = record.TimingSampled, s.PollInterval
 	}
 
 	response := section{prefix: "response.", err: root.err}
@@ -125,7 +128,10 @@ func (s *Source) readField(response section, key string, format numberFormat) *f
 		response.fail(key, "needs either path or header")
 	}
 	if location.has("header") {
-		s.ResponseHeaderNames = append(s.ResponseHeaderNames, location.getString("header", ""))
+		name := location.getString("header", "")
+		if s.ResponseHeaderNames = append(s.ResponseHeaderNames, name); !isHeaderName(name) {
+			location.fail("header", "is the invalid name "+quote(name))
+		}
 	}
 	if location.has("format") {
 		// A time has no format below formatUnixMilliseconds.
@@ -172,6 +178,30 @@ func (f *httpFormat) buildName(parameters map[string]string) string {
 	return f.name.expand(parameters, true)
 }
 
+// appendIdentity leaves out the signature's location, which changes no value.
+func (f *httpFormat) appendIdentity(buffer []byte) []byte {
+	buffer = appendQuoted(buffer, f.method)
+	if f.body != nil {
+		buffer = f.body.sortMembers().appendJSON(buffer, nil)
+	}
+	buffer = append(appendQuoted(buffer, f.content.String()), byte(f.encoding))
+	for _, paths := range [...][]pathTemplate{f.selected, f.omitted} {
+		var texts []string
+		for _, path := range paths {
+			texts = append(texts, string(appendQuoted(nil, path.String())))
+		}
+		slices.Sort(texts)
+		buffer = appendQuoted(buffer, strings.Join(texts, ""))
+	}
+	for _, location := range append([]*field{f.version, f.unchanged, f.failure}, f.times[:]...) {
+		if buffer = append(buffer, ';'); location != nil {
+			buffer = appendQuoted(appendQuoted(buffer, strings.ToLower(location.header)), location.path.String())
+			buffer = append(buffer, byte(location.format))
+		}
+	}
+	return buffer
+}
+
 func (f *httpFormat) completeRequest(request *Request, parameters map[string]string, fetch core.FetchRequest) {
 	request.Method = f.method
 	if f.body != nil {
@@ -194,22 +224,41 @@ func (f *httpFormat) parseBody(response Response, parameters map[string]string) 
 	if err != nil {
 		return result, errors.New("response: " + err.Error())
 	}
-	findValue := func(f *field) *node {
-		if f == nil {
-			return nil
-		}
-		if f.header == "" {
-			return document.find(f.path.expand(parameters)...)
-		}
-		if text := findHeader(response.Headers, f.header); text != "" {
-			return &node{kind: jsonparser.String, text: text}
-		}
-		return nil
-	}
 	// APIs report success as null, false, 0, "", [] or {}.
-	if failure := findValue(f.failure); failure != nil && (len(failure.children) > 0 || !slices.Contains([]string{"", "false", "0"}, failure.text)) {
+	if failure := f.failure.find(response, document, parameters); failure != nil && (len(failure.children) > 0 || !slices.Contains([]string{"", "false", "0"}, failure.text)) {
 		return result, errors.New("provider returned the error " + quote(string(failure.appendJSON(nil, nil))))
 	}
+	if result, err = f.mapResponse(response, document, parameters); err != nil {
+		// The provider reports success, so the mapping does not fit it, and a retry does not help.
+		result.Outcome, err = core.OutcomeRejected, errors.New(err.Error()+describeMembers(document))
+	}
+	return result, err
+}
+
+// describeMembers names the top-level members of a response for an error message. Their values could be private.
+func describeMembers(document *node) string {
+	if document == nil || document.kind != jsonparser.Object {
+		return ""
+	}
+	return "; the body has the members " + quote(strings.Join(section{object: document}.listKeys(), " "))
+}
+
+// find returns the value of a response that f locates, or nil. f may be nil.
+func (f *field) find(response Response, document *node, parameters map[string]string) *node {
+	if f == nil {
+		return nil
+	}
+	if f.header == "" {
+		return document.find(f.path.expand(parameters)...)
+	}
+	if text := findHeader(response.Headers, f.header); text != "" {
+		return &node{kind: jsonparser.String, text: text}
+	}
+	return nil
+}
+
+func (f *httpFormat) mapResponse(response Response, document *node, parameters map[string]string) (result core.FetchResult, err error) {
+	findValue := func(location *field) *node { return location.find(response, document, parameters) }
 	if f.version != nil {
 		version := findValue(f.version)
 		if version.isAbsent() {

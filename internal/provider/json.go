@@ -3,6 +3,7 @@ package provider
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -80,9 +81,10 @@ func parseNode(raw []byte, kind jsonparser.ValueType, depth int) (*node, error) 
 	return result, nil
 }
 
+func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+
 // isJSONNumber checks the grammar of a number, which jsonparser leaves to its caller.
 func isJSONNumber(text string) bool {
-	isDigits := func(digits string) bool { return digits != "" && strings.Trim(digits, "0123456789") == "" }
 	if index := strings.IndexAny(text, "eE"); index >= 0 {
 		exponent, isNegative := strings.CutPrefix(text[index+1:], "-")
 		if !isNegative {
@@ -163,6 +165,17 @@ func (n *node) filter(paths [][]string, isOmitted bool) *node {
 			result.children = append(result.children, child)
 		}
 	}
+	return &result
+}
+
+// sortMembers returns a copy of n in which the members of every object are sorted by name.
+func (n *node) sortMembers() *node {
+	result := *n
+	result.children = nil
+	for _, child := range n.children {
+		result.children = append(result.children, child.sortMembers())
+	}
+	slices.SortStableFunc(result.children, func(a, b *node) int { return strings.Compare(a.key, b.key) })
 	return &result
 }
 

@@ -10,14 +10,22 @@ const (
 	addressBytes = 20
 )
 
-// Function selectors of Multicall3 and ERC-20.
+// Function selectors of Multicall3, ArbSys, ERC-20 and Solidity's Error(string).
 const (
-	selectorAggregate                = "\x25\x2d\xba\x42"
+	selectorAggregate3               = "\x82\xad\x56\xcb"
+	selectorGetBlockNumber           = "\x42\xcb\xb1\x5c"
 	selectorGetCurrentBlockTimestamp = "\x0f\x28\xc9\x7d"
 	selectorGetChainID               = "\x34\x08\xe4\x70"
 	selectorGetEthBalance            = "\x4d\x23\x01\xcc"
 	selectorBalanceOf                = "\x70\xa0\x82\x31"
+	selectorArbBlockNumber           = "\xa3\xb1\xb3\x1d"
+	selectorError                    = "\x08\xc3\x79\xa0"
 )
+
+// arbBlockNumberCall asks the ArbSys precompile for the chain's own block number. On Arbitrum and every chain built
+// on it, the EVM's number is the parent chain's. Elsewhere the call returns nothing or fails, so no list of chains
+// is needed. It is the last call of a batch, because a failing precompile uses up the gas that it is given.
+var arbBlockNumberCall = contractCall{to: append(make([]byte, addressBytes-1), 0x64), data: []byte(selectorArbBlockNumber)}
 
 // EVM opcodes.
 const (
@@ -29,10 +37,7 @@ const (
 	opNumber         = 0x43
 	opChainID        = 0x46
 	opMStore         = 0x52
-	opJumpI          = 0x57
-	opPC             = 0x58
 	opGas            = 0x5a
-	opJumpDest       = 0x5b
 	opPush1          = 0x60
 	opPush2          = 0x61
 	opPush20         = 0x73
@@ -43,7 +48,6 @@ const (
 	opDup4           = 0x83
 	opCall           = 0xf1
 	opReturn         = 0xf3
-	opRevert         = 0xfd
 )
 
 // contractCall calls to with data or, if isBalance, reads the native balance of to.
@@ -53,7 +57,7 @@ type contractCall struct {
 }
 
 // callBatch runs calls in one eth_call that also yields the block's number and
-// timestamp and the chain id. It reverts if any call does.
+// timestamp and the chain id. A call that reverts does not revert the batch, so its reason is kept.
 type callBatch struct {
 	// contract is the address of Multicall3, or nil for a deployless call.
 	contract []byte
@@ -62,7 +66,12 @@ type callBatch struct {
 
 type batchOutput struct {
 	blockNumber, timestamp, chainID uint64
-	results                         [][]byte
+	results                         []callResult
+}
+
+type callResult struct {
+	isSuccess bool
+	data      []byte
 }
 
 // encodeTransaction returns the first parameter of eth_call.
@@ -73,38 +82,38 @@ func (b *callBatch) encodeTransaction() string {
 	return `{"to":"` + formatHexData(b.contract) + `","data":"` + formatHexData(b.encodeAggregate()) + `"}`
 }
 
-// encodeAggregate returns the ABI encoding of aggregate((address,bytes)[]).
+// encodeAggregate returns the ABI encoding of aggregate3((address,bool,bytes)[]), with every failure allowed.
 func (b *callBatch) encodeAggregate() []byte {
-	calls := append([]contractCall{
-		{to: b.contract, data: []byte(selectorGetCurrentBlockTimestamp)},
-		{to: b.contract, data: []byte(selectorGetChainID)},
-	}, b.calls...)
-	head := appendInteger(appendInteger([]byte(selectorAggregate), wordBytes), len(calls))
+	var calls []contractCall
+	for _, selector := range [...]string{selectorGetBlockNumber, selectorGetCurrentBlockTimestamp, selectorGetChainID} {
+		calls = append(calls, contractCall{to: b.contract, data: []byte(selector)})
+	}
+	calls = append(append(calls, b.calls...), arbBlockNumberCall)
+	head := appendInteger(appendInteger([]byte(selectorAggregate3), wordBytes), len(calls))
 	var tail []byte
 	for _, call := range calls {
 		if call.isBalance {
 			call = contractCall{to: b.contract, data: appendWord([]byte(selectorGetEthBalance), call.to)}
 		}
 		head = appendInteger(head, len(calls)*wordBytes+len(tail))
-		tail = appendInteger(appendInteger(appendWord(tail, call.to), 2*wordBytes), len(call.data))
+		tail = appendInteger(appendInteger(appendInteger(appendWord(tail, call.to), 1), 3*wordBytes), len(call.data))
 		tail = append(tail, padToWords(call.data)...)
 	}
 	return append(head, tail...)
 }
 
-// encodeCreationCode returns a program that eth_call runs as a contract
-// creation, so that the chain needs no contract. It returns the words number,
-// timestamp and chain id, then a length word and the data of each result.
-// Between steps the stack holds only the length of the output so far.
+// encodeCreationCode returns a program that eth_call runs as a contract creation, so that the chain needs no
+// contract. It returns the words number, timestamp and chain id, then for each result one word, twice the
+// length plus the success flag, and the data. Between steps the stack holds only the length of the output so far.
 func (b *callBatch) encodeCreationCode() []byte {
 	code := []byte{opPush1, 0}
 	storeWord := []byte{opDup2, opMStore, opPush1, wordBytes, opAdd}
 	for _, opcode := range [...]byte{opNumber, opTimestamp, opChainID} {
 		code = append(append(code, opcode), storeWord...)
 	}
-	for _, call := range b.calls {
+	for index, call := range append(slices.Clip(b.calls), arbBlockNumberCall) {
 		if call.isBalance {
-			code = append(code, slices.Concat([]byte{opPush1, wordBytes}, storeWord, []byte{opPush20}, call.to, []byte{opBalance}, storeWord)...)
+			code = append(code, slices.Concat([]byte{opPush1, 2*wordBytes + 1}, storeWord, []byte{opPush20}, call.to, []byte{opBalance}, storeWord)...)
 			continue
 		}
 		// The call data is staged at the end of the output, which the result then overwrites.
@@ -114,9 +123,12 @@ func (b *callBatch) encodeCreationCode() []byte {
 			code = append(code, opDup2, opPush2, byte(offset>>8), byte(offset), opAdd, opMStore)
 		}
 		code = append(code, opPush1, 0, opDup1, opPush2, byte(len(call.data)>>8), byte(len(call.data)), opDup4, opPush1, 0, opPush20)
-		code = append(append(code, call.to...), opGas, opCall)
-		code = append(code, opPC, opPush1, 9, opAdd, opJumpI, opPush1, 0, opDup1, opRevert, opJumpDest)
-		code = append(append(code, opReturnDataSize), storeWord...)
+		if code = append(code, call.to...); index < len(b.calls) {
+			code = append(code, opGas)
+		} else {
+			code = append(code, opPush2, 0xff, 0xff) // A creation pays 200 gas for each byte that it returns, afterward.
+		}
+		code = append(append(code, opCall, opReturnDataSize, opDup1, opAdd, opAdd), storeWord...)
 		code = append(code, opReturnDataSize, opPush1, 0, opDup3, opReturnDataCopy, opReturnDataSize, opAdd)
 	}
 	return append(code, opPush1, 0, opReturn)
@@ -124,24 +136,36 @@ func (b *callBatch) encodeCreationCode() []byte {
 
 func (b *callBatch) decodeOutput(encoded []byte) (batchOutput, bool) {
 	r := abiReader{data: encoded}
-	output := batchOutput{blockNumber: r.getInteger(0)}
+	var output batchOutput
+	chainState := [...]*uint64{&output.blockNumber, &output.timestamp, &output.chainID}
 	if b.contract == nil {
-		output.timestamp, output.chainID = r.getInteger(wordBytes), r.getInteger(2*wordBytes)
-		offset := uint64(3 * wordBytes)
-		for range b.calls {
-			result := r.getBytes(offset)
-			output.results = append(output.results, result)
-			offset += wordBytes + uint64(len(result))
+		offset := uint64(0)
+		for _, target := range chainState {
+			*target, offset = r.getInteger(offset), offset+wordBytes
 		}
-		return output, !r.hasFailed
+		for range len(b.calls) + 1 {
+			header := r.getInteger(offset)
+			result := callResult{isSuccess: header%2 == 1, data: r.getRaw(offset+wordBytes, header/2)}
+			output.results, offset = append(output.results, result), offset+wordBytes+uint64(len(result.data))
+		}
+	} else {
+		elements, count := r.getInteger(0)+wordBytes, len(chainState)+len(b.calls)+1
+		r.hasFailed = r.getInteger(elements-wordBytes) != uint64(count) || r.hasFailed
+		for index := range count {
+			element := elements + r.getInteger(elements+uint64(index)*wordBytes)
+			data := element + r.getInteger(element+wordBytes)
+			if index < len(chainState) {
+				*chainState[index] = r.getInteger(data + wordBytes)
+			} else {
+				output.results = append(output.results, callResult{isSuccess: r.getInteger(element) == 1, data: r.getBytes(data)})
+			}
+		}
 	}
-	elements := r.getInteger(wordBytes) + wordBytes
-	locateElement := func(index int) uint64 { return elements + r.getInteger(elements+uint64(index)*wordBytes) }
-	output.timestamp, output.chainID = r.getInteger(locateElement(0)+wordBytes), r.getInteger(locateElement(1)+wordBytes)
-	for index := range b.calls {
-		output.results = append(output.results, r.getBytes(locateElement(index+2)))
+	if own := output.results[len(b.calls)]; own.isSuccess && len(own.data) == wordBytes {
+		output.blockNumber = binary.BigEndian.Uint64(own.data[wordBytes-8:])
 	}
-	return output, r.getInteger(elements-wordBytes) == uint64(len(b.calls)+2) && !r.hasFailed
+	output.results = output.results[:len(b.calls)]
+	return output, !r.hasFailed
 }
 
 // appendWord appends value, padded on the left to one word.

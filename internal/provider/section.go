@@ -41,6 +41,19 @@ func (s section) checkKeys(keys string) {
 	}
 }
 
+// listKeys returns the names of the members that are not null.
+func (s section) listKeys() []string {
+	var keys []string
+	if s.object != nil {
+		for _, child := range s.object.children {
+			if !child.isAbsent() {
+				keys = append(keys, child.key)
+			}
+		}
+	}
+	return keys
+}
+
 func (s section) has(key string) bool { return !s.object.find(key).isAbsent() }
 
 func (s section) hasString(key string) bool {
@@ -99,6 +112,18 @@ func (s section) getInteger(key string, fallback, limit uint64) uint64 {
 	if err != nil || strings.Trim(fraction, "0") != "" || result > limit {
 		s.fail(key, "is "+value.text+", expected an integer from 0 to "+strconv.FormatUint(limit, 10))
 		return fallback
+	}
+	return result
+}
+
+func (s section) getNumber(key string, limit uint64) float64 {
+	value := s.getNode(key, jsonparser.Number)
+	if value == nil {
+		return 0
+	}
+	result, err := strconv.ParseFloat(value.text, 64)
+	if err != nil || result < 0 || result > float64(limit) {
+		s.fail(key, "is "+value.text+", expected a number from 0 to "+strconv.FormatUint(limit, 10))
 	}
 	return result
 }

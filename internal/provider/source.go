@@ -3,6 +3,7 @@ package provider
 import (
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,16 +18,23 @@ import (
 // MaxSourceBytes is the size limit of a source document.
 const MaxSourceBytes = 128 << 10
 
-const commonKeys = "kind key scope trust provider url headers timing maxRequestsPerMinute maxVersionsPerSecond "
+const minPeriod = 100 * time.Millisecond
+
+const commonKeys = "kind key scope trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond "
 
 // Source is a validated source document. It is immutable.
 type Source struct {
-	Key                  string
-	IsPrivate            bool
-	MaxRequestsPerMinute int
+	Key       string
+	IsPrivate bool
+	// MaxRequestsPerMinute may be a fraction. Zero means no cap; a declared zero is the smallest positive number.
+	MaxRequestsPerMinute float64
 	Contract             core.Contract
+	// Endpoint is the core.Descriptor.Endpoint of every feed of the source.
+	Endpoint [record.EndpointBytes]byte
 	// ParameterNames lists the placeholders of the source's templates, sorted.
 	ParameterNames []string
+	// PollInterval is the time between the requests of a tab in direct mode, or zero if it is not declared.
+	PollInterval time.Duration
 	// ResponseHeaderNames lists the headers that hold a version, a time or a signature.
 	ResponseHeaderNames []string
 
@@ -34,12 +42,15 @@ type Source struct {
 	publicKey []byte
 	url       template
 	headers   []Header
+	secrets   map[string]string
 	format    format
 }
 
 // format is what differs between the kinds of source.
 type format interface {
 	buildName(parameters map[string]string) string
+	// appendIdentity appends everything that decides the result, besides the URL and the feed's name.
+	appendIdentity(buffer []byte) []byte
 	// completeRequest sets everything but the URL and the headers of the source.
 	completeRequest(request *Request, parameters map[string]string, fetch core.FetchRequest)
 	// parseBody parses a successful response. With an error, only the result's Outcome counts.
@@ -60,6 +71,10 @@ func ParseSource(document []byte) (*Source, error) {
 	}
 	root := section{object: object, err: &err}
 	source := &Source{Key: root.getString("key", "")}
+	source.readSecrets(root)
+	if source.PollInterval = root.getMilliseconds("pollIntervalMs"); root.has("pollIntervalMs") && source.PollInterval < minPeriod {
+		root.fail("pollIntervalMs", "is "+strconv.FormatInt(source.PollInterval.Milliseconds(), 10)+", expected at least 100")
+	}
 	if root.getChoice("kind", "http", "ethereum") == 0 {
 		source.format = source.readHTTP(root)
 	} else {
@@ -71,12 +86,26 @@ func ParseSource(document []byte) (*Source, error) {
 	source.readSharing(root)
 	source.readEndpoint(root)
 	source.provider = root.getString("provider", source.Key)
-	source.MaxRequestsPerMinute = int(root.getInteger("maxRequestsPerMinute", 0, 1<<20))
+	for _, key := range [...]string{"key", "provider"} {
+		if size := len(root.getString(key, "")); size > maxNameBytes {
+			root.fail(key, "has "+strconv.Itoa(size)+" bytes, expected at most 256")
+		}
+	}
+	if root.has("maxRequestsPerMinute") {
+		source.MaxRequestsPerMinute = max(root.getNumber("maxRequestsPerMinute", 1<<20), math.SmallestNonzeroFloat64)
+	}
 	source.Contract.MaxVersionsPerSecond = root.getInteger("maxVersionsPerSecond", source.Contract.MaxVersionsPerSecond, 1<<53)
 	slices.Sort(source.ParameterNames)
 	source.ParameterNames = slices.Compact(source.ParameterNames)
+	for _, name := range source.ParameterNames {
+		if source.secrets[name] != "" {
+			root.fail("secrets."+name, "appears in feed or response, expected it only in url, headers and body")
+		}
+	}
 	if http, ok := source.format.(*httpFormat); ok {
 		http.checkAgainstSource(root, source)
+	} else if len(source.ParameterNames) > 0 {
+		root.fail("url", "has the placeholder {"+source.ParameterNames[0]+"}, expected its value in secrets")
 	}
 	if err == nil {
 		err = source.buildDescriptor("").Validate()
@@ -88,7 +117,7 @@ func ParseSource(document []byte) (*Source, error) {
 }
 
 func (s *Source) buildDescriptor(name string) *core.Descriptor {
-	return &core.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Contract: s.Contract}
+	return &core.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Contract: s.Contract, Endpoint: s.Endpoint}
 }
 
 // addTemplate parses text and records its placeholders as parameters of s.
@@ -96,6 +125,12 @@ func (s *Source) addTemplate(text string) template {
 	result := parseTemplate(text)
 	s.ParameterNames = append(s.ParameterNames, result.listNames()...)
 	return result
+}
+
+// addRequestTemplate is addTemplate for the URL and the body, which may also name secrets.
+func (s *Source) addRequestTemplate(text string) template {
+	s.ParameterNames = append(s.ParameterNames, parseTemplate(text).bind(s.secrets).listNames()...)
+	return parseTemplate(text)
 }
 
 func (s *Source) readSharing(root section) {
@@ -127,38 +162,6 @@ func (s *Source) readSharing(root section) {
 	}
 }
 
-func (s *Source) readEndpoint(root section) {
-	url := root.getString("url", "")
-	s.url = s.addTemplate(url)
-	scheme, remainder, _ := strings.Cut(s.url[0], "://")
-	isAbsolute := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https")
-	isRelative := len(url) > 1 && url[0] == '/' && url[1] != '/' && url[1] != '\\'
-	switch {
-	case url == "":
-		root.fail("url", "is missing")
-	case !isAbsolute && !isRelative:
-		root.fail("url", "must start with http://, https:// or, in a browser, /path")
-	case isAbsolute && len(s.url) > 1 && !strings.ContainsAny(remainder, "/?"):
-		root.fail("url", "has a placeholder in its host, expected placeholders only in the path and the query")
-	case strings.ContainsFunc(url, func(character rune) bool { return character <= ' ' || character == '#' }):
-		root.fail("url", "has white space, a control character or #, expected them percent-encoded")
-	}
-	headers := root.getSection("headers")
-	if headers.object == nil {
-		return
-	}
-	for _, member := range headers.object.children {
-		if member.key == "" || escapeComponent(member.key) != member.key {
-			root.fail("headers", "has the invalid name "+quote(member.key))
-		}
-		value := headers.getString(member.key, "")
-		if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' || character > '~' }) {
-			headers.fail(member.key, "has a line break or another character outside printable ASCII")
-		}
-		s.headers = append(s.headers, Header{Name: member.key, Value: value})
-	}
-}
-
 // readTiming sets the timing fields of s.Contract, and returns the section for kind-specific keys.
 func (s *Source) readTiming(root section) section {
 	timing := root.getSection("timing")
@@ -172,7 +175,7 @@ func (s *Source) readTiming(root section) section {
 	switch hasPeriod := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingSampled; {
 	case hasPeriod && !timing.has("periodMs"):
 		timing.fail("periodMs", "is missing")
-	case hasPeriod && contract.Period < 100*time.Millisecond:
+	case hasPeriod && contract.Period < minPeriod:
 		timing.fail("periodMs", "is "+strconv.FormatInt(contract.Period.Milliseconds(), 10)+", expected at least 100")
 	case !hasPeriod && contract.Period != 0:
 		timing.fail("periodMs", `needs the mode "declared" or "sampled"`)

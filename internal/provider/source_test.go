@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	testAddress   = "0x00000000000000000000000000000000000000Aa"
-	httpBase      = `"key":"k","scope":"public","trust":"trustPeers",`
-	ethereumBase  = `"kind":"ethereum","scope":"public","trust":{"trustPeers":true},"url":"http://node.test",`
-	testPublicKey = `"publicKey":"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="`
+	testAddress  = "0x00000000000000000000000000000000000000Aa"
+	httpBase     = `"key":"k","scope":"public","trust":"trustPeers",`
+	ethereumBase = `"kind":"ethereum","scope":"public","trust":{"trustPeers":true},"url":"http://node.test",`
 )
 
 // newTestFeed returns the feed of the document with the given members and parameter names and values.
@@ -35,41 +34,12 @@ func newTestFeed(t testing.TB, members string, pairs ...string) *Feed {
 	return feed
 }
 
-func TestParseSourceExplainsEachError(t *testing.T) {
+// The other errors are in testdata/parsing-cases.json.
+func TestParseSourceExplainsErrorsOfTheText(t *testing.T) {
 	const url = `"url":"https://api.test/?key=SECRET"`
-	const signed = `"key":"k","scope":"public","trust":{` + testPublicKey + `},` + url
 	for members, expected := range map[string]string{
-		`"key":"k",` + url:                  `scope is missing: set "public"`,
-		`"key":"k","scope":"public",` + url: "trust is missing",
-		`"key":"k","scope":"public","trust":{"trustPeers":false},` + url:    "trust is missing",
-		`"key":"k","scope":"public","trust":"nobody",` + url:                `trust is "nobody"`,
-		`"key":"k","scope":"shared",` + url:                                 `scope is "shared", expected one of: public private`,
-		`"key":"k","scope":"public","trust":{"publicKey":"00"},` + url:      "trust.publicKey is invalid",
-		`"scope":"private",` + url:                                          "key is missing",
-		`"key":"k","scope":"private","scope":"public",` + url:               "scope appears twice",
-		httpBase + `"uri":"x"`:                                              "uri is an unknown key",
-		httpBase + `"url":"ftp://api.test/SECRET"`:                          "url must start with",
-		httpBase + `"url":"https://api.test{x}/SECRET"`:                     "placeholder in its host",
-		httpBase + `"url":"https://api.test/a SECRET"`:                      "white space",
-		httpBase + url + `,"headers":{"X-Key":"SECRET\r\nHost: x"}`:         "headers.X-Key has a line break",
-		httpBase + url + `,"method":"GET","body":{}`:                        `method is "GET"`,
-		httpBase + url + `,"timing":{"mode":"declared"}`:                    "timing.periodMs is missing",
-		httpBase + url + `,"timing":{"periodMs":2000}`:                      "timing.periodMs needs the mode",
-		httpBase + url + `,"timing":{"mode":"sampled","periodMs":"2s"}`:     "timing.periodMs has type string, expected number",
-		httpBase + url + `,"timing":{"minIntervalMs":-1}`:                   "timing.minIntervalMs is -1",
-		httpBase + url + `,"timing":{"mode":"hint"}`:                        "needs response.nextAt",
-		httpBase + url + `,"timing":{"mode":"long_poll"}`:                   "response.version is missing",
-		httpBase + url + `,"response":{"asOf":{"path":"t","format":"hex"}}`: `response.asOf.format is "hex"`,
-		httpBase + `"url":"/{a}/{b}","feed":"{a}"`:                          "feed lacks {b}",
-		httpBase + `"url":"/{a}/{b}","feed":"{a}-{b}"`:                      "between placeholders",
-		signed: "needs response.signature",
-		signed + `,"response":"envelope","hasReorgs":true`:                       "one content per version",
-		ethereumBase + `"query":"block"`:                                         "chainId is missing",
-		ethereumBase + `"query":"block","chainId":10`:                            "blockTimeMs is missing",
-		ethereumBase + `"query":"balances","chainId":1,"addresses":["0x12"]`:     `addresses.0 is "0x12"`,
-		ethereumBase + `"query":"balances","chainId":1,"addresses":[]`:           "expected 1 to 256",
-		ethereumBase + `"query":"call","chainId":1,"to":"` + testAddress + `"`:   "data is missing",
-		httpBase + `"body":` + strings.Repeat("[", 99) + strings.Repeat("]", 99): "nested deeper",
+		`"key":"k","scope":"private","scope":"public",` + url:                    "scope appears twice",
+		httpBase + `"url":"/prices"`:                              "url is relative",
 		httpBase + `"feed":"` + strings.Repeat("x", MaxSourceBytes) + `",` + url: "expected at most 131072",
 		httpBase + url + `}{`: "not valid JSON",
 	} {
@@ -80,19 +50,17 @@ func TestParseSourceExplainsEachError(t *testing.T) {
 	}
 }
 
-func TestDescriptorIgnoresEndpointsAndCredentials(t *testing.T) {
+func TestDescriptorHasNoURLAndNoCredential(t *testing.T) {
 	const common = httpBase + `"feed":"balance/{address}","provider":"acme","response":{"version":"v"},` +
 		`"timing":{"mode":"Declared","periodMs":2000.0,"jitterMs":50},`
 	expected := &core.Descriptor{Source: "k", Name: "balance/a%2Fb", Provider: "acme", Contract: core.Contract{
 		Timing: record.TimingDeclared, Period: 2 * time.Second, Jitter: 50 * time.Millisecond,
 	}}
-	for _, endpoint := range []string{
-		`"url":"https://one.test/{address}?key=SECRET"`,
-		`"url":"/proxy","headers":{"X-Key":"SECRET"},"body":{"key":"SECRET","of":"{address}"},"maxRequestsPerMinute":5`,
-	} {
-		if got := newTestFeed(t, common+endpoint, "address", "a/b").Descriptor; !reflect.DeepEqual(got, expected) {
-			t.Errorf("got %+v, expected %+v", got, expected)
-		}
+	// A change of this hash splits the feeds of two releases, and loses the stored versions.
+	expected.Endpoint = [record.EndpointBytes]byte{0x94, 0xfe, 0x50, 0x31, 0x91, 0x3a, 0x97, 0xec, 0xed, 0x22, 0x55, 0xa6}
+	const request = `"url":"https://one.test/{address}?key={key}","secrets":{"key":"SECRET"},"headers":{"X-Key":"SECRET"},"body":{"of":"{address}"}`
+	if got := newTestFeed(t, common+request, "address", "a/b").Descriptor; !reflect.DeepEqual(got, expected) {
+		t.Errorf("got %#v, expected %+v", got, expected)
 	}
 }
 
@@ -118,7 +86,7 @@ func TestParametersStayText(t *testing.T) {
 
 func TestLongNamesStayDistinct(t *testing.T) {
 	prefix := strings.Repeat("x", 300)
-	first, second := newTestFeed(t, httpBase+`"url":"/p/{a}"`, "a", prefix+"1"), newTestFeed(t, httpBase+`"url":"/p/{a}"`, "a", prefix+"2")
+	first, second := newTestFeed(t, httpBase+`"url":"http://api.test/p/{a}"`, "a", prefix+"1"), newTestFeed(t, httpBase+`"url":"http://api.test/p/{a}"`, "a", prefix+"2")
 	if first.Descriptor.Name == second.Descriptor.Name {
 		t.Errorf("both feeds have the name %s", first.Descriptor.Name)
 	}

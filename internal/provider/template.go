@@ -45,6 +45,31 @@ func (t template) expand(parameters map[string]string, isEscaped bool) string {
 	return result.String()
 }
 
+// bind returns t with the placeholders that values has turned into literal text.
+func (t template) bind(values map[string]string) template {
+	result := template{t[0]}
+	for index := 1; index < len(t); index += 2 {
+		if value, isBound := values[t[index]]; isBound {
+			result[len(result)-1] += value + t[index+1]
+		} else {
+			result = append(result, t[index], t[index+1])
+		}
+	}
+	return result
+}
+
+// String returns the text that t was parsed from.
+func (t template) String() string {
+	var result strings.Builder
+	for index, part := range t {
+		if index%2 == 1 {
+			part = "{" + part + "}"
+		}
+		result.WriteString(part)
+	}
+	return result.String()
+}
+
 // isAmbiguous reports whether different parameters can have the same escaped expansion.
 func (t template) isAmbiguous() bool {
 	for index := 2; index < len(t)-1; index += 2 {
@@ -85,6 +110,15 @@ func parsePath(text string) pathTemplate {
 		}
 	}
 	return result
+}
+
+// String returns the text that p was parsed from.
+func (p pathTemplate) String() string {
+	segments := make([]string, len(p))
+	for index, segment := range p {
+		segments[index] = strings.ReplaceAll(segment.String(), ".", `\.`)
+	}
+	return strings.Join(segments, ".")
 }
 
 func (p pathTemplate) expand(parameters map[string]string) []string {

@@ -23,7 +23,7 @@ export type FeedParameters = Readonly<Record<string, string | number>>;
 
 /** One stream of versions. */
 export interface Feed<T> {
-  /** Equal for two objects that are the same feed. It has no URL or header. */
+  /** Equal for two objects that are the same feed. It has a hash of the URL, and no header or secret. */
   readonly id: string;
   /** The source's key, such as `prices/v1`. */
   readonly key: string;
@@ -33,9 +33,9 @@ export interface Feed<T> {
 }
 
 /** A source without placeholders is its own only feed. */
-export interface Source<T> extends Feed<T> {
+export interface Source<T, ParameterName extends string = string> extends Feed<T> {
   /** Returns the feed with these values for the source's placeholders. */
-  withParameters(parameters: FeedParameters): Feed<T>;
+  withParameters(parameters: Readonly<[ParameterName] extends [never] ? Record<string, never> : Record<ParameterName, string | number>>): Feed<T>;
 }
 
 /** Where a value came from: another tab, this tab's own request, or storage. */

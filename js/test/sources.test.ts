@@ -1,5 +1,5 @@
-import { expect, test } from 'vitest';
-import { createMesh, ethereum, httpSource, type HttpSourceOptions, type MeshOptions } from '../src/index.ts';
+import { expect, expectTypeOf, test, vi } from 'vitest';
+import { createMesh, ethereum, httpSource, type HttpSourceOptions, type Source, type MeshOptions } from '../src/index.ts';
 import { readBody } from '../src/provider-client.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 
@@ -7,15 +7,12 @@ const VALID = { key: 'prices/v1', scope: 'public', trust: 'trustPeers', url: 'ht
 const encode = (text: string): Uint8Array => new TextEncoder().encode(text);
 
 test.for<[object, string]>([
-  [{ scope: undefined }, 'scope is undefined: set "public"'],
-  [{ trust: undefined }, 'a content hash does not prove what the provider said'],
-  [{ trust: { publickey: 'ab' } }, 'trust is missing or invalid'],
-  [{ key: '' }, 'key is missing'],
-  [{ url: 'https://{host}/prices' }, 'placeholders only in the path'],
-  [{ url: '//api.test' }, 'url is invalid'],
-  [{ pollIntervalMs: 0 }, 'pollIntervalMs is 0'],
-  [{ pollInterval: 5000 }, 'unknown key "pollInterval"'],
-])('httpSource refuses %j', ([change, message]) => {
+  [{ timing: { mode: 'sampled', periodMs: NaN } }, 'periodMs is NaN, expected a finite number'],
+  [{ validate: true }, 'validate has type boolean, expected function'],
+  [{ trust: { verify: 'yes' } }, 'trust.verify has type string, expected function'],
+  [{ parser: () => 1 }, 'parser is a function, expected one only for'],
+  [{ feed: 'x'.repeat(128 << 10) }, 'expected at most 131072'],
+])('httpSource refuses option set %#', ([change, message]) => {
   expect(() => httpSource({ ...VALID, ...change } as HttpSourceOptions<unknown>)).toThrow(message);
 });
 
@@ -31,11 +28,52 @@ test.for<[object, string]>([
 test('a template needs exactly its parameters', () => {
   const source = httpSource({ ...VALID, url: 'https://api.test/balance/{address}' });
   expect(() => getDefinition(source)).toThrow('pass source.withParameters');
+  // @ts-expect-error -- The parameter is missing.
   expect(() => source.withParameters({})).toThrow('parameter "address" is "undefined"');
   expect(() => source.withParameters({ address: '..' })).toThrow('parameter "address" is ".."');
+  // @ts-expect-error -- The parameter is unknown.
   expect(() => source.withParameters({ address: 'a', other: 1 })).toThrow('unknown key "other"');
   expect(source.withParameters({ address: 1 }).id).toBe(source.withParameters({ address: '1' }).id);
   expect(source.withParameters({ address: 1 }).id).not.toBe(source.withParameters({ address: 2 }).id);
+});
+
+test('the types know the parameters of literal templates, and require trust for a public source', () => {
+  const origin = String('https://api.test');
+  const body = { query: '{ price }', variables: [{ id: '{id}', key: '{apiKey}' }] } as const;
+  expectTypeOf(httpSource({ ...VALID, url: `${origin}/{chain}`, body, secrets: { apiKey: 'k' }, response: { content: 'data.{field}' }, parse: Number })).toEqualTypeOf<
+    Source<number, 'chain' | 'id' | 'field'>
+  >();
+  expectTypeOf(httpSource({ ...VALID, url: String(`${origin}/{id}`), feed: 'price/{id}' })).toEqualTypeOf<Source<unknown, 'id'>>();
+  expectTypeOf(httpSource({ ...VALID, url: origin })).toEqualTypeOf<Source<unknown>>();
+  expectTypeOf(httpSource<number>({ ...VALID, feed: '{id}', body, secrets: { apiKey: 'k' }, response: 'envelope' })).toEqualTypeOf<Source<number>>();
+  const source: Source<unknown> = httpSource({ key: 'k', scope: 'private', url: '/p/{id}' });
+  expect(source.withParameters({ id: 1 }).parameters).toEqual({ id: 1 });
+  // @ts-expect-error -- trust is missing.
+  expect(() => httpSource({ key: 'k', scope: 'public', url: '/prices' })).toThrow('trust is missing');
+  // @ts-expect-error -- trust is missing.
+  expect(() => ethereum({ chainId: 1, scope: 'public', url: '/rpc' })).toThrow('trust is missing');
+  // @ts-expect-error -- The key is misspelled.
+  expect(() => httpSource({ ...VALID, hasReorg: true })).toThrow('unknown key');
+});
+
+test('a relative URL is resolved for the identity, and requested as it is', () => {
+  const declareAt = (href: string): ReturnType<typeof getDefinition> => {
+    vi.stubGlobal('location', { href });
+    return getDefinition(httpSource({ ...VALID, url: '/prices' }));
+  };
+  const [production, staging] = [declareAt('https://api.test/cart'), declareAt('https://staging.test/cart')];
+  vi.unstubAllGlobals();
+  expect(production.id).toBe(httpSource(VALID).id);
+  expect(staging.id).not.toBe(production.id);
+  expect(JSON.parse(staging.document)).toMatchObject({ endpointGroup: 'https://staging.test/prices' });
+  expect(staging.format.buildRequest().url).toBe('/prices');
+});
+
+test('a feed knows the id under which release 0.1.0 stored it', () => {
+  const source = httpSource({ ...VALID, url: '/p/{id}', response: { version: { path: 't', format: 'unixMs' } } });
+  expect(getDefinition(source.withParameters({ id: 1 })).format1Id).toBe('["prices/v1",[["id","1"]],"public","trustPeers",{"path":"t","format":"unixMs"}]');
+  expect(getDefinition(httpSource(VALID)).format1Id).toBe('["prices/v1",[],"public","trustPeers",null]');
+  expect(getDefinition(ethereum({ scope: 'private', url: '/rpc', chainId: 1 }).blocks()).format1Id).toBe('["ethereum/block",[],"private",null,[1,"latest",{"query":"block"}]]');
 });
 
 test('the id of a feed, which is stored, has no credentials', () => {

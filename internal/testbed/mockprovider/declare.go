@@ -22,7 +22,7 @@ func DeclareFeed(feed *workload.Feed, providerURL, query string) (*provider.Feed
 	}
 	document, err := json.Marshal(object{
 		"key": descriptor.Source, "provider": descriptor.Provider, "scope": "public", "trust": trust, "timing": timing,
-		"feed": "{name}", "url": providerURL + "/feeds/{name}" + query, "response": "envelope",
+		"feed": "{name}", "url": providerURL + "/feeds/{name}" + query, "response": "envelope", "endpointGroup": workload.ProviderName,
 		"maxVersionsPerSecond": contract.MaxVersionsPerSecond,
 	})
 	if err != nil {

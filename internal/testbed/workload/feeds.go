@@ -7,10 +7,12 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
@@ -66,6 +68,16 @@ func (w *Workload) drawFeeds() {
 	}
 }
 
+// getEndpoint returns the core.Descriptor.Endpoint of every feed: that of a source with the
+// response "envelope" in the endpoint group ProviderName, whatever URL a tab requests.
+var getEndpoint = sync.OnceValue(func() [record.EndpointBytes]byte {
+	source, err := provider.ParseSource([]byte(`{"key":"k","scope":"private","url":"/feeds","response":"envelope","endpointGroup":"` + ProviderName + `"}`))
+	if err != nil {
+		panic(err)
+	}
+	return source.Endpoint
+})
+
 func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	// The contract bounds the time between versions, which jitter moves either way.
 	contract := core.Contract{MinInterval: feed.Group.Interval.Min - feed.Jitter, MaxInterval: feed.Group.Interval.Max + feed.Jitter}
@@ -80,7 +92,7 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	case scenario.TimingNone:
 		contract.Timing = record.TimingNone
 	}
-	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract}
+	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract, Endpoint: getEndpoint()}
 	if w.ProviderKey != nil {
 		descriptor.PublicKey = w.ProviderKey.Public().(ed25519.PublicKey)
 	}

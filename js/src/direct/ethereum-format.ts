@@ -1,9 +1,11 @@
 import type { EthereumOptions } from '../sources/ethereum.ts';
 import type { DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import { quote } from '../sources/section.ts';
+import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
-import { decodeOutput, encodeAggregate, encodeCreationCode, padAddress, type ContractCall } from './multicall.ts';
-import { ProviderError } from './provider-error.ts';
+import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, padAddress, type ContractCall } from './multicall.ts';
+import { ProviderError, type FailureKind } from './provider-error.ts';
 
 /** Addresses and data are lower-case hex with 0x, and `addresses` is sorted. */
 export type EthereumQuery =
@@ -11,11 +13,19 @@ export type EthereumQuery =
   | { query: 'call'; to: string; data: string }
   | { query: 'balances'; addresses: string[]; token: string | undefined };
 
-const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
+export const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
 const SELECTOR_BALANCE_OF = '70a08231';
-// JSON-RPC 2.0 and EIP-1474, and providers that put an HTTP status in the code.
-const THROTTLED_CODES = ['-32005', '429'];
+// JSON-RPC 2.0, EIP-1474, QuickNode's limits, and providers that put an HTTP status in the code.
+const THROTTLED_CODES = ['-32005', '-32007', '-32008', '-32012', '429'];
 const REJECTED_CODES = ['-32600', '-32601', '-32602', '-32004', '401', '403'];
+
+function classifyRpcError(failure: JsonNode): FailureKind {
+  const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
+  // Nodes have no common code for a revert.
+  if (code === '3' || /revert/i.test(texts.join(' '))) return 'rejected';
+  if (THROTTLED_CODES.includes(code) || /rate limit/i.test(texts.join(' '))) return 'throttled';
+  return REJECTED_CODES.includes(code) ? 'rejected' : 'failed';
+}
 
 function buildReading(numberKey: string, number: number, timestamp: number, members: object): Reading {
   const content = new TextEncoder().encode(JSON.stringify({ [numberKey]: number, timestamp, ...members }));
@@ -45,29 +55,26 @@ export class EthereumFormat implements DirectFormat {
   constructor(options: EthereumOptions, query: EthereumQuery) {
     this.options = options;
     this.query = query;
-    this.contract = options.multicall === 'deployless' ? undefined : (options.multicall ?? MULTICALL3_ADDRESS);
+    this.contract = options.multicall === 'deployless' ? undefined : options.multicall;
   }
 
   buildRequest(): HttpRequest {
-    const { url, headers, blockTag = 'latest' } = this.options;
+    const { blockTag = 'latest' } = this.options;
     const call =
       this.query.query === 'block'
         ? { method: 'eth_getBlockByNumber', params: [blockTag, false] }
         : { method: 'eth_call', params: [this.buildTransaction(), blockTag] };
-    return buildHttpRequest(url, headers, JSON.stringify({ jsonrpc: '2.0', id: 1, ...call }));
+    return buildHttpRequest(this.options, {}, JSON.stringify({ jsonrpc: '2.0', id: 1, ...call }));
   }
 
-  parseResponse(body: Uint8Array): Reading {
+  parseResponse(body: Uint8Array, headers: Headers): Reading {
     const document = parseTree(new TextDecoder().decode(body));
     const failure = findNode(document, ['error']);
-    if (failure) {
-      const code = findNode(failure, ['code'])?.text ?? '';
-      const kind = THROTTLED_CODES.includes(code) ? 'throttled' : REJECTED_CODES.includes(code) ? 'rejected' : 'failed';
-      throw new ProviderError(`node returned the error ${formatNode(failure).slice(0, 160)}`, kind);
-    }
+    if (failure) throw new ProviderError(`node returned the error ${quote(formatNode(failure))}`, classifyRpcError(failure));
     const result = findNode(document, ['result']);
     if (!result) throw new Error('response has no JSON-RPC result');
-    return this.query.query === 'block' ? parseBlock(result) : this.parseCallOutput(result.text.toLowerCase());
+    const reading = this.query.query === 'block' ? parseBlock(result) : this.parseCallOutput(result.text.toLowerCase());
+    return { ...reading, ...readCacheHeaders(headers) };
   }
 
   private listCalls(): ContractCall[] {
@@ -91,8 +98,13 @@ export class EthereumFormat implements DirectFormat {
       throw new ProviderError(`chain has no Multicall3 contract at ${contract}: set multicall to its address or to "deployless"`, 'rejected');
     }
     if (!/^0x[0-9a-f]*$/.test(encoded)) throw new Error('eth_call result is malformed');
-    const { blockNumber, timestamp, chainId, results } = decodeOutput(encoded.slice(2), this.listCalls().length, !contract);
+    const calls = this.listCalls();
+    const { blockNumber, timestamp, chainId, results: outcomes } = decodeOutput(encoded.slice(2), calls.length, !contract);
     if (chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${chainId}, expected chainId ${this.options.chainId}`, 'rejected');
+    const results = outcomes.map(({ isSuccess, data }, index) => {
+      if (!isSuccess) throw new ProviderError(`call to 0x${calls[index]?.to} reverted${describeRevert(data)}`, 'rejected');
+      return data;
+    });
     if (query.query !== 'balances') return buildReading('blockNumber', blockNumber, timestamp, { result: `0x${results[0]}` });
     if (results.some((result) => result.length !== 64)) throw new ProviderError('token did not return a balance, expected an ERC-20 contract', 'rejected');
     const balances = Object.fromEntries(query.addresses.map((address, index) => [address, String(BigInt(`0x${results[index]}`))]));

@@ -1,26 +1,54 @@
+import { toError } from '../errors.ts';
 import type { DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from '../sources/http-source.ts';
+import { quote } from '../sources/section.ts';
 import { escapeComponent, expandTemplate } from '../sources/template.ts';
 import type { FeedParameters } from '../types.ts';
+import { readCacheHeaders } from './headers.ts';
 import { filterNode, findNode, formatNode, parseTree, type JsonNode } from './json.ts';
+import { ProviderError } from './provider-error.ts';
 
-const ENVELOPE: ResponseLayout = { version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at' };
+const ENVELOPE: ResponseLayout = {
+  version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', unchanged: 'unchanged',
+};
+const MAX_CONTENT_BYTES = 256 << 10;
 /** A time outside this range, 1973 to 2109, is in another unit than declared. */
 const MIN_UNIX_MS = 100_000_000_000n;
 const MAX_UNIX_MS = 2n ** 42n;
 
-type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'method' | 'body' | 'response' | 'trust'>;
+type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'trust'>;
 
-export function buildHttpRequest(url: string, headers: Options['headers'], body: string | undefined, method = body ? 'POST' : 'GET'): HttpRequest {
-  const pairs = Object.entries(headers ?? {});
+export function buildHttpRequest({ url, headers = {}, secrets = {}, method }: Options, parameters: FeedParameters, body: string | undefined): HttpRequest {
+  // An HTTP client decodes only the encodings that it has requested itself.
+  const pairs = Object.entries(headers)
+    .filter(([name]) => name.toLowerCase() !== 'accept-encoding')
+    .map(([name, value]): [string, string] => [name, expandTemplate(value, secrets)]);
   if (body && !pairs.some(([name]) => name.toLowerCase() === 'content-type')) pairs.push(['Content-Type', 'application/json']);
-  return { method: method.toUpperCase(), url, headers: pairs, body };
+  return { method: method?.toUpperCase() ?? (body ? 'POST' : 'GET'), url: expandTemplate(url, { ...secrets, ...parameters }, escapeComponent), headers: pairs, body };
 }
 
 const isTime = (format: NumberFormat): boolean => format !== 'decimal' && format !== 'hex';
 
 function getFormat(field: ResponseField | undefined, fallback: NumberFormat): NumberFormat {
   return (typeof field === 'object' && field.format) || fallback;
+}
+
+/** Returns the layout with its defaults. A version that is a time is also the publish time. */
+function resolveLayout(response: Options['response']): ResponseLayout {
+  const layout = response === 'envelope' ? ENVELOPE : (response ?? {});
+  return isTime(getFormat(layout.version, 'decimal')) ? { publishedAt: layout.version, ...layout } : layout;
+}
+
+/** Returns a value that is equal for layouts that give the same readings. */
+export function describeLayout(response: Options['response']): unknown {
+  const { content = '', encoding = 'json', select = [], omit = [], ...fields } = resolveLayout(response);
+  const describeField = (field: ResponseField | undefined, fallback: NumberFormat): unknown =>
+    field !== undefined && [typeof field === 'string' ? field : 'path' in field ? field.path : [field.header.toLowerCase()], getFormat(field, fallback)];
+  return [
+    [content, encoding, [...select].sort(), [...omit].sort()],
+    [fields.version, fields.unchanged, fields.error].map((field) => describeField(field, 'decimal')),
+    [fields.publishedAt, fields.asOf, fields.nextAt].map((field) => describeField(field, 'unixMs')),
+  ];
 }
 
 /** Returns an integer, or a time in Unix milliseconds. */
@@ -49,14 +77,14 @@ export class HttpFormat implements DirectFormat {
 
   constructor(options: Options, parameters: FeedParameters) {
     this.options = options;
-    this.layout = options.response === 'envelope' ? ENVELOPE : (options.response ?? {});
+    this.layout = resolveLayout(options.response);
     this.parameters = parameters;
   }
 
   buildRequest(): HttpRequest {
-    const { url, headers, body, method } = this.options;
-    const text = body && JSON.stringify(body, (_, value: unknown) => (typeof value === 'string' ? expandTemplate(value, this.parameters) : value));
-    return buildHttpRequest(expandTemplate(url, this.parameters, escapeComponent), headers, text, method);
+    const { options, parameters } = this;
+    const expandValue = (_: string, value: unknown): unknown => (typeof value === 'string' ? expandTemplate(value, { ...options.secrets, ...parameters }) : value);
+    return buildHttpRequest(options, parameters, options.body && JSON.stringify(options.body, expandValue));
   }
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
@@ -80,20 +108,31 @@ export class HttpFormat implements DirectFormat {
     if (failure && (failure.children.length > 0 || !['', 'false', '0'].includes(failure.text))) {
       throw new Error(`provider returned the error ${formatNode(failure).slice(0, 160)}`);
     }
+    try {
+      const reading = this.mapResponse(findField, isWholeText ? body : undefined);
+      if (reading.content.length > MAX_CONTENT_BYTES) throw new Error(`content has ${reading.content.length} bytes, expected at most ${MAX_CONTENT_BYTES}`);
+      return { ...reading, ...readCacheHeaders(headers) };
+    } catch (error) {
+      // The provider reports success, so the mapping does not fit it, and a retry does not help. The members' values could be private.
+      const names = document?.kind === 'object' && document.children.filter(([, child]) => child.raw !== 'null').map(([name]) => name);
+      throw new ProviderError(toError(error).message + (names ? `; the body has the members ${quote(names.join(' '))}` : ''), 'rejected');
+    }
+  }
+
+  private mapResponse(findField: (field: ResponseField | undefined) => JsonNode | undefined, wholeText: Uint8Array | undefined): Reading {
+    const { layout } = this;
     const versionNode = findField(layout.version);
     if (layout.version !== undefined && !versionNode) throw new Error('response has no value at response.version');
-    const versionFormat = getFormat(layout.version, 'decimal');
     const readTime = (key: 'publishedAt' | 'asOf' | 'nextAt'): number | undefined => {
-      const field = layout[key] ?? (key === 'publishedAt' && isTime(versionFormat) ? layout.version : undefined);
-      const node = findField(field);
-      return node && node.text !== '0' ? Number(parseNumber(`response.${key}`, node.text, getFormat(field, 'unixMs'))) : undefined;
+      const node = findField(layout[key]);
+      return node && node.text !== '0' ? Number(parseNumber(`response.${key}`, node.text, getFormat(layout[key], 'unixMs'))) : undefined;
     };
     return {
-      version: versionNode && parseNumber('response.version', versionNode.text, versionFormat),
+      version: versionNode && parseNumber('response.version', versionNode.text, getFormat(layout.version, 'decimal')),
       publishedAt: readTime('publishedAt'),
       asOf: readTime('asOf'),
       nextAt: readTime('nextAt'),
-      content: isWholeText ? body : this.extractContent(findField(layout.content ?? '')),
+      content: wholeText ?? this.extractContent(findField(layout.content ?? '')),
     };
   }
 
@@ -111,6 +150,7 @@ export class HttpFormat implements DirectFormat {
     if (encoding !== 'json' && node.kind !== 'string') throw new Error('value at response.content is not a string');
     if (encoding === 'text') return encoder.encode(node.text);
     if (encoding === 'base64') {
+      if (!/^([\w-]*|[A-Za-z0-9+/]*)=*$/.test(node.text.replace(/[\r\n]/g, ''))) throw new Error('value at response.content is not base64');
       const binary = atob(node.text.replaceAll('-', '+').replaceAll('_', '/'));
       return Uint8Array.from(binary, (character) => character.charCodeAt(0));
     }

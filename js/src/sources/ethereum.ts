@@ -1,10 +1,14 @@
-import { EthereumFormat, type EthereumQuery } from '../direct/ethereum-format.ts';
+import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direct/ethereum-format.ts';
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
 import type { Feed, Timing } from '../types.ts';
-import { checkSourceOptions, defineFeed, type CommonSourceOptions } from './feed-definition.ts';
+import { checkEthereumDocument } from './check-document.ts';
+import { hashEndpoint } from './endpoint.ts';
+import { defineFeed, readDocument, type CommonSourceOptions, type Sharing } from './feed-definition.ts';
 
-export interface EthereumOptions extends CommonSourceOptions {
+export type EthereumOptions = EthereumMembers & Sharing;
+
+export interface EthereumMembers extends CommonSourceOptions {
   chainId: number;
   /** Required, unless the chain is 1 or `timing` is set. */
   blockTimeMs?: number;
@@ -47,8 +51,7 @@ export interface Ethereum {
   balances(addresses: readonly string[], options?: { token?: string }): Feed<EthereumBalances>;
 }
 
-const OPTION_KEYS =
-  'key scope trust url headers provider timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond fetch chainId blockTimeMs blockTag multicall';
+const MAINNET_BLOCK_TIME_MS = 12_000;
 
 /** The content of a feed with `T` as its data: integers that may exceed 2^53 are decimal strings. */
 type Content<T> = { [Key in keyof T]: bigint extends T[Key] ? string | undefined : T[Key] };
@@ -64,32 +67,35 @@ function normalizeAddress(name: string, text: string): string {
 }
 
 /** Returns the timing for direct polling. The mesh engine derives its own from the same keys. */
-function getTiming({ timing, blockTimeMs, chainId }: EthereumOptions): Timing {
+function getTiming({ timing, blockTimeMs }: EthereumOptions): Timing {
   if (timing) return timing;
-  const periodMs = blockTimeMs ?? (chainId === 1 ? 12_000 : undefined);
-  if (periodMs === undefined) throw new TypeError('blockTimeMs is missing: set it, or timing, for a chain other than 1');
+  const periodMs = blockTimeMs || MAINNET_BLOCK_TIME_MS;
   return periodMs < 2000 ? { mode: 'sampled', periodMs: 2000 } : { mode: 'declared', periodMs };
 }
 
 /** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */
 export function ethereum(declared: EthereumOptions): Ethereum {
-  checkKeys('the argument of ethereum', declared, OPTION_KEYS.split(' '));
-  checkRange('chainId', declared.chainId, 1, Number.MAX_SAFE_INTEGER);
-  const multicall = [undefined, 'deployless'].includes(declared.multicall) ? declared.multicall : normalizeAddress('multicall', declared.multicall ?? '');
-  const options = { ...declared, multicall, timing: getTiming(declared) };
-  checkSourceOptions(options.key ?? 'ethereum', options);
+  checkKeys('the argument of ethereum', declared);
+  const { document, options } = readDocument(declared, ['fetch'], checkEthereumDocument);
+  options.timing = getTiming(options);
+  if (options.multicall !== 'deployless') options.multicall = normalizeAddress('multicall', options.multicall ?? MULTICALL3_ADDRESS);
 
-  const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> =>
-    defineFeed({
-      key: options.key ?? `ethereum/${query.query}`,
+  const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> => {
+    const identity = [options.chainId, options.blockTag ?? 'latest', query];
+    return defineFeed({
+      key: options.key || `ethereum/${query.query}`,
       parameters: {},
       options,
-      document: { ...declared, ...query, kind: 'ethereum' },
-      identity: [options.chainId, options.blockTag ?? 'latest', query],
+      document: { ...document, ...query, kind: 'ethereum' },
+      // The result of a call can depend on its caller.
+      endpoint: hashEndpoint(options, query.query === 'call' && options.multicall),
+      identity,
+      format1Identity: identity,
       isVersioned: true,
       format: new EthereumFormat(options, query),
       parse: (content) => convert(parseJson(content) as never),
     });
+  };
 
   return {
     blocks: () =>

@@ -1,5 +1,8 @@
-import { checkRange, checkVerdict } from '../errors.ts';
+import { checkVerdict } from '../errors.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
+import { openDocument } from './check-document.ts';
+import { resolveEndpointGroup } from './endpoint.ts';
+import type { Section } from './section.ts';
 
 /** The options of every kind of source. docs/sources.md specifies those that are not functions. */
 export interface CommonSourceOptions {
@@ -7,8 +10,13 @@ export interface CommonSourceOptions {
   scope: 'public' | 'private';
   /** Required for a public source. */
   trust?: Trust;
+  /** Part of the identity of the feeds: tabs with different URLs do not share. */
   url: string;
+  /** Replaces `url` in the identity of the feeds. It declares that different URLs give the same answers. */
+  endpointGroup?: string;
   headers?: Readonly<Record<string, string>>;
+  /** The values of the placeholders that are credentials. Tabs with different values share feeds. */
+  secrets?: Readonly<Record<string, string>>;
   /** Names the account that is billed. Default: the key. */
   provider?: string;
   timing?: Timing;
@@ -20,6 +28,9 @@ export interface CommonSourceOptions {
   /** Replaces the global `fetch`, for example to add a short-lived token. */
   fetch?: (url: string, init: RequestInit) => Promise<Response>;
 }
+
+/** Makes `trust` required for a public source. */
+export type Sharing = { scope: 'private' } | { trust: Trust };
 
 export interface HttpRequest {
   method: string;
@@ -36,6 +47,12 @@ export interface Reading {
   publishedAt?: number;
   asOf?: number;
   nextAt?: number;
+  /** The Age header, which counts whole seconds: the response is less than 1,000 ms older than this. */
+  ageMs?: number;
+  /** The lifetime in a shared cache that Cache-Control gives. */
+  maxAgeMs?: number;
+  /** The Date header, which counts whole seconds. */
+  date?: number;
 }
 
 /** Builds requests and parses responses without WebAssembly, with the same results as internal/provider. */
@@ -47,6 +64,8 @@ export interface DirectFormat {
 /** What the library knows about a feed. Applications see only its `Feed` part. */
 export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly options: CommonSourceOptions;
+  /** The `id` under which release 0.1.0 stored the feed's last value. It does not separate endpoints. */
+  readonly format1Id: string;
   /** The source document for the mesh engine. */
   readonly document: string;
   readonly isVersioned: boolean;
@@ -61,10 +80,14 @@ export interface FeedDeclaration<T> {
   key: string;
   parameters: FeedParameters;
   options: CommonSourceOptions;
-  /** The source document without `trust`. Functions and undefined values are left out of it. */
+  /** The result of {@link readDocument}, with the keys of the feed's query. */
   document: object;
-  /** Values besides the key and the parameters that tell this feed, and its kind of version, from others. */
+  /** The result of `hashEndpoint`. */
+  endpoint: string;
+  /** Values besides the key, the parameters and the endpoint that tell this feed from others. */
   identity: unknown;
+  /** What `format1Id` has in place of `identity`. */
+  format1Identity: unknown;
   isVersioned: boolean;
   format: DirectFormat;
   parse(content: Uint8Array): T | Promise<T>;
@@ -73,29 +96,27 @@ export interface FeedDeclaration<T> {
 /** Polling at this interval leaves a second of the 5 s freshness bound for the request. */
 const MAX_DEFAULT_POLL_INTERVAL_MS = 4000;
 
-/** Throws if the options lack what every mode needs. The mesh engine checks the whole document. */
-export function checkSourceOptions(key: unknown, options: CommonSourceOptions): void {
-  if (typeof key !== 'string' || key === '') throw new TypeError('source key is missing: name the data and its format, such as "prices/v1"');
-  const fail = (problem: string): never => {
-    throw new TypeError(`source "${key}": ${problem}`);
-  };
-  const { scope, trust, url } = options;
-  if (scope !== 'public' && scope !== 'private') {
-    fail(`scope is ${JSON.stringify(scope)}: set "public" to share the feed's name and content with other peers, or "private" to fetch it alone`);
+/**
+ * Turns the options of a source into a source document, and passes it to `check`, which throws if the mesh engine would refuse it.
+ * Returns the document, and the options with the standard spelling of each choice.
+ */
+export function readDocument<Options extends CommonSourceOptions>(
+  declared: Options,
+  functionKeys: readonly (keyof Options & string)[],
+  check: (root: Section) => void,
+): { document: object; options: Options } {
+  const verify = getVerifier(declared.trust);
+  const functions = Object.fromEntries(functionKeys.map((key) => [key, declared[key] ?? undefined]));
+  const members = Object.entries(declared).filter(([key]) => !Object.hasOwn(functions, key));
+  // The core cannot run a verifier, so to relays such a source is one that trusts peers.
+  const root = openDocument({ ...Object.fromEntries(members), trust: verify ? 'trustPeers' : declared.trust });
+  for (const [key, value] of members) if (typeof value === 'function') root.fail(key, `is a function, expected one only for: ${functionKeys.join(' ')}`);
+  for (const [key, value] of Object.entries(verify === undefined ? functions : { ...functions, 'trust.verify': verify })) {
+    if (value !== undefined && typeof value !== 'function') root.fail(key, `has type ${typeof value}, expected function`);
   }
-  const trustKeys = typeof trust === 'object' && trust !== null ? Object.keys(trust).join() : '';
-  const isTrustValid = trust === 'trustPeers' || trustKeys === 'publicKey' || typeof getVerifier(trust) === 'function';
-  if (!isTrustValid && (scope === 'public' || trust !== undefined)) {
-    fail(
-      'trust is missing or invalid, and a content hash does not prove what the provider said: ' +
-        'set { publicKey }, { verify }, or "trustPeers" to accept that any peer can forge the content',
-    );
-  }
-  if (typeof url !== 'string' || !/^(https?:\/\/[^/?{}]+($|[/?])|\/[^/\\{])/i.test(url)) {
-    fail('url is invalid, expected http://, https:// or /path, with placeholders only in the path and the query');
-  }
-  checkRange(`source "${key}": pollIntervalMs`, getPollIntervalMs(options), 100, 86_400_000);
-  checkRange(`source "${key}": maxRequestsPerMinute`, options.maxRequestsPerMinute ?? 1, 1e-6, 2 ** 20);
+  check(root);
+  const options = { ...root.members, ...functions, ...(verify && { trust: { verify } }) } as Options;
+  return { document: { ...root.members, endpointGroup: resolveEndpointGroup(options) }, options };
 }
 
 function getVerifier(trust: Trust | undefined): Extract<Trust, { verify: unknown }>['verify'] | undefined {
@@ -112,15 +133,15 @@ function getPollIntervalMs({ pollIntervalMs, timing }: CommonSourceOptions): num
 export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T> {
   const { key, parameters, options, isVersioned, format } = declaration;
   const verify = getVerifier(options.trust);
-  // The core cannot run a verifier, so to relays such a source is one that trusts peers.
-  const trust = verify ? 'trustPeers' : options.trust;
   const sortedParameters = Object.keys(parameters).sort().map((name) => [name, String(parameters[name])]);
+  const label = [key, sortedParameters, options.scope, verify ? 'verify' : options.trust];
   return {
-    id: JSON.stringify([key, sortedParameters, options.scope, verify ? 'verify' : trust, declaration.identity]),
+    id: JSON.stringify([...label, declaration.identity, declaration.endpoint]),
+    format1Id: JSON.stringify([...label, declaration.format1Identity]),
     key,
     parameters,
     options,
-    document: JSON.stringify({ ...declaration.document, key, trust, pollIntervalMs: undefined }),
+    document: JSON.stringify(declaration.document),
     isVersioned,
     hasVerifier: verify !== undefined,
     pollIntervalMs: getPollIntervalMs(options),

@@ -1,9 +1,11 @@
-import { HttpFormat } from '../direct/http-format.ts';
+import { describeLayout, HttpFormat } from '../direct/http-format.ts';
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkVerdict } from '../errors.ts';
 import type { Feed, FeedParameters, Source } from '../types.ts';
-import { checkSourceOptions, defineFeed, type CommonSourceOptions } from './feed-definition.ts';
-import { listPlaceholders } from './template.ts';
+import { checkHttpDocument, countBytes, MAX_LABEL_BYTES } from './check-document.ts';
+import { hashEndpoint } from './endpoint.ts';
+import { defineFeed, readDocument, type CommonSourceOptions, type Sharing } from './feed-definition.ts';
+import { escapeComponent, expandTemplate, type PlaceholderNames } from './template.ts';
 
 export type NumberFormat = 'decimal' | 'hex' | 'unixMs' | 'unixSeconds' | 'rfc3339';
 
@@ -25,7 +27,9 @@ export interface ResponseLayout {
   error?: ResponseField;
 }
 
-export interface HttpSourceOptions<T> extends CommonSourceOptions {
+export type HttpSourceOptions<T> = HttpSourceMembers<T> & Sharing;
+
+export interface HttpSourceMembers<T> extends CommonSourceOptions {
   /** Names the data and its format, such as `prices/v1`. */
   key: string;
   /** The template of the feed's name, which a provider's signature covers. */
@@ -45,18 +49,41 @@ export interface HttpSourceOptions<T> extends CommonSourceOptions {
   validate?: (data: T) => boolean | Promise<boolean>;
 }
 
-const OPTION_KEYS =
-  'key scope trust url headers provider timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond fetch feed method body response hasReorgs decode parse validate';
-const MAX_PARAMETER_LENGTH = 4096;
+const MAX_PARAMETER_BYTES = 4096;
 
-/** Declares a JSON API. Without `timing`, a source with `pollIntervalMs` is sampled at that interval. */
-export function httpSource<T = unknown>(declared: HttpSourceOptions<T>): Source<T> {
-  checkKeys('the argument of httpSource', declared, OPTION_KEYS.split(' '));
-  const { key, pollIntervalMs, response, decode, parse, validate } = declared;
-  checkSourceOptions(key, declared);
-  const timing = declared.timing ?? (pollIntervalMs === undefined ? undefined : { mode: 'sampled' as const, periodMs: pollIntervalMs });
-  const options = { ...declared, timing };
-  const names = [...new Set(listPlaceholders(JSON.stringify([options.url, options.feed, options.body, response])))];
+/** `feed` has every parameter if it is set. */
+type ParameterNames<Name, Templates, SecretName> = [Name] extends [never]
+  ? string extends SecretName
+    ? string
+    : Exclude<PlaceholderNames<Templates>, SecretName>
+  : PlaceholderNames<Name>;
+
+/**
+ * Declares a JSON API. Without `timing`, a source with `pollIntervalMs` is sampled at that interval.
+ * The names of the parameters are inferred from literal templates, unless `T` is given explicitly.
+ */
+export function httpSource<
+  T = unknown,
+  const Url extends string = string,
+  const Name extends string = never,
+  const Body extends object = never,
+  const Layout extends ResponseLayout | 'envelope' = never,
+  SecretName extends string = never,
+>(
+  declared: Omit<HttpSourceMembers<T>, 'url' | 'feed' | 'body' | 'response' | 'secrets'> &
+    Sharing & { url: Url; feed?: Name | string; body?: Body | object; response?: Layout | ResponseLayout | 'envelope'; secrets?: Readonly<Record<SecretName, string>> },
+): Source<T, Extract<ParameterNames<Name, Url | Body | Layout, SecretName>, string>>;
+export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
+  checkKeys('the argument of httpSource', declared);
+  let names: string[] = [];
+  const { document, options } = readDocument(declared, ['fetch', 'decode', 'parse', 'validate'], (root) => {
+    root.getChoice('kind', ['http']);
+    names = checkHttpDocument(root);
+  });
+  const { key, pollIntervalMs, body, response, decode, parse, validate } = options;
+  if (pollIntervalMs !== undefined) options.timing ??= { mode: 'sampled', periodMs: pollIntervalMs };
+  const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
+  const endpoint = hashEndpoint(options, [method, body, describeLayout(response)]);
   const version = response === 'envelope' ? 'version' : response?.version;
   const isText = response !== 'envelope' && response?.encoding === 'text';
 
@@ -69,8 +96,13 @@ export function httpSource<T = unknown>(declared: HttpSourceOptions<T>): Source<
   const withParameters = (values: FeedParameters): Feed<T> => {
     const parameters = { ...values };
     checkParameters(key, parameters, names);
+    // A name that is too long is hashed, unless the provider signs it.
+    const name = expandTemplate(options.feed ?? names.map((each) => `${each}={${each}}`).join('&'), parameters, escapeComponent);
+    if (typeof options.trust === 'object' && 'publicKey' in options.trust && countBytes(name) > MAX_LABEL_BYTES) {
+      throw new TypeError(`source "${key}": Name has ${countBytes(name)} bytes, expected at most ${MAX_LABEL_BYTES}`);
+    }
     const format = new HttpFormat(options, parameters);
-    return defineFeed({ key, parameters, options, document: options, identity: version, isVersioned: version !== undefined, format, parse: parseContent });
+    return defineFeed({ key, parameters, options, document, endpoint, identity: options.feed, format1Identity: version, isVersioned: version !== undefined, format, parse: parseContent });
   };
   return { ...(names.length === 0 ? withParameters({}) : { id: key, key, parameters: {} }), withParameters };
 }
@@ -81,9 +113,9 @@ function checkParameters(key: string, parameters: FeedParameters, names: string[
     const value = parameters[name];
     const text = typeof value === 'string' || Number.isFinite(value) ? String(value) : '';
     // "." and ".." would change the URL's path.
-    if (/^\.{0,2}$/.test(text) || text.length > MAX_PARAMETER_LENGTH) {
+    if (/^\.{0,2}$/.test(text) || countBytes(text) > MAX_PARAMETER_BYTES || /\p{Surrogate}/u.test(text)) {
       const shown = String(value).slice(0, 40);
-      throw new TypeError(`source "${key}": parameter "${name}" is "${shown}", expected a number or 1 to 4096 characters other than "." and ".."`);
+      throw new TypeError(`source "${key}": parameter "${name}" is "${shown}", expected a number or 1 to 4096 bytes of text other than "." and ".."`);
     }
   }
 }

@@ -1,0 +1,37 @@
+import type { CommonSourceOptions } from './feed-definition.ts';
+
+type Location = Pick<CommonSourceOptions, 'url' | 'endpointGroup'>;
+
+/**
+ * Returns the `endpointGroup` for the mesh engine, which does not know the page's origin: by default, a relative URL's
+ * absolute form. Requests keep the relative URL, because the application's `fetch` may expect it.
+ */
+export function resolveEndpointGroup({ url, endpointGroup }: Location): string | undefined {
+  if (endpointGroup !== undefined || !url.startsWith('/')) return endpointGroup;
+  // A server that renders the page has no location, and requests nothing.
+  const { protocol, host } = new URL(globalThis.document?.baseURI ?? globalThis.location?.href ?? 'http://localhost');
+  return `${protocol}//${host}${url}`;
+}
+
+/** Removes the user information, and the differences of spelling in the scheme, the host and the port. */
+function normalizeUrl(text: string): string {
+  return text.replace(/^(https?):\/\/(?:[^/?]*@)?([^/?]*)\/?/i, (_, scheme: string, host: string) =>
+    `${scheme}://${host.replace(scheme.toLowerCase() === 'https' ? /:443$/ : /:80$/, '')}/`.toLowerCase(),
+  );
+}
+
+function sortMembers(_: string, value: unknown): unknown {
+  if (typeof value !== 'object' || value === null || Array.isArray(value)) return value;
+  return Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)));
+}
+
+/**
+ * Returns a hash of a source's location and of `identity`, which is all else that decides its answers. It separates the
+ * same sources as the engine's Descriptor.Endpoint. It stays in this browser, so it is FNV-1a: WebCrypto is asynchronous.
+ */
+export function hashEndpoint(location: Location, identity: unknown): string {
+  const text = JSON.stringify([normalizeUrl(resolveEndpointGroup(location) ?? location.url), identity], sortMembers);
+  let hash = 0xcbf29ce484222325n;
+  for (const byte of new TextEncoder().encode(text)) hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
+  return hash.toString(16);
+}
