@@ -1,0 +1,56 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// getMinInterval returns the least time to the next version from one that was published at most delay after its nominal time.
+func getMinInterval(contract *record.Contract, delay time.Duration) time.Duration {
+	switch contract.Timing {
+	case record.TimingDeclared:
+		return contract.Period - delay
+	case record.TimingSampled:
+		return 0
+	}
+	return max(contract.MinInterval-contract.Jitter, 0)
+}
+
+func hasHint(contract *record.Contract, current *record.Record) bool {
+	return contract.Timing == record.TimingHint && current.NextAt != 0
+}
+
+// getEarliestNext returns the earliest provider time that the contract allows for the version after current, or zero.
+func getEarliestNext(contract *record.Contract, current *record.Record, delay time.Duration) (earliest time.Duration) {
+	if current.PublishedAt != 0 {
+		earliest = toDuration(current.PublishedAt) + getMinInterval(contract, delay)
+	}
+	if hasHint(contract, current) {
+		earliest = max(earliest, toDuration(current.NextAt))
+	}
+	return earliest
+}
+
+// getLeaseStart returns the earliest provider time of the version after current, which has an AsOf.
+// earliness is how far the provider has published ahead of its contract.
+func getLeaseStart(contract *record.Contract, current *record.Record, delay, earliness time.Duration) time.Duration {
+	if contract.Timing == record.TimingSampled {
+		return toDuration(current.AsOf) + contract.Period
+	}
+	return max(toDuration(current.AsOf), getEarliestNext(contract, current, delay)-earliness)
+}
+
+// getMaxInterval returns the time from current's publication by which the contract requires a newer version,
+// or zero for none. isTimed means that the contract also says when within that time it appears.
+func getMaxInterval(contract *record.Contract, current *record.Record) (interval time.Duration, isTimed bool) {
+	switch {
+	case contract.Timing == record.TimingDeclared:
+		return contract.Period + contract.Jitter, true
+	case hasHint(contract, current) && current.PublishedAt != 0:
+		return max(toDuration(current.NextAt-current.PublishedAt), time.Millisecond) + contract.Jitter, true
+	case contract.MaxInterval != 0:
+		return contract.MaxInterval + contract.Jitter, false
+	}
+	return 0, false
+}

@@ -1,0 +1,247 @@
+package lease
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// FreshnessBound is how long after Evidence.LeaseAt a version is live.
+	FreshnessBound = 5 * time.Second
+	// LagMemory is how long a provider counts as having lagging replicas after one was seen.
+	LagMemory = 10 * time.Minute
+	// earlinessMemory is how long an early publication shortens leases.
+	earlinessMemory = time.Hour
+	// maxCoveredWindow is the widest window of publish times that one lease covers, leaving time for delivery.
+	maxCoveredWindow = FreshnessBound - time.Second
+	// resolution is that of the Age and Date headers and of block timestamps.
+	resolution = time.Second
+	// unknownAge dates a bound for which there is no evidence.
+	unknownAge = 30 * 24 * time.Hour
+)
+
+// Observation is the context of one response, in the local clock.
+type Observation struct {
+	// Fetcher is the requesting peer, or zero if no other peer could repeat the request.
+	Fetcher            wire.PeerID
+	SentAt, ReceivedAt wire.Time
+	// IsHeld marks a reply to a long poll, which the provider may have sent long after SentAt.
+	IsHeld bool
+	// Age is the HTTP Age header, if HasAge.
+	Age    time.Duration
+	HasAge bool
+	// Date is the HTTP Date header or zero, and WallClock the device's calendar time at ReceivedAt, both in Unix milliseconds.
+	Date, WallClock int64
+	// HasLaggingSibling means that another feed of the provider met a lagging replica within LagMemory.
+	HasLaggingSibling bool
+}
+
+// Evidence is what a feed's responses have shown. It passes from each fetcher to the next. Its zero value is no evidence.
+type Evidence struct {
+	// LeaseAt is the earliest time at which a newer version can exist; it is long past if nothing bounds that time.
+	// Without AsOf only a request that precedes a publication can show when the provider publishes, so a schedule must
+	// send one when LeaseAt + FreshnessBound would otherwise pass before its next result is delivered.
+	LeaseAt wire.Time
+	// CheckedAt is the earliest time at which the last accepted response can have been generated.
+	CheckedAt wire.Time
+	// LagSeenAt is when a response without a time last proved to be outdated, or zero.
+	LagSeenAt wire.Time
+	History   record.History
+
+	// confirmedAt is the CheckedAt of the last response that was not overdue, or zero before the first response.
+	confirmedAt wire.Time
+	// The known version existed at publishedBefore. publishedAfter holds the two latest times, each from the requests
+	// around another version and carried forward by the publish intervals, at which it did not exist yet.
+	publishedBefore wire.Time
+	publishedAfter  [2]wire.Time
+	// Its PublishedAt lies between minDelay and maxDelay after its nominal time.
+	minDelay, maxDelay time.Duration
+	// earliness is the most that the provider has published ahead of its contract, last seen at earlySeenAt.
+	earliness   time.Duration
+	earlySeenAt wire.Time
+	// roundTrip is the duration of the last request that was not held.
+	roundTrip time.Duration
+	// hasAdvanced means that publish times have kept pace with the local clock, so the provider is not stuck.
+	hasAdvanced bool
+}
+
+// Observe judges fetched, which it may renumber as record.History.Judge does, and updates the lease. known is the
+// record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
+func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
+	response := e.describeResponse(clock, known, fetched, o)
+	verdict := e.History.Judge(contract, known, fetched, &response)
+	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.SentAt > e.CheckedAt+e.roundTrip {
+		e.LagSeenAt = o.ReceivedAt
+	}
+	if !o.IsHeld {
+		e.roundTrip = o.ReceivedAt - o.SentAt
+	}
+	if !verdict.IsAccepted() {
+		return verdict
+	}
+	e.CheckedAt = response.GeneratedAfter
+	if o.ReceivedAt-e.earlySeenAt > earlinessMemory {
+		e.earliness = 0
+	}
+	switch {
+	case known == nil || e.confirmedAt == 0 || verdict == record.VerdictNewEpoch || fetched.PublishedAt < known.PublishedAt:
+		e.forgetPhase(contract, o)
+	case verdict == record.VerdictNew || (verdict == record.VerdictAmended && fetched.PublishedAt > known.PublishedAt):
+		e.observePublication(contract, known, fetched, o)
+	}
+	if fetched.AsOf == 0 {
+		e.extendByRequest(contract, fetched, o)
+	} else {
+		e.extendByClock(contract, clock, known, fetched, o)
+	}
+	return verdict
+}
+
+func (e *Evidence) describeResponse(clock *Clock, known, fetched *record.Record, o *Observation) record.Response {
+	response := record.Response{
+		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt, WallClock: o.WallClock,
+	}
+	if o.IsHeld {
+		// The reply took no longer than a whole request, or than the retransmission of a segment.
+		response.GeneratedAfter = max(o.SentAt, o.ReceivedAt-max(e.roundTrip, time.Second))
+	}
+	if o.HasAge {
+		age := min(max(o.Age, 0), unknownAge)
+		response.GeneratedAfter -= age + resolution
+		response.GeneratedBefore -= age
+	}
+	maxTime := toDuration(cmp.Or(o.Date, o.WallClock)) + record.WallClockTolerance
+	if high, isKnown := clock.GetHigh(o.ReceivedAt); isKnown && fetched.AsOf != 0 && o.ReceivedAt+high >= maxTime-2*record.WallClockTolerance {
+		// The bound is not that of a stuck node.
+		maxTime = o.ReceivedAt + high + resolution
+	} else if known != nil && known.PublishedAt != 0 && e.confirmedAt != 0 {
+		// A device whose clock is slow follows the provider's.
+		maxTime = max(maxTime, toDuration(known.PublishedAt)+o.ReceivedAt-e.publishedBefore+record.WallClockTolerance)
+	}
+	response.MaxTime = maxTime.Milliseconds()
+	return response
+}
+
+func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
+	unknown := o.ReceivedAt - unknownAge
+	e.LeaseAt, e.confirmedAt, e.publishedAfter, e.publishedBefore = unknown, unknown, [2]wire.Time{unknown, unknown}, o.ReceivedAt
+	e.minDelay, e.maxDelay, e.hasAdvanced = 0, contract.Jitter, false
+}
+
+// observePublication carries the bounds on known's publication over to fetched's.
+func (e *Evidence) observePublication(contract *record.Contract, known, fetched *record.Record, o *Observation) {
+	unknown := o.ReceivedAt - unknownAge
+	interval, before := getMinInterval(contract, 0), o.ReceivedAt
+	if known.PublishedAt != 0 && fetched.PublishedAt != 0 {
+		interval = toDuration(fetched.PublishedAt - known.PublishedAt)
+		carried := e.publishedBefore + interval + interval/driftDivisor
+		e.hasAdvanced = e.hasAdvanced || (interval > 0 && (carried-before).Abs() <= record.WallClockTolerance)
+		before = min(before, carried)
+		if publishedAt := toDuration(fetched.PublishedAt); publishedAt < getEarliestNext(contract, known, e.maxDelay) {
+			e.noteEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
+		}
+		e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
+	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
+		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
+	}
+	// Where PublishedAt is the start of a slot, versions appear at varying times after it.
+	limit := before + e.maxDelay - e.minDelay
+	_, isTimed := getMaxInterval(contract, fetched)
+	shift := interval - interval/driftDivisor
+	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
+	e.LeaseAt, e.publishedBefore, e.publishedAfter = unknown, before, [2]wire.Time{unknown, unknown}
+	for _, after := range candidates {
+		switch best := &e.publishedAfter; {
+		case after <= limit:
+			best[0], best[1] = max(best[0], after), max(best[1], min(best[0], after))
+		case after > limit+resolution && isTimed && fetched.PublishedAt != 0 && fetched.AsOf == 0:
+			e.LagSeenAt = o.ReceivedAt
+		}
+	}
+}
+
+func (e *Evidence) noteEarliness(earliness time.Duration, o *Observation) {
+	if earliness > 0 && 2*earliness >= e.earliness {
+		e.earliness, e.earlySeenAt = max(e.earliness, earliness), o.ReceivedAt
+	}
+}
+
+// observeDelay narrows down where in its jitter a declared feed published. interval is the difference of two
+// consecutive PublishedAt, and sinceAsOf the time from the first version's last AsOf to the second's PublishedAt.
+func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf time.Duration) {
+	minDelay, maxDelay := time.Duration(0), contract.Jitter
+	if contract.Timing == record.TimingDeclared && 2*contract.Jitter < contract.Period {
+		shift := interval - interval.Round(contract.Period)
+		low, high := max(0, e.minDelay+shift), min(contract.Jitter, e.maxDelay+shift, contract.Jitter+sinceAsOf)
+		if low <= high {
+			minDelay, maxDelay = low, high
+		}
+	}
+	e.minDelay, e.maxDelay = minDelay, maxDelay
+}
+
+// extendByClock converts the provider's times.
+func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) {
+	previousHigh, wasKnown := clock.GetHigh(o.ReceivedAt)
+	clock.Observe(contract, known, fetched, e.CheckedAt, o.ReceivedAt, o.WallClock)
+	high, isKnown := clock.GetHigh(o.ReceivedAt)
+	if wasKnown && previousHigh-high < resolution {
+		// A response that lags by less than the earlier round trips must not lengthen its own lease.
+		high = max(high, previousHigh)
+	}
+	if o.Date != 0 {
+		high = max(high, toDuration(o.Date)-o.ReceivedAt-resolution)
+	}
+	start := getLeaseStart(contract, fetched, e.maxDelay, e.earliness)
+	if known != nil && known.Hash == fetched.Hash && known.Version == fetched.Version && known.AsOf > fetched.AsOf && toDuration(known.AsOf) <= o.ReceivedAt+high {
+		start = getLeaseStart(contract, known, e.maxDelay, e.earliness)
+	}
+	e.LeaseAt, e.confirmedAt = start-high, e.CheckedAt
+	if !isKnown {
+		e.LeaseAt = o.ReceivedAt - unknownAge
+	}
+}
+
+// extendByRequest bounds the next publication by the times of requests, for a response without AsOf.
+func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Record, o *Observation) {
+	maxInterval, isTimed := getMaxInterval(contract, fetched)
+	if maxInterval != 0 && e.CheckedAt > e.getLatestPublication(fetched, o)+maxInterval {
+		// A newer version must exist, so the response may be from a replica that lacks it.
+		return
+	}
+	after, confirmedAt := e.publishedAfter[0], e.CheckedAt
+	if o.HasLaggingSibling || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
+		// Any one response may lag, so a bound needs two.
+		after, confirmedAt = e.publishedAfter[1], min(e.confirmedAt, e.CheckedAt)
+	}
+	e.confirmedAt = max(e.confirmedAt, e.CheckedAt)
+	interval := getMinInterval(contract, e.maxDelay)
+	if fetched.PublishedAt != 0 {
+		interval = getEarliestNext(contract, fetched, e.maxDelay) - toDuration(fetched.PublishedAt)
+	}
+	earliest := after + interval - e.earliness
+	switch {
+	case contract.Timing == record.TimingSampled:
+		earliest = confirmedAt + contract.Period
+	case !isTimed || max(e.publishedBefore-after, contract.Jitter+e.earliness) > maxCoveredWindow:
+		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
+		earliest = max(earliest, confirmedAt)
+	}
+	e.LeaseAt = max(e.LeaseAt, earliest)
+}
+
+// getLatestPublication returns a time at which fetched existed, which a calendar can show to be long before its first receipt.
+func (e *Evidence) getLatestPublication(fetched *record.Record, o *Observation) wire.Time {
+	var minTime time.Duration
+	switch {
+	case fetched.PublishedAt == 0:
+	case o.Date != 0:
+		minTime = toDuration(o.Date) - resolution
+	case !e.hasAdvanced:
+		minTime = toDuration(o.WallClock) - record.WallClockTolerance
+	}
+	return min(e.publishedBefore, o.ReceivedAt-max(minTime-toDuration(fetched.PublishedAt), 0))
+}

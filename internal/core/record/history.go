@@ -1,0 +1,317 @@
+package record
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Verdict says how a response relates to the known record.
+type Verdict uint8
+
+// The verdicts of History.Judge.
+const (
+	// VerdictNew is a later version.
+	VerdictNew Verdict = iota
+	// VerdictSame is the known version with the known content.
+	VerdictSame
+	// VerdictAmended is the known version with later content.
+	VerdictAmended
+	// VerdictNewEpoch is a lower version that replaces the known one.
+	VerdictNewEpoch
+	// VerdictLagging is an earlier state, from a cache or a lagging replica.
+	VerdictLagging
+	// VerdictHeld contradicts the feed's history, and is ignored until further responses agree with it.
+	VerdictHeld
+)
+
+// IsAccepted reports whether the response is the feed's latest record.
+func (v Verdict) IsAccepted() bool { return v <= VerdictNewEpoch }
+
+// String returns the name of v in testdata/lease-cases.json.
+func (v Verdict) String() string {
+	return [...]string{"new", "same", "amended", "new_epoch", "lagging", "held"}[v]
+}
+
+const (
+	// WallClockTolerance is the error of a device's wall clock that never delays a value.
+	WallClockTolerance = time.Minute
+	// jumpFactor is how many times faster than so far a version must grow to be held back.
+	jumpFactor = 16
+	// magnitudeFactor is the ratio of two versions that needs no history to be a jump.
+	magnitudeFactor = 1000
+	// growthSlack is added to the elapsed time that bounds a version's growth.
+	growthSlack = 2 * time.Second
+	// maxReplicaLag is the lag beyond which an advancing sequence without times is taken for a restart.
+	maxReplicaLag = 10 * time.Minute
+	// contradictionCount consecutive responses over contradictionTime start an epoch where times cannot.
+	contradictionCount = 3
+	contradictionTime  = 5 * time.Second
+)
+
+// Response is the context of one fetched record.
+type Response struct {
+	// Fetcher is the requesting peer, or zero if no other peer could repeat the request.
+	Fetcher wire.PeerID
+	// The provider generated the response between GeneratedAfter and GeneratedBefore.
+	GeneratedAfter, GeneratedBefore wire.Time
+	ReceivedAt                      wire.Time
+	// WallClock is the calendar time at ReceivedAt, in Unix milliseconds.
+	WallClock int64
+	// MaxTime is the latest reading that the provider's clock can have at ReceivedAt.
+	MaxTime int64
+}
+
+// dispute counts the consecutive responses that contradict the known record in one direction.
+type dispute struct {
+	count                uint8
+	isLower, hasAdvanced bool
+	// version is the first response's, or the lowest if isLower.
+	version   uint64
+	fetcher   wire.PeerID
+	startedAt wire.Time
+}
+
+// History is what the responses so far say about a feed's numbering. Its zero value is no history.
+type History struct {
+	// seenAt is when the known version was first received, or zero.
+	seenAt wire.Time
+	// generatedBefore is the latest time at which a response with the known content can have been generated.
+	generatedBefore wire.Time
+	// rate is the recent peak growth of the version per second, or zero if unknown.
+	rate float64
+	// digests identify the latest contents of a feed that has no publish times.
+	digests        []uint16
+	amendmentCount uint8
+	dispute        dispute
+}
+
+const digestCount = 8
+
+// NeedsConfirmation reports whether a further response, if possible from another device, would settle a disagreement.
+func (h *History) NeedsConfirmation() bool { return h.dispute.count > 0 || h.amendmentCount == 1 }
+
+// Judge compares fetched with known, which may be nil, and adds it to the history. If the verdict is accepted and
+// the provider has not signed fetched, it sets the Epoch, Revision and, in an unversioned feed, Version that order it.
+func (h *History) Judge(contract *Contract, known, fetched *Record, response *Response) Verdict {
+	verdict := h.classify(contract, known, fetched, response)
+	if !verdict.IsAccepted() {
+		return verdict
+	}
+	h.dispute = dispute{}
+	if len(fetched.Signature) == 0 {
+		assignPosition(contract, known, fetched, verdict, uint64(max(response.WallClock, 0)))
+	}
+	switch verdict {
+	case VerdictSame, VerdictAmended:
+		h.seenAt = cmp.Or(h.seenAt, response.ReceivedAt)
+		if !contract.HasReorgs && (verdict == VerdictAmended || h.amendmentCount > 0) {
+			h.amendmentCount = min(h.amendmentCount+1, 2)
+		}
+	case VerdictNew:
+		h.observeGrowth(contract, known, fetched, response)
+	default:
+		*h = History{seenAt: response.ReceivedAt}
+	}
+	if verdict == VerdictSame {
+		h.generatedBefore = max(h.generatedBefore, response.GeneratedBefore)
+		return verdict
+	}
+	h.generatedBefore = response.GeneratedBefore
+	if fetched.PublishedAt == 0 && !contract.IsUnversioned {
+		// Copies of a History share no appended element.
+		h.digests = append(slices.Clip(h.digests[max(len(h.digests)-digestCount+1, 0):]), computeDigest(fetched))
+	}
+	return verdict
+}
+
+func (h *History) classify(contract *Contract, known, fetched *Record, response *Response) Verdict {
+	isInFuture := max(fetched.PublishedAt, fetched.AsOf) > response.MaxTime
+	if known == nil {
+		return h.holdBack(isInFuture, VerdictNew, fetched, response)
+	}
+	isSigned := len(fetched.Signature) != 0
+	hasTimes := known.PublishedAt != 0 && fetched.PublishedAt != 0
+	tolerance := WallClockTolerance.Milliseconds()
+	isKnownInFuture := known.PublishedAt > max(response.WallClock, fetched.PublishedAt)+tolerance
+	isEarlier := hasTimes && fetched.PublishedAt < known.PublishedAt && !isKnownInFuture
+	switch isSameVersion := contract.IsUnversioned || fetched.Version == known.Version; {
+	case isSigned && fetched.Compare(known) < 0:
+		return VerdictLagging
+	case isSameVersion && fetched.Hash == known.Hash:
+		return h.holdBack(isInFuture, VerdictSame, fetched, response)
+	case isSameVersion && !isSigned && (isEarlier || h.mayPrecede(known, fetched, response)):
+		return VerdictLagging
+	case contract.IsUnversioned:
+		return h.holdBack(isInFuture, VerdictNew, fetched, response)
+	case isSameVersion:
+		return h.holdBack(isInFuture, VerdictAmended, fetched, response)
+	case isEarlier && (fetched.Version < known.Version || known.Epoch > 0):
+		// A higher version with an earlier time is left over from the previous epoch.
+		return VerdictLagging
+	case fetched.Version > known.Version:
+		return h.holdBack(isInFuture || h.isJump(contract, known, fetched, response), VerdictNew, fetched, response)
+	case hasTimes && fetched.PublishedAt > known.PublishedAt:
+		if h.addDispute(true, fetched, response); h.dispute.isConfirmed(response) {
+			return VerdictNewEpoch
+		}
+		return VerdictHeld
+	case !isKnownInFuture && h.couldBeReplica(known, fetched):
+		return VerdictLagging
+	}
+	h.addDispute(true, fetched, response)
+	d := &h.dispute
+	isKnownGlitch := h.rate == 0 && isOfHigherMagnitude(known.Version, fetched.Version)
+	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= contradictionTime && (d.hasAdvanced || isKnownGlitch) {
+		return VerdictNewEpoch
+	}
+	return VerdictHeld
+}
+
+// mayPrecede reports whether fetched, whose version does not order it, can be older than known.
+func (h *History) mayPrecede(known, fetched *Record, response *Response) bool {
+	switch {
+	case known.PublishedAt != 0 && fetched.PublishedAt > known.PublishedAt:
+		return false
+	case known.AsOf != 0 && fetched.AsOf != 0 && known.AsOf <= response.MaxTime && fetched.AsOf != known.AsOf:
+		return fetched.AsOf < known.AsOf
+	}
+	return h.seenAt != 0 && response.GeneratedAfter < h.generatedBefore
+}
+
+// holdBack returns verdict, unless the response is implausible and no other one agrees with it.
+func (h *History) holdBack(isImplausible bool, verdict Verdict, fetched *Record, response *Response) Verdict {
+	if isImplausible {
+		if h.addDispute(false, fetched, response); !h.dispute.isConfirmed(response) {
+			return VerdictHeld
+		}
+	}
+	return verdict
+}
+
+func (h *History) addDispute(isLower bool, fetched *Record, response *Response) {
+	d := &h.dispute
+	if d.count == 0 || d.isLower != isLower {
+		*d = dispute{isLower: isLower, version: fetched.Version, fetcher: response.Fetcher, startedAt: response.ReceivedAt}
+	}
+	d.count = min(d.count+1, contradictionCount)
+	d.hasAdvanced = d.hasAdvanced || fetched.Version > d.version
+	d.version = min(d.version, fetched.Version)
+}
+
+// isConfirmed reports whether response is from a second device, or the first one had to repeat its request.
+func (d *dispute) isConfirmed(response *Response) bool {
+	return d.count >= contradictionCount || (d.count > 1 && (response.Fetcher == 0 || response.Fetcher != d.fetcher))
+}
+
+// getElapsed returns the time in which the version grew from known's to fetched's, or zero if unknown.
+// Publish times can show it to be long although known was received a moment ago, from a stuck node.
+func (h *History) getElapsed(known, fetched *Record, response *Response) (elapsed time.Duration) {
+	if h.seenAt != 0 {
+		elapsed = max(response.ReceivedAt-h.seenAt, time.Millisecond)
+	}
+	if known.PublishedAt != 0 {
+		elapsed = max(elapsed, time.Duration(fetched.PublishedAt-known.PublishedAt)*time.Millisecond)
+	}
+	return elapsed
+}
+
+func (h *History) isJump(contract *Contract, known, fetched *Record, response *Response) bool {
+	growth, elapsed := float64(fetched.Version-known.Version), h.getElapsed(known, fetched, response)
+	// A lagging replica can return a version that is already one interval old.
+	seconds := (elapsed + contract.MaxInterval + growthSlack).Seconds()
+	switch {
+	case elapsed > 0 && contract.MaxVersionsPerSecond > 0 && growth > float64(contract.MaxVersionsPerSecond)*seconds:
+		return true
+	case elapsed > 0 && h.rate > 0:
+		return growth > jumpFactor*max(h.rate*seconds, 1)
+	}
+	return isOfHigherMagnitude(fetched.Version, known.Version)
+}
+
+func isOfHigherMagnitude(version, other uint64) bool { return version/magnitudeFactor > other }
+
+func (h *History) observeGrowth(contract *Contract, known, fetched *Record, response *Response) {
+	switch {
+	case known == nil || contract.IsUnversioned || h.seenAt == 0:
+	case h.isJump(contract, known, fetched, response):
+		h.rate = 0
+	default:
+		elapsed := max(h.getElapsed(known, fetched, response), time.Second)
+		h.rate = max(h.rate*7/8, float64(fetched.Version-known.Version)/elapsed.Seconds())
+	}
+	h.seenAt, h.amendmentCount = response.ReceivedAt, 0
+}
+
+// couldBeReplica reports whether the lower version in fetched is one that the feed has recently been through.
+func (h *History) couldBeReplica(known, fetched *Record) bool {
+	if slices.Contains(h.digests, computeDigest(fetched)) {
+		return true
+	}
+	distance := known.Version - fetched.Version
+	return distance == 1 || (distance < fetched.Version && float64(distance) <= h.rate*maxReplicaLag.Seconds())
+}
+
+func computeDigest(r *Record) uint16 { return binary.BigEndian.Uint16(r.Hash[:]) + uint16(r.Version) }
+
+// assignPosition places fetched at or after known. Where the provider's version cannot, the time of the request does.
+func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict, wallClock uint64) {
+	if known == nil {
+		known = &Record{}
+	}
+	fetched.Epoch = known.Epoch
+	switch {
+	case verdict == VerdictSame:
+		fetched.Version, fetched.Revision = known.Version, known.Revision
+	case verdict == VerdictAmended:
+		fetched.Revision = max(wallClock, known.Revision+1)
+	case verdict == VerdictNewEpoch:
+		fetched.Epoch++
+	case contract.IsUnversioned:
+		fetched.Version = max(wallClock, known.Version+1)
+	}
+}
+
+// Encode writes h with its times relative to stamp.
+func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
+	d := &h.dispute
+	w.PutFlags(h.seenAt != 0, d.count > 0, d.isLower, d.hasAdvanced)
+	if h.seenAt != 0 {
+		w.PutDuration(h.seenAt - stamp)
+		w.PutDuration(h.generatedBefore - stamp)
+		w.PutFloat(h.rate)
+		w.PutByte(h.amendmentCount)
+		w.PutUvarint(uint64(len(h.digests)))
+		for _, digest := range h.digests {
+			w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, digest)
+		}
+	}
+	if d.count > 0 {
+		w.PutByte(d.count)
+		w.PutUvarint(d.version)
+		w.PutUint64(uint64(d.fetcher))
+		w.PutDuration(d.startedAt - stamp)
+	}
+}
+
+// Decode reads what Encode wrote. stamp is the same instant in the reader's clock.
+func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
+	*h = History{}
+	d := &h.dispute
+	var hasVersion, hasDispute bool
+	r.GetFlags(&hasVersion, &hasDispute, &d.isLower, &d.hasAdvanced)
+	if hasVersion {
+		h.seenAt, h.generatedBefore = stamp+min(r.GetDuration(), 0), stamp+min(r.GetDuration(), 0)
+		h.rate, h.amendmentCount = r.GetFloat(), r.GetByte()
+		for range r.GetCount(digestCount) {
+			h.digests = append(h.digests, uint16(r.GetByte())<<8|uint16(r.GetByte()))
+		}
+	}
+	if hasDispute {
+		d.count, d.version, d.fetcher = min(r.GetByte(), contradictionCount), r.GetUvarint(), wire.PeerID(r.GetUint64())
+		d.startedAt = stamp + min(r.GetDuration(), 0)
+	}
+}
