@@ -60,6 +60,9 @@ type Options struct {
 	// because 1% of peers doing so cost several times the whole budget. Turn it
 	// on where few peers are cut off; see journal/joining.md.
 	DirectFallback bool
+	// MaxRequestsPerMinute caps the peer's requests for all public feeds together, FetchDirect
+	// excepted. It may point to a fraction or to zero. Nil means no cap.
+	MaxRequestsPerMinute *float64
 	// OnEvent receives telemetry in order, on one goroutine. If it falls 1,024
 	// events behind, further ones are dropped and counted in Stats. It may be nil.
 	OnEvent func(Event)
@@ -115,10 +118,11 @@ func New(options Options) (*Mesh, error) {
 			Config: core.DefaultConfig(), Namespace: options.Namespace,
 			IsReceiveOnly: options.ReceiveOnly, HasDirectFallback: options.DirectFallback,
 		},
-		Trackers:       append([]string{}, options.Trackers...),
-		Network:        webrtc.Options{BindAddress: options.BindAddress, IncludesLoopback: options.IncludeLoopback},
-		StateDirectory: options.StateDirectory,
-		Logger:         options.Logger,
+		Trackers:             append([]string{}, options.Trackers...),
+		Network:              webrtc.Options{BindAddress: options.BindAddress, IncludesLoopback: options.IncludeLoopback},
+		StateDirectory:       options.StateDirectory,
+		Logger:               options.Logger,
+		MaxRequestsPerMinute: options.MaxRequestsPerMinute,
 	}
 	for _, server := range options.ICEServers {
 		nodeOptions.Network.ICEServers = append(nodeOptions.Network.ICEServers, webrtc.ICEServer(server))

@@ -118,12 +118,13 @@ type HTTPSource struct {
 	// EndpointGroup replaces URL in the identity of the feeds. It declares that different URLs give the same answers.
 	EndpointGroup string `json:"endpointGroup,omitempty"`
 	// Body is sent as JSON.
-	Body                 any      `json:"body,omitempty"`
-	Response             Response `json:"response,omitzero"`
-	Timing               Timing   `json:"timing,omitzero"`
-	HasReorgs            bool     `json:"hasReorgs,omitempty"`
-	MaxRequestsPerMinute float64  `json:"maxRequestsPerMinute,omitempty"`
-	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
+	Body      any      `json:"body,omitempty"`
+	Response  Response `json:"response,omitzero"`
+	Timing    Timing   `json:"timing,omitzero"`
+	HasReorgs bool     `json:"hasReorgs,omitempty"`
+	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
+	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
+	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`
 }
 
 // EthereumQuery is what an EthereumSource reads.
@@ -161,10 +162,11 @@ type EthereumSource struct {
 	To   string `json:"to,omitempty"`
 	Data string `json:"data,omitempty"`
 	// Addresses and Token belong to QueryBalances. Without Token the balances are in wei.
-	Addresses            []string `json:"addresses,omitempty"`
-	Token                string   `json:"token,omitempty"`
-	MaxRequestsPerMinute float64  `json:"maxRequestsPerMinute,omitempty"`
-	MaxVersionsPerSecond uint64   `json:"maxVersionsPerSecond,omitempty"`
+	Addresses []string `json:"addresses,omitempty"`
+	Token     string   `json:"token,omitempty"`
+	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
+	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
+	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`
 }
 
 // Block is the content of QueryBlock. Amounts are decimal text, and timestamps are Unix seconds.

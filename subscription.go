@@ -83,6 +83,7 @@ func (s *Subscription[T]) State() State[T] {
 	if current.Record != s.record {
 		value, err := s.feed.decodeValue(current.Record, current.Origin)
 		if s.record, s.decodeErr = current.Record, err; err == nil {
+			value.Epoch = current.Epoch
 			s.value = &value
 		}
 		// The application's functions may have taken a long time.

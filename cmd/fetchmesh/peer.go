@@ -56,6 +56,7 @@ type peerLine struct {
 	StaleReason   string           `json:"staleReason,omitempty"`
 	Error         string           `json:"error,omitempty"`
 	LiveUntil     int64            `json:"liveUntil,omitempty"`
+	Epoch         *uint64          `json:"epoch,omitempty"`
 	Version       *uint64          `json:"version,omitempty,string"`
 	Origin        fetchmesh.Origin `json:"origin,omitempty"`
 	PublishedAt   int64            `json:"publishedAt,omitempty"`
@@ -152,7 +153,7 @@ func buildStateLine(feed configuredFeed, state fetchmesh.State[[]byte]) peerLine
 		return line
 	}
 	hash := sha256.Sum256(state.Content)
-	line.Version, line.Origin, line.Hash = &state.Version, state.Origin, hex.EncodeToString(hash[:])
+	line.Epoch, line.Version, line.Origin, line.Hash = &state.Epoch, &state.Version, state.Origin, hex.EncodeToString(hash[:])
 	if !state.PublishedAt.IsZero() {
 		line.PublishedAt = state.PublishedAt.UnixMilli()
 	}

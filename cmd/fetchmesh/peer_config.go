@@ -36,13 +36,14 @@ type configFile struct {
 		Username   string     `json:"username"`
 		Credential string     `json:"credential"`
 	} `json:"iceServers"`
-	StateDirectory  string            `json:"stateDirectory"`
-	BindAddress     string            `json:"bindAddress"`
-	IncludeLoopback bool              `json:"includeLoopback"`
-	ReceiveOnly     bool              `json:"receiveOnly"`
-	DirectFallback  bool              `json:"directFallback"`
-	Sources         []json.RawMessage `json:"sources"`
-	Feeds           []struct {
+	StateDirectory       string            `json:"stateDirectory"`
+	BindAddress          string            `json:"bindAddress"`
+	IncludeLoopback      bool              `json:"includeLoopback"`
+	ReceiveOnly          bool              `json:"receiveOnly"`
+	DirectFallback       bool              `json:"directFallback"`
+	MaxRequestsPerMinute *float64          `json:"maxRequestsPerMinute"`
+	Sources              []json.RawMessage `json:"sources"`
+	Feeds                []struct {
 		Source     string          `json:"source"`
 		Parameters json.RawMessage `json:"parameters"`
 	} `json:"feeds"`
@@ -93,6 +94,7 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 	options := fetchmesh.Options{
 		Namespace: file.Namespace, Trackers: file.Trackers, StateDirectory: file.StateDirectory,
 		IncludeLoopback: file.IncludeLoopback, ReceiveOnly: file.ReceiveOnly, DirectFallback: file.DirectFallback,
+		MaxRequestsPerMinute: file.MaxRequestsPerMinute,
 	}
 	if options.Namespace == "" || options.Namespace != strings.TrimSpace(options.Namespace) {
 		return nil, fmt.Errorf(`namespace is %q, expected the deployment's name with no space around it, such as "shop-production"`, options.Namespace)

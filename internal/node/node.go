@@ -11,7 +11,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"sync"
 	"time"
@@ -24,6 +26,9 @@ import (
 
 // sleepThreshold is the advance of the wall clock over the monotonic clock that counts as a sleep.
 const sleepThreshold = time.Second
+
+// maxRequestCap is the limit of Options.MaxRequestsPerMinute, and that of a source's cap.
+const maxRequestCap = 1 << 20
 
 // Errors of a Node's methods.
 var (
@@ -41,6 +46,8 @@ type Options struct {
 	// StateDirectory keeps the last displayed version of each feed. If it is
 	// empty, versions can go backward across a restart.
 	StateDirectory string
+	// MaxRequestsPerMinute is passed to core.Peer.SetRequestCap, unless it is nil.
+	MaxRequestsPerMinute *float64
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -111,6 +118,9 @@ func New(options Options) (*Node, error) {
 			return nil, err
 		}
 	}
+	if limit := options.MaxRequestsPerMinute; limit != nil && (math.IsNaN(*limit) || *limit < 0 || *limit > maxRequestCap) {
+		return nil, fmt.Errorf("maxRequestsPerMinute is %v, expected a number from 0 to %d", *limit, maxRequestCap)
+	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -134,6 +144,9 @@ func New(options Options) (*Node, error) {
 	var err error
 	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
 		return nil, err
+	}
+	if limit := options.MaxRequestsPerMinute; limit != nil {
+		n.peer.SetRequestCap(0, *limit)
 	}
 	if n.network, err = webrtc.NewNetwork(options.Network); err != nil {
 		return nil, err

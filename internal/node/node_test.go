@@ -124,7 +124,7 @@ type faultyStore struct {
 	isFailing atomic.Bool
 }
 
-func (s *faultyStore) save(records map[core.FeedID][]byte) error {
+func (s *faultyStore) save(records map[core.FeedID]storedValue) error {
 	s.gate.Lock()
 	defer s.gate.Unlock()
 	if s.isFailing.Load() {
@@ -144,8 +144,8 @@ func TestDiskFaultsWithholdValuesWithoutStoppingTheProtocol(t *testing.T) {
 	disk.gate.Lock()
 	unblock := sync.OnceFunc(disk.gate.Unlock)
 	defer unblock()
-	stored, _ := disk.load(subscription.id)
-	record, err := record.Decode(stored)
+	stored, _ := disk.load(subscription.id, 0)
+	record, err := record.Decode(stored.record)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,6 +21,8 @@ import (
 
 // A state directory has one bbolt database. Its bucket "meta" has the key
 // "format", and "records" maps each big-endian FeedID to core.Record.Encoded.
+// "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
+// maps an id of release 0.1.0 to the FeedID that has taken over its record. Both may be absent.
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
@@ -29,24 +31,32 @@ const (
 )
 
 var (
-	metaBucket    = []byte("meta")
-	formatKey     = []byte("format")
-	recordsBucket = []byte("records")
+	metaBucket       = []byte("meta")
+	formatKey        = []byte("format")
+	recordsBucket    = []byte("records")
+	epochsBucket     = []byte("epochs")
+	successorsBucket = []byte("successors")
 )
+
+// storedValue is the last displayed value of a feed.
+type storedValue struct {
+	record []byte
+	epoch  uint64
+}
 
 // store keeps the last displayed record of each feed. It is safe for concurrent use.
 type store interface {
-	// load returns nil for an unknown feed.
-	load(feed core.FeedID) ([]byte, error)
+	// load returns no record for an unknown feed. format1ID is the feed's id in release 0.1.0.
+	load(feed, format1ID core.FeedID) (storedValue, error)
 	// save returns when all records are durable.
-	save(records map[core.FeedID][]byte) error
+	save(records map[core.FeedID]storedValue) error
 	close() error
 }
 
 // openStore locks directory against other processes. With an empty name the store is in memory.
 func openStore(directory string) (store, error) {
 	if directory == "" {
-		return &memoryStore{records: map[core.FeedID][]byte{}}, nil
+		return &memoryStore{records: map[core.FeedID]storedValue{}}, nil
 	}
 	database, err := openDatabase(directory)
 	if errors.Is(err, bboltErrors.ErrTimeout) {
@@ -147,18 +157,51 @@ type diskStore struct{ database *bbolt.DB }
 
 func encodeKey(feed core.FeedID) []byte { return binary.BigEndian.AppendUint64(nil, uint64(feed)) }
 
-func (s diskStore) load(feed core.FeedID) (record []byte, err error) {
-	err = s.database.View(func(transaction *bbolt.Tx) error {
-		record = bytes.Clone(transaction.Bucket(recordsBucket).Get(encodeKey(feed)))
-		return nil
-	})
-	return record, err
+// getEntry returns nil if the bucket or the entry is absent.
+func getEntry(transaction *bbolt.Tx, bucketName []byte, feed core.FeedID) []byte {
+	if bucket := transaction.Bucket(bucketName); bucket != nil {
+		return bytes.Clone(bucket.Get(encodeKey(feed)))
+	}
+	return nil
 }
 
-func (s diskStore) save(records map[core.FeedID][]byte) error {
+func putEntry(transaction *bbolt.Tx, bucketName []byte, feed core.FeedID, value []byte) error {
+	bucket, err := transaction.CreateBucketIfNotExists(bucketName)
+	if err != nil {
+		return err
+	}
+	return bucket.Put(encodeKey(feed), value)
+}
+
+// load gives a record of release 0.1.0 to the first feed that asks for it. That release did not tell
+// endpoints apart, and the record must not appear under each of them. It stays in place, for a downgrade.
+func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err error) {
+	var format1Record []byte
+	err = s.database.View(func(transaction *bbolt.Tx) error {
+		if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
+			value.epoch = binary.BigEndian.Uint64(epoch)
+		}
+		if value.record = getEntry(transaction, recordsBucket, feed); value.record == nil && getEntry(transaction, successorsBucket, format1ID) == nil {
+			format1Record = getEntry(transaction, recordsBucket, format1ID)
+		}
+		return nil
+	})
+	if err != nil || format1Record == nil {
+		return value, err
+	}
+	return storedValue{record: format1Record}, s.database.Update(func(transaction *bbolt.Tx) error {
+		return errors.Join(putEntry(transaction, recordsBucket, feed, format1Record), putEntry(transaction, successorsBucket, format1ID, encodeKey(feed)))
+	})
+}
+
+func (s diskStore) save(records map[core.FeedID]storedValue) error {
 	return s.database.Update(func(transaction *bbolt.Tx) error {
-		for feed, record := range records {
-			if err := transaction.Bucket(recordsBucket).Put(encodeKey(feed), record); err != nil {
+		for feed, value := range records {
+			err := putEntry(transaction, recordsBucket, feed, value.record)
+			if err == nil && value.epoch != 0 {
+				err = putEntry(transaction, epochsBucket, feed, binary.BigEndian.AppendUint64(nil, value.epoch))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -170,16 +213,16 @@ func (s diskStore) close() error { return s.database.Close() }
 
 type memoryStore struct {
 	mutex   sync.Mutex
-	records map[core.FeedID][]byte
+	records map[core.FeedID]storedValue
 }
 
-func (s *memoryStore) load(feed core.FeedID) ([]byte, error) {
+func (s *memoryStore) load(feed, _ core.FeedID) (storedValue, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.records[feed], nil
 }
 
-func (s *memoryStore) save(records map[core.FeedID][]byte) error {
+func (s *memoryStore) save(records map[core.FeedID]storedValue) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.Copy(s.records, records)

@@ -16,6 +16,7 @@ const writeRetryInterval = time.Second
 type State struct {
 	// Record is nil until the feed has a value.
 	Record *core.Record
+	Epoch  uint64
 	Origin core.Origin
 	Status core.Status
 	// LiveUntil is when a live value turns stale if nothing more arrives.
@@ -76,7 +77,7 @@ func (n *Node) refreshWatches() core.Time {
 		} else if w.liveUntil > n.now {
 			deadline = min(deadline, w.liveUntil)
 		}
-		state := State{Record: w.shown.Record, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
 			state.Err, state.IsProviderErr = w.fetchErr, w.fetchErr != nil
@@ -114,13 +115,13 @@ func (n *Node) writePendingValues() {
 			value     *core.Value
 			liveUntil core.Time
 		}
-		writes, records := map[*watch]write{}, map[core.FeedID][]byte{}
+		writes, records := map[*watch]write{}, map[core.FeedID]storedValue{}
 		var sleepCount int
 		n.call(func(core.Time) {
 			sleepCount = n.sleepCount
 			for id, w := range n.watches {
 				if w.pending != nil {
-					writes[w], records[id] = write{w.pending, n.peer.GetStaleTime(id)}, w.pending.Record.Encoded
+					writes[w], records[id] = write{w.pending, n.peer.GetStaleTime(id)}, storedValue{w.pending.Record.Encoded, w.pending.Epoch}
 				}
 			}
 		})
@@ -161,12 +162,12 @@ type Subscription struct {
 	nextSequence uint64
 }
 
-// Subscribe starts to watch feed. Subscriptions to one feed share the functions and the URL of the first.
+// Subscribe starts to watch feed. Subscriptions to one feed share the functions, the headers and the secrets of the first.
 func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	id := feed.Descriptor.ComputeID(n.options.Peer.Namespace)
 	n.subscriptionMutex.Lock()
 	defer n.subscriptionMutex.Unlock()
-	restored, err := n.store.load(id)
+	restored, err := n.store.load(id, feed.Descriptor.ComputeFormat1ID(n.options.Peer.Namespace))
 	if n.ctx.Err() != nil {
 		return nil, ErrClosed
 	} else if err != nil {
@@ -179,7 +180,9 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 		if w == nil {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
 			n.watches[id] = w
-			if _, err = n.peer.Subscribe(now, feed.Descriptor, feed.BuildSubscribeOptions(restored)); err != nil {
+			options := feed.BuildSubscribeOptions(restored.record)
+			options.RestoredEpoch = restored.epoch
+			if _, err = n.peer.Subscribe(now, feed.Descriptor, options); err != nil {
 				delete(n.watches, id)
 				return
 			}
@@ -208,7 +211,7 @@ func (s *Subscription) GetState() State {
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
 	if s.ctx.Err() != nil {
-		state = State{Record: state.Record, Origin: state.Origin, Status: core.StatusIsolated, Err: ErrClosed}
+		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Status: core.StatusIsolated, Err: ErrClosed}
 	}
 	return state
 }
