@@ -75,7 +75,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 	if header.isForHolder = header.isForHolder && p.role == roleRouter; header.isForHolder {
 		f = p.openFeed(m.feed, header.descriptor, false)
 	}
-	if f == nil || p.isBuyingAlone(f) || (!header.isForHolder && f.membership == nil) {
+	if f == nil || p.isBuyingAlone(f) || (!header.isForHolder && f.membership == nil && (f.election == nil || !f.election.isHolder)) {
 		return nil, header
 	}
 	e := p.openElection(f)

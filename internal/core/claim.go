@@ -29,7 +29,9 @@ type claim struct {
 	kind claimKind
 	// needsContent asks for the content of the round's version.
 	needsContent bool
-	requestID    uint32
+	// hasRound says that the sender could answer a read.
+	hasRound  bool
+	requestID uint32
 	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
 	duration, elapsed time.Duration
 }
@@ -37,7 +39,7 @@ type claim struct {
 func (c claim) encode() []byte {
 	w := newWriter()
 	w.PutByte(byte(c.kind))
-	w.PutFlags(c.needsContent)
+	w.PutFlags(c.needsContent, c.hasRound)
 	w.PutUvarint(uint64(c.requestID))
 	w.PutDuration(c.duration)
 	w.PutDuration(c.elapsed)
@@ -46,7 +48,7 @@ func (c claim) encode() []byte {
 
 func decodeClaim(r *wire.Reader) claim {
 	c := claim{kind: claimKind(r.GetByte())}
-	r.GetFlags(&c.needsContent)
+	r.GetFlags(&c.needsContent, &c.hasRound)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	return c
 }
@@ -56,8 +58,9 @@ func (p *Peer) broadcastClaim(f *feed, c claim) { p.broadcast(f, msgClaim, c.enc
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
 func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 	f.election.askedAt = p.now
-	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: kind}.encode()))
-	m.excluded, m.isScattered = excluded, f.membership.askCount > 0 && !f.membership.isConfirmed
+	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: kind, hasRound: f.election.hasRound()}.encode()))
+	own := f.membership
+	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
 	if closest := p.listClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
 		m.addressTo(address{Peer: closest[0].peer, Gateway: closest[0].peer})
 	}
@@ -66,15 +69,16 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 
 // readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
 func (p *Peer) readFromOtherHolders(f *feed) {
-	e := p.openElection(f)
-	if e.hasRound() && f.proof != nil && p.now < e.getDueTime() {
-		return
+	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.now >= e.getDueTime() {
+		for _, r := range p.listClosest(uint64(f.id), HolderCount) {
+			p.readFrom(f, address{Peer: r.peer, Gateway: r.peer})
+		}
 	}
-	e.askedAt, e.isHolder = p.now, true
-	payload := p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: claimRead, needsContent: f.proof == nil}.encode())
-	for _, r := range p.listClosest(uint64(f.id), HolderCount) {
-		p.sendToPeer(address{Peer: r.peer, Gateway: r.peer}, msgClaim, f.id, payload, nil)
-	}
+}
+
+func (p *Peer) readFrom(f *feed, peer address) {
+	f.election.askedAt, f.election.isHolder = p.now, true
+	p.sendToPeer(peer, msgClaim, f.id, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.proof == nil}.encode()), nil)
 }
 
 func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
@@ -88,6 +92,9 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
 	isRelayed := func(peer PeerID) bool { return p.links.getUsable(peer) != nil }
+	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
+		p.readFrom(f, m.origin)
+	}
 	switch c.kind {
 	case claimRegister:
 		isMember := p.register(f, m, header.isForHolder)
@@ -99,7 +106,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		}
 		isRelayed = func(PeerID) bool { return true }
 	case claimRead:
-		if header.isForHolder && (e.hasRound() || e.shortlist.CountAvailable(p.now) > 0) {
+		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
 			p.sendRound(f, m.origin, roundReply{hasState: true}, c.needsContent)
 		}
 		isRelayed = func(PeerID) bool { return false }
@@ -135,7 +142,7 @@ func (p *Peer) register(f *feed, m *routed, isHolder bool) bool {
 		}
 		// An excluded watcher is better than none, once calls have found no other.
 		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.now) > 0)
-		isFull := isHolder && e.shortlist.CountAvailable(p.now) >= election.ShortlistSize+compareBools(f.root == nil, false)
+		isFull := isHolder && e.shortlist.CountAvailable(p.now) >= election.ShortlistSize
 		if (isExcluded && f.root != nil || isFull) && !p.faults.IsOverspending {
 			return false
 		}
@@ -257,7 +264,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 // mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
 func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	e := f.election
-	e.shortlist.Merge(reply.members, p.now)
+	e.shortlist.MergeReply(reply.members, p.id, p.now)
 	if reply.confirmedID != 0 {
 		return
 	}

@@ -27,6 +27,8 @@ type request struct {
 	// isOvertaken means that another member's result ended the round first.
 	isOvertaken bool
 	hasTimedOut bool
+	// permittedAt is the earliest time for the request by the ranking and the ledger, for CheckInvariants.
+	permittedAt Time
 }
 
 // connection is what the peer knows about its connection to one provider.
@@ -80,6 +82,7 @@ func (p *Peer) startFetch(f *feed) {
 		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll,
 	}
+	q.permittedAt = max(e.shortlist.GetEarliestAttemptTime(p.id, p.getStep())-p.getLead(f), e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
 	f.membership.request = q
 	p.fetcher.requests = append(p.fetcher.requests, q)
 	p.stats.PaidRequestCount++

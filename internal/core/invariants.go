@@ -5,6 +5,8 @@ package core
 import (
 	"errors"
 	"fmt"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 )
 
 // CheckInvariants returns an error for each violated invariant of the peer's state. It
@@ -15,6 +17,7 @@ func (p *Peer) CheckInvariants() error {
 	}
 	return errors.Join(
 		p.checkCallInvariants(),
+		p.checkElectionInvariants(),
 	)
 }
 
@@ -25,6 +28,24 @@ func (p *Peer) checkCallInvariants() error {
 	}
 	if delay := p.deadline - p.now; delay > tickInterval {
 		return fmt.Errorf("the next deadline is %v away, expected at most %v", delay, tickInterval)
+	}
+	return nil
+}
+
+// checkElectionInvariants checks that every shortlist is ranked by its tickets, and that each
+// open request belongs to a member of a watched feed that announced it.
+func (p *Peer) checkElectionInvariants() error {
+	for _, entry := range p.feeds.entries {
+		if e := entry.feed.election; e != nil {
+			if err := e.shortlist.CheckInvariants(election.NewSeed(entry.id, e.record)); err != nil {
+				return fmt.Errorf("feed %x: %w", entry.id, err)
+			}
+		}
+	}
+	for _, q := range p.fetcher.requests {
+		if f := q.feed; !f.isWatched || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
+			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.id, q.sentAt, q.permittedAt)
+		}
 	}
 	return nil
 }

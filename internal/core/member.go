@@ -34,8 +34,10 @@ type membership struct {
 	attemptAt, notBefore Time
 	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
 	hasRead, wasLate bool
-	request          *request
-	progressAt       Time
+	// deferredUntil is the end of the last deferral that it announced.
+	deferredUntil Time
+	request       *request
+	progressAt    Time
 	// outbox is its last result, until a holder has confirmed it.
 	outbox *outgoingResult
 }
@@ -129,7 +131,9 @@ func (p *Peer) shouldResign(f *feed) bool {
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
 func (p *Peer) runAttempt(f *feed) Time {
 	own, e := f.membership, f.election
-	e.shortlist.Hear(p.getAddress(uint64(f.id)), p.now, p.now)
+	if !e.shortlist.Hear(p.getAddress(uint64(f.id)), p.now, p.now) {
+		return p.now + tickInterval
+	}
 	timing := p.getTiming(f)
 	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
@@ -139,7 +143,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 		return min(attemptAt, e.blockedUntil)
 	case p.now < attemptAt:
 		return attemptAt
+	case cooldownEnd > p.now && own.deferredUntil > p.now:
+		return min(cooldownEnd, own.deferredUntil)
 	case cooldownEnd > p.now:
+		own.deferredUntil = cooldownEnd
 		e.shortlist.Defer(p.id, cooldownEnd, p.now)
 		p.broadcastClaim(f, claim{kind: claimDefer, duration: cooldownEnd - p.now})
 		if cooldownEnd-p.now >= capCooldown {
@@ -176,6 +183,7 @@ func (p *Peer) restartFromTree(f *feed) {
 	// Somebody has paid for that version.
 	id := uint32(f.record.Version) ^ uint32(f.id)
 	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt})
+	p.sendVersion(f, f.notice, true, true)
 }
 
 // announceRequest tells the members and the holders that a request is open, and for how long they should wait.

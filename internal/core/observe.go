@@ -88,9 +88,6 @@ func (r *round) getDueTime() Time { return r.plan.dueAt }
 // getFailure returns the status that the feed's last failure gives it, or StatusLive.
 func (r *round) getFailure() Status { return r.plan.failure }
 
-// isPolling reports whether a long poll is open.
-func (r *round) isPolling() bool { return r.plan.isPolling }
-
 func (r *round) encode(w *wire.Writer, stamp Time) {
 	r.plan.encode(w, stamp)
 	w.PutDuration(max(stamp-r.sampledAt, 0) % record.MaxContractDuration)

@@ -18,12 +18,8 @@ func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
 }
 
 // sendVersion sends the round's record to each holder, which stores it and starts its own subtree without waiting for the others.
-func (p *Peer) sendVersion(f *feed, hasContent, isRetry bool) {
+func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	e := f.election
-	n, isKnown := p.buildRoundNotice(f)
-	if !isKnown {
-		return
-	}
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	putDescriptor(&w, f.descriptor)
 	w.PutUint32(toStamp(p.now))

@@ -74,13 +74,19 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	if isNew {
 		sent.contentBytes = len(current.Content)
 	}
-	if isOvertaken && o.responseTime > minHedgeDelay || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
+	isSlow := isOvertaken && o.responseTime > minHedgeDelay
+	if isSlow || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
+		// The member gives up its place or, if no watcher can take it, ranks last.
 		f.volunteerAt = max(p.now+reregistrationDelay, f.cooldown.until)
+		if isSlow {
+			sent.deferral = reregistrationDelay
+		}
 	}
+	own.deferredUntil = f.cooldown.until
 	// The members that this result drops get it too, so that one which is alive registers again.
 	former := slices.Clone(e.shortlist.ListMembers())
 	if sent.isOvertaken {
-		p.settleRequest(f, &e.round, current, o)
+		p.releaseRequest(f, p.id, &sent, current)
 	} else {
 		sent.round = p.advanceRound(f, &e.round, current, o)
 		p.completeRound(f, p.id, &sent)
@@ -88,8 +94,8 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	}
 	sent.ledger = e.ledger
 	p.noteObservation(f, o)
-	if !own.isAlone && !sent.isOvertaken {
-		p.sendVersion(f, isNew, false)
+	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isAlone && !sent.isOvertaken {
+		p.sendVersion(f, n, isNew, false)
 	}
 	if !own.isAlone {
 		body, announcement := encodeResult(&sent, &e.shortlist, p.now), f.encodeRecord(e.record, false)
@@ -126,7 +132,9 @@ func (p *Peer) resendResult(f *feed) Time {
 	default:
 		sent.resendCount++
 		sent.resendAt, e.askedAt = p.now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.now
-		p.sendVersion(f, true, true)
+		if n, isKnown := p.buildRoundNotice(f); isKnown {
+			p.sendVersion(f, n, true, true)
+		}
 		m := p.newRouted(msgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.now)))
 		m.record, m.isScattered = f.encodeRecord(e.record, false), true
 		p.forwardRouted(m)
@@ -138,6 +146,15 @@ func (p *Peer) noteObservation(f *feed, o *observation) {
 	e := f.election
 	if e.observationIDs.add(o.id); !o.isHeartbeat {
 		e.observationIDs.add(o.requestID)
+	}
+}
+
+// releaseRequest takes in a result that did not end the round.
+func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Record) {
+	e := f.election
+	p.settleRequest(f, &e.round, current, &done.observation)
+	if e.shortlist.Release(fetcher); done.deferral > 0 {
+		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.now)
 	}
 }
 
@@ -238,12 +255,11 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
 	isAnnounced := e.announcedIDs.contains(o.requestID)
+	// A long poll is answered whenever the provider chooses.
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
-	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature || o.sentAt < e.answeredAt-p.getLead(f)-step/4 && !e.isPolling() && e.getFailure() == StatusLive && !o.hasFailed())) {
-		// The request did not end this round.
+	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature)) {
 		if isAnnounced {
-			p.settleRequest(f, &e.round, current, o)
-			e.shortlist.Release(m.origin.Peer)
+			p.releaseRequest(f, m.origin.Peer, received, current)
 		}
 		return
 	}

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// maxOwnFailureCount failures in a row can each be taken for the problem of one device, and be followed by a request at once.
+const maxOwnFailureCount = 2
+
 // pauseTabs stops tabs for duration. They then receive what was sent to them meanwhile, as from a socket's buffer.
 func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
 	var deliveries []func()
@@ -71,10 +74,11 @@ func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 		}
 		n.isTrackerDown = true
 		n.pauseTabs(10*time.Second, n.tabs[:3]...)
-		throttledAt := map[string]Time{}
+		throttledAt, requestCounts := map[string]Time{}, map[string]int{}
 		n.respond = func(descriptor *Descriptor) FetchResult {
 			// A request sent before the response could have been shared is not early.
-			if delay := n.now - throttledAt[descriptor.Name]; delay > 4*testLatency && delay < retryAfter {
+			requestCounts[descriptor.Name]++
+			if delay := n.now - throttledAt[descriptor.Name]; requestCounts[descriptor.Name] > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {
 				t.Errorf("seed %d: %s at %v was requested %v after a 429", seed, descriptor.Name, n.now, delay)
 			}
 			throttledAt[descriptor.Name] = n.now
@@ -121,15 +125,17 @@ func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
 		roots := n.listRoots(id)
 		n.isCut = func(from, to *testTab) bool { return slices.Contains(roots, from) && slices.Contains(roots, to) }
 		var throttledAt Time
+		requestCount := 0
 		n.respond = func(*Descriptor) FetchResult {
-			if delay := n.now - throttledAt; delay > 4*testLatency && delay < retryAfter {
+			requestCount++
+			if delay := n.now - throttledAt; requestCount > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {
 				t.Errorf("seed %d: a request at %v came %v after a 429", seed, n.now, delay)
 			}
 			throttledAt = n.now
 			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}
 		}
-		if count := n.countRequests(20 * time.Second); count < 2 {
-			t.Errorf("seed %d: %d requests in 20 s, expected at least 2", seed, count)
+		if count := n.countRequests(20 * time.Second); count < maxOwnFailureCount+2 {
+			t.Errorf("seed %d: %d requests in 20 s, expected at least %d", seed, count, maxOwnFailureCount+2)
 		}
 	}
 }

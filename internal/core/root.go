@@ -34,7 +34,10 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 	switch {
 	case !isRoot && f.root != nil:
 		p.handOver(f)
-		f.root, p.feeds.hasIdle = nil, true
+		if f.root, p.feeds.hasIdle = nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
+			// The new root reads the round from a peer that shows that it has one.
+			p.askHolders(f, claimRead, 0)
+		}
 	case isRoot && f.root == nil:
 		f.root = &rootState{}
 		fallthrough

@@ -56,11 +56,10 @@ func (s *Shortlist) StartRound(seed Seed, dueAt, now wire.Time) {
 // For a peer that is not a member, it is when the attempts of all members are overdue.
 func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 	startAt, aheadCount, isAhead := timing.StartAt, 0, true
-	var deferredUntil wire.Time
 	for index := range s.members {
 		switch m := &s.members[index]; {
 		case m.Peer == peer:
-			isAhead, deferredUntil = false, m.deferredUntil
+			isAhead = false
 		case m.state == attemptAnnounced:
 			startAt = max(startAt, m.requestDeadline+timing.Step)
 		case isAhead && m.state == attemptWaiting:
@@ -68,10 +67,10 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 		}
 	}
 	if aheadCount == 0 {
-		return max(startAt, s.changedAt, deferredUntil)
+		return max(startAt, s.changedAt)
 	}
 	// The members ahead may learn of the round or the change up to a step later.
-	return max(max(startAt, s.changedAt+timing.Step)+time.Duration(aheadCount)*timing.Step, deferredUntil)
+	return max(startAt, s.changedAt+timing.Step) + time.Duration(aheadCount)*timing.Step
 }
 
 // Announce notes that peer has a request open whose result is expected by deadline.
@@ -108,8 +107,22 @@ func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Ti
 	})
 }
 
+// GetEarliestAttemptTime returns the bound of the package's invariant for peer, or wire.Never if it is not a member.
+func (s *Shortlist) GetEarliestAttemptTime(peer wire.PeerID, step time.Duration) wire.Time {
+	earliest := s.dueAt
+	for _, m := range s.members {
+		if m.Peer == peer {
+			return earliest
+		}
+		if m.state == attemptWaiting {
+			earliest += step
+		}
+	}
+	return wire.Never
+}
+
 // CheckInvariants returns an error if the members are not distinct, too many, or not in the order of their tickets.
-func (s *Shortlist) CheckInvariants() error {
+func (s *Shortlist) CheckInvariants(seed Seed) error {
 	if len(s.members) > MaxMemberCount {
 		return errors.New("shortlist has more than MaxMemberCount members")
 	}
@@ -117,7 +130,7 @@ func (s *Shortlist) CheckInvariants() error {
 		switch {
 		case s.find(m.Peer) != index:
 			return errors.New("shortlist has a member twice")
-		case m.ticket != s.seed.DrawTicket(m.Peer):
+		case m.ticket != seed.DrawTicket(m.Peer):
 			return errors.New("a member's ticket is not that of the round's seed")
 		case index > 0 && m.IsRanked && m.deferredUntil <= s.dueAt && s.members[index-1].ticket > m.ticket:
 			return errors.New("a ranked member follows one with a higher ticket")

@@ -45,7 +45,7 @@ type Member struct {
 	heardAt wire.Time
 	// requestDeadline is when the announced request should have a result.
 	requestDeadline wire.Time
-	// deferredUntil is the time before which the member cannot pay.
+	// deferredUntil is the time before which the member cannot pay, or is too slow to go first.
 	deferredUntil wire.Time
 }
 
@@ -135,6 +135,29 @@ func (s *Shortlist) Merge(listed []Member, now wire.Time) {
 	s.sortMembers()
 }
 
+// MergeReply is Merge for a holder's list. Only a result ranks self, and among the new
+// members it takes the latest position that any holder gives it.
+func (s *Shortlist) MergeReply(listed []Member, self wire.PeerID, now wire.Time) {
+	position := slices.IndexFunc(listed, func(m Member) bool { return m.Peer == self })
+	if position < 0 {
+		s.Merge(listed, now)
+		return
+	}
+	s.Merge(listed[:position], now)
+	own := Member{Address: listed[position].Address, ticket: s.seed.DrawTicket(self), heardAt: now}
+	index, lastAhead := s.find(self), -1
+	for _, ahead := range listed[:position] {
+		lastAhead = max(lastAhead, s.find(ahead.Peer))
+	}
+	if index >= 0 && index < lastAhead && !s.members[index].IsRanked {
+		own = s.members[index]
+		s.members = slices.Insert(slices.Delete(s.members, index, index+1), lastAhead, own)
+	} else if index < 0 && len(s.members) < MaxMemberCount {
+		s.members = append(s.members, own)
+	}
+	s.Merge(listed[position+1:], now)
+}
+
 // RankAll ends the wait of new members. A fetcher calls it before it lists them with its result.
 func (s *Shortlist) RankAll() {
 	for index := range s.members {
@@ -150,7 +173,7 @@ func (s *Shortlist) Remove(peer wire.PeerID, sentAt, now wire.Time) {
 	s.members = slices.DeleteFunc(s.members, func(m Member) bool { return m.Peer == peer })
 }
 
-// Defer takes in a member's notice that it cannot pay before until. It ranks last in a round that is due earlier.
+// Defer takes in a member's notice that others should pay until then. It ranks last in a round that is due earlier.
 func (s *Shortlist) Defer(peer wire.PeerID, until, now wire.Time) {
 	if index := s.find(peer); index >= 0 {
 		s.noteVacancy(peer, now)

@@ -269,6 +269,10 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 			}
 		}
 	}
+	if unsettledCount := l.countUnsettled(confirmedAt); unsettledCount > 1 && limit > 2 {
+		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
+		limit--
+	}
 	end := max(getLimitEnd(current, limit), getLimitEnd(older, limit))
 	if len(older) > 0 && len(older)+l.previousCount >= limit {
 		// A replica that is one version behind returns the previous one until the current one is replaced.
@@ -279,6 +283,15 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		end = max(end, lastAt+2*time.Second<<(2*min(excess, 3)))
 	}
 	return end
+}
+
+func (l *Ledger) countUnsettled(after wire.Time) (count int) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind == unsettled && e.at > after {
+			count++
+		}
+	}
+	return count
 }
 
 // getLimitEnd returns the time from which fewer than limit of expiries lie ahead. It sorts expiries.
