@@ -78,6 +78,7 @@ func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 	var err error
 	d.peer, err = core.NewPeer(d.now, core.Options{
 		Config:            core.DefaultConfig(),
+		Storage:           d,
 		Namespace:         d.namespace,
 		Seed:              [32]byte(arguments[1]),
 		Device:            device,

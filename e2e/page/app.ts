@@ -44,4 +44,4 @@ for (const source of config.sources) {
 }
 addEventListener('error', ({ message }) => events.push({ time: Date.now(), type: 'uncaught', message }));
 addEventListener('unhandledrejection', ({ reason }) => events.push({ time: Date.now(), type: 'uncaught', message: String(reason) }));
-globalThis.probe = { mesh, states, events, config, createMesh };
+globalThis.probe = { mesh, states, events, config, createMesh, createFeed };

@@ -1,4 +1,4 @@
-import type { EthereumOptions, FeedState, HttpSourceOptions, Mesh, MeshOptions } from '../../js/src/index.ts';
+import type { EthereumOptions, Feed, FeedState, HttpSourceOptions, Mesh, MeshOptions } from '../../js/src/index.ts';
 
 /** A source without placeholders, in the form of `fetchmesh peer`'s configuration. */
 export type SourceDocument =
@@ -33,5 +33,12 @@ export interface ObservedEvent {
 
 declare global {
   /** What the test page has observed since it loaded. */
-  var probe: { mesh: Mesh; states: ObservedState[]; events: ObservedEvent[]; config: PageConfig; createMesh(options: MeshOptions): Mesh };
+  var probe: {
+    mesh: Mesh;
+    states: ObservedState[];
+    events: ObservedEvent[];
+    config: PageConfig;
+    createMesh(options: MeshOptions): Mesh;
+    createFeed(source: SourceDocument): Feed<unknown>;
+  };
 }

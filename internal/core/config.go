@@ -85,6 +85,9 @@ type Options struct {
 	// live, and is off by default because 1% of tabs doing so cost several times
 	// the whole budget; see journal/joining.md.
 	HasDirectFallback bool
+	// Storage keeps held versions across restarts. Without it the peer holds them in
+	// memory and acknowledges them at once, and a restart ends it as their holder.
+	Storage Storage
 	// VerifyRecord replaces the function of that name, so that peers in one
 	// process can share the results of identical checks. It may be nil.
 	VerifyRecord func(feed FeedID, descriptor *Descriptor, encoded []byte) (*Record, error)

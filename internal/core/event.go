@@ -13,7 +13,7 @@ const (
 	EventFetched
 	// EventStored: the holders acknowledged a version that this peer bought. Feed, Version.
 	EventStored
-	// EventHeld: this peer stored a version as a holder. Feed, Version.
+	// EventHeld: a version that this peer holds has reached its storage, or was restored from it. Feed, Version.
 	EventHeld
 	// EventSaved: three holders acknowledged a version. Feed, Version, Holders.
 	// More than one peer may report the same version.

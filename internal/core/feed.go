@@ -209,6 +209,10 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return 0, errors.New("the peer already has its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
 	case f == nil:
 		f = p.addFeed(id, descriptor, options.IsPrivate)
+	case options.IsPrivate && !f.isPrivate && !f.isCarried():
+		// The peer only holds the feed, perhaps since a run in which the source was public.
+		p.dropHolding(f)
+		f.isPrivate, f.provider, f.root = true, computeProviderKey(descriptor, true), nil
 	case f.isPrivate != options.IsPrivate:
 		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is used as both public and private")
 	case f.isWatched:

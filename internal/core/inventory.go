@@ -1,24 +1,26 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// Every holder, wherever it sits, routes the list of its versions to the root.
-// The root copies what it lacks, fills its replicas, and knows where to send a Get.
+// Every holder, router or leaf, routes the list of its versions to the root. The root copies
+// what it lacks, fills its replicas, and knows where to send a Get. A new root hears from
+// every holder within inventoryInterval and a route's delay, which leaves time for the Get.
 const (
-	inventoryInterval    = 3 * time.Second
-	urgentInventoryCount = 3
-	// steadyInventoryInterval applies while nothing suggests that the root lacks a version or has changed.
-	steadyInventoryInterval = 15 * time.Second
-	maxKnownHolders         = 64
-	// maxCopyBytes bounds the copies that answer one inventory or one request.
+	inventoryInterval = 6 * time.Second
+	// neighborInventoryInterval applies to a holder that watches its own link to the root, and so sees the root change.
+	neighborInventoryInterval = 15 * time.Second
+	knownHolderLifetime       = 2 * neighborInventoryInterval
+	maxKnownHolders           = 64
+	// maxCopyBytes and maxCopyCount bound the copies that answer one inventory or one request.
 	maxCopyBytes = 512 << 10
-	maxWanted    = 128
+	maxCopyCount = 128
 	// inventoryCutoff leaves out versions that are about to expire.
 	inventoryCutoff = 15 * time.Second
 )
@@ -26,144 +28,154 @@ const (
 type knownHolder struct {
 	address
 	seenAt Time
-	// first and last bound its versions.
+	// first and last bound its version numbers, over all epochs.
 	first, last uint64
 }
 
-// putVersions writes ascending versions as runs of consecutive numbers.
-func putVersions(w *wire.Writer, versions []uint64) {
-	var previous uint64
-	for len(versions) > 0 {
-		length := 1
-		for length < len(versions) && versions[length] == versions[0]+uint64(length) {
-			length++
-		}
-		w.PutUvarint(uint64(length))
-		w.PutUvarint(versions[0] - previous)
-		previous, versions = versions[length-1], versions[length:]
-	}
-	w.PutUvarint(0)
+// inventoryState is a holder's side of the exchange of inventories, and a root's.
+type inventoryState struct {
+	// confirmedRoot answered the last inventory. It is zero while the next inventory needs an answer.
+	confirmedRoot PeerID
+	// inventoryLink is the first hop of the last inventory.
+	inventoryLink *link
+	inventoryAt   Time
+	// inventoryDelay is the wait before the next inventory without a confirmedRoot. It doubles with each.
+	inventoryDelay time.Duration
+	// knownHolders have reported to this peer, the latest last.
+	knownHolders []knownHolder
 }
 
-func getVersions(r *wire.Reader, limit int) []uint64 {
-	var versions []uint64
-	var previous uint64
-	for length := r.GetCount(limit); length > 0; length = r.GetCount(limit - len(versions)) {
-		first := previous + r.GetUvarint()
-		for offset := range uint64(length) {
-			versions = append(versions, first+offset)
-		}
-		previous = versions[len(versions)-1]
-	}
-	return versions
-}
-
-// startUrgentInventories makes an inventory due now, and the next ones at the short interval.
-func (h *holding) startUrgentInventories(now Time) {
-	h.inventoryAt, h.maintainAt, h.urgentCount = 0, now, urgentInventoryCount
+// requestInventory makes an inventory due now, and repeats it until a root answers.
+func (h *holding) requestInventory(now Time) {
+	h.confirmedRoot, h.inventoryDelay, h.maintainAt = 0, 0, min(h.maintainAt, now)
 }
 
 // resendInventories makes every inventory due, because those of an isolated peer reached nobody.
 func (p *Peer) resendInventories() {
 	for _, entry := range p.feeds.entries {
 		if h := entry.feed.holding; h != nil {
-			h.startUrgentInventories(p.now)
+			h.requestInventory(p.now)
 			p.scheduleFeed(entry.feed)
 		}
 	}
 }
 
-func (p *Peer) sendInventory(f *feed) {
-	h := f.holding
-	versions := make([]uint64, 0, len(h.history))
-	for index, v := range h.history {
-		if p.getExpiry(h, index)-p.now > inventoryCutoff {
-			versions = append(versions, v.record.Version)
-		}
+// sendDueInventory also runs on a root to which no holder reports, with a route around itself: a router
+// that cannot link to the closer ones takes itself for the root, and may be a version's last holder.
+func (p *Peer) sendDueInventory(f *feed) {
+	h, next := f.holding, p.selectNextHop(uint64(f.id), 0)
+	if next == nil && f.root == nil {
+		p.reviewFeed(f)
 	}
-	if len(versions) == 0 {
+	interval := inventoryInterval
+	switch {
+	case next == nil && h.inventoryLink == nil:
+		interval = neighborInventoryInterval
+	case next != h.inventoryLink:
+		interval, h.inventoryDelay = 0, 0
+	case h.confirmedRoot == 0:
+		interval = h.inventoryDelay
+	case h.confirmedRoot == next.peer:
+		interval = neighborInventoryInterval
+	}
+	if dueAt := h.inventoryAt + interval; p.now < dueAt {
+		h.maintainAt = min(h.maintainAt, dueAt)
 		return
 	}
-	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+	if h.inventoryLink != nil && h.inventoryLink.peer == h.confirmedRoot && next != h.inventoryLink {
+		h.confirmedRoot = 0
+	}
+	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(2*h.inventoryDelay, holderWatchInterval), inventoryInterval)
+	ids := h.history.ListIDs(p.now + inventoryCutoff)
+	isRootForOthers := len(h.knownHolders) > 0 && p.now-h.knownHolders[len(h.knownHolders)-1].seenAt <= knownHolderLifetime
+	if len(ids) == 0 || (next == nil && isRootForOthers) {
+		return
+	}
+	w := wire.Writer{Bytes: make([]byte, 0, 160)}
 	putDescriptor(&w, f.descriptor)
-	w.PutFlags(h.supersededAt != 0)
-	putVersions(&w, versions)
-	p.sendToRoot(f, msgInventory, w.Bytes, nil)
+	w.PutUint64(uint64(h.confirmedRoot))
+	w.PutFlags(h.history.IsSuperseded())
+	store.PutIDs(&w, ids)
+	if m := p.newRouted(msgInventory, f.id, w.Bytes); next != nil {
+		p.forwardRouted(m)
+	} else {
+		p.routeAroundSelf(*m)
+	}
 }
 
 func (p *Peer) handleInventory(m *routed, r *wire.Reader) {
-	descriptor := r.GetBytes()
+	descriptor, expectedRoot := r.GetBytes(), PeerID(r.GetUint64())
 	var isSuperseded bool
 	r.GetFlags(&isSuperseded)
-	versions := getVersions(r, maxHeldVersions)
-	if r.HasFailed || len(versions) == 0 || m.isLocal {
+	ids := store.ReadIDs(r, store.MaxVersionCount)
+	if r.HasFailed || len(ids) == 0 || m.origin.Peer == p.id || p.selectNextHop(uint64(m.feed), 0) != nil {
 		return
 	}
 	f := p.openFeed(m.feed, descriptor, false)
 	if f == nil {
 		return
 	}
-	if f.holding == nil {
-		p.openHolding(f)
+	h := p.openHolding(f)
+	if f.root == nil {
 		p.reviewFeed(f)
 	}
-	h, root := f.holding, f.root
-	if root == nil {
+	if f.root == nil {
 		return
 	}
-	root.holders = slices.DeleteFunc(root.holders, func(k knownHolder) bool {
-		return k.Peer == m.origin.Peer || p.now-k.seenAt > 2*steadyInventoryInterval
-	})
-	root.holders = appendBounded(root.holders, knownHolder{m.origin, p.now, versions[0], versions[len(versions)-1]}, maxKnownHolders)
+	h.openedAt = p.now
+	h.noteHolder(m.origin, ids, p.now)
 
-	var wanted []uint64
-	for _, version := range versions {
-		if index, isFound := h.search(version); isFound {
-			p.noteAcknowledgement(f, index, m.origin.Peer)
-		} else {
-			wanted = append(wanted, version)
-		}
-	}
-	isReplica := slices.ContainsFunc(root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.Peer })
-	isBehind := len(h.history) > 0 && versions[len(versions)-1] < h.getLatest().Version
-	if len(wanted) > 0 || (isBehind && !isReplica && !isSuperseded) {
+	floor := h.history.GetFloor(p.now)
+	requested := slices.DeleteFunc(slices.Clone(ids), func(id store.ID) bool { return id.Compare(floor) < 0 || h.history.Get(id) != nil })
+	isReplica := slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.Peer })
+	last := ids[len(ids)-1]
+	isBehind := h.getLatest() != nil && !isReplica && store.ID{Epoch: last.Epoch, Version: last.Version + 1}.Compare(store.GetID(h.getLatest())) <= 0
+	if len(requested) > 0 || expectedRoot != p.id || (isBehind && !isSuperseded) {
 		w := newWriter()
 		w.PutFlags(isBehind)
-		putVersions(&w, wanted[max(0, len(wanted)-maxWanted):])
+		store.PutID(&w, floor)
+		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
 		p.forwardRouted(p.newReply(m, msgWant, w.Bytes))
 	}
 	if isReplica {
-		var missing []uint64
-		for index, v := range h.history {
-			// A version stored after the inventory was sent is already on its way.
-			_, isListed := slices.BinarySearch(versions, v.record.Version)
-			if !isListed && p.getExpiry(h, index)-p.now > 3*inventoryCutoff/2 && (v.storedAt < m.stamp-time.Second || index < len(h.history)-1) {
-				missing = append(missing, v.record.Version)
-			}
-		}
-		p.sendCopies(f, m.origin, missing)
+		p.sendCopies(f, m.origin, slices.DeleteFunc(h.history.ListIDs(p.now+3*inventoryCutoff/2), func(id store.ID) bool {
+			// replicate sends the latest version.
+			return store.Contains(ids, id) || (id == store.GetID(h.getLatest()) && p.now-h.history.Get(id).StoredAt < inventoryInterval)
+		}))
 	}
 }
 
+func (h *holding) noteHolder(holder address, ids []store.ID, now Time) {
+	compareVersions := func(a, b store.ID) int { return cmp.Compare(a.Version, b.Version) }
+	h.knownHolders = slices.DeleteFunc(h.knownHolders, func(k knownHolder) bool {
+		return k.Peer == holder.Peer || now-k.seenAt > knownHolderLifetime
+	})
+	known := knownHolder{holder, now, slices.MinFunc(ids, compareVersions).Version, slices.MaxFunc(ids, compareVersions).Version}
+	h.knownHolders = appendBounded(h.knownHolders, known, maxKnownHolders)
+}
+
+// handleWant takes the root's answer to an inventory.
 func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	var isBehind bool
 	r.GetFlags(&isBehind)
-	versions := getVersions(r, maxWanted)
+	floor, requested := store.ReadID(r), store.ReadIDs(r, maxCopyCount)
 	f := p.feeds.getPublic(m.feed)
 	if r.HasFailed || f == nil || f.holding == nil {
 		return
 	}
-	if isBehind && f.holding.supersededAt == 0 {
-		f.holding.supersededAt = p.now
+	h := f.holding
+	if isBehind {
+		h.history.MarkSuperseded(p.now)
 	}
-	if len(versions) > 0 {
-		f.holding.urgentCount = max(f.holding.urgentCount, 1)
+	h.history.DropRestored(floor)
+	if h.confirmedRoot = m.origin.Peer; len(requested) > 0 {
+		h.confirmedRoot = 0
 	}
-	p.sendCopies(f, m.origin, versions)
+	p.sendCopies(f, m.origin, requested)
 }
 
-// sendCopies sends the newest of the ascending versions, unless earlier copies are still queued.
-func (p *Peer) sendCopies(f *feed, to address, versions []uint64) {
+// sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
+func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
 	queuedCount := 0
 	for _, transfer := range p.transport.bulk {
 		if transfer.kind == msgCopy {
@@ -173,36 +185,37 @@ func (p *Peer) sendCopies(f *feed, to address, versions []uint64) {
 	if queuedCount > maxBulkTransfers/4 || p.isCongested() {
 		return
 	}
-	h, size := f.holding, 0
-	for _, version := range slices.Backward(versions[max(0, len(versions)-maxWanted):]) {
-		if index, isFound := h.search(version); isFound && size < maxCopyBytes {
-			v := h.history[index]
+	size := 0
+	for _, id := range slices.Backward(ids[max(0, len(ids)-maxCopyCount):]) {
+		if v := f.holding.history.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
-			w.PutDuration(p.now - v.storedAt)
-			p.sendToPeer(to, msgCopy, f.id, w.Bytes, v.record.Encoded)
-			size += len(v.record.Encoded)
+			w.PutDuration(p.now - v.StoredAt)
+			p.sendToPeer(to, msgCopy, f.id, w.Bytes, v.Record.Encoded)
+			size += len(v.Record.Encoded)
 		}
 	}
 }
 
 func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
-	age := r.GetDuration()
+	age := min(max(r.GetDuration(), 0), p.options.Config.Retention+retentionSlack)
 	f := p.feeds.getPublic(m.feed)
 	if r.HasFailed || f == nil || f.holding == nil {
 		return
 	}
-	if received := p.verifyRecord(f, m.record, m.origin.Peer); received != nil && received.HasContent {
-		f.holding.urgentCount = max(f.holding.urgentCount, 1)
-		isLatest := received.Compare(f.holding.getLatest()) > 0
-		_, isKnown := f.holding.search(received.Version)
-		p.storeRecord(f, received, m.stamp-min(max(age, 0), record.MaxContractDuration))
-		if isLatest && f.root != nil {
-			p.replicate(f)
-		} else if !isKnown && f.root != nil {
-			for _, replica := range f.root.replicas {
-				if replica.link != nil && replica.link.peer != m.origin.Peer {
-					p.sendCopies(f, address{Peer: replica.link.peer, Gateway: replica.link.peer}, []uint64{received.Version})
-				}
+	received := p.verifyRecord(f, m.record, m.origin.Peer)
+	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.stamp-age) {
+		return
+	}
+	switch {
+	case f.root == nil:
+		// The root may have more, which it sends in answer to the next inventory.
+		f.holding.confirmedRoot = 0
+	case received == f.holding.getLatest():
+		p.replicate(f)
+	default:
+		for _, r := range f.root.replicas {
+			if r.link != nil && r.link.peer != m.origin.Peer {
+				p.sendCopies(f, address{Peer: r.link.peer, Gateway: r.link.peer}, []store.ID{store.GetID(received)})
 			}
 		}
 	}

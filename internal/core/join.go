@@ -240,7 +240,7 @@ func (p *Peer) announce() {
 		j.failureCount += 3
 		p.backOffTracker()
 		return
-	case p.heldBytes > 0 && j.swarmSize > minRushSize:
+	case !p.store.IsEmpty() && j.swarmSize > minRushSize:
 		offerCount = holderOfferCount
 	}
 	j.attemptCount++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
 const (
@@ -59,9 +60,11 @@ type Peer struct {
 	steps              stepState
 	caps               requestCaps
 	gets               []*pendingGet
+	getAt              Time // When retryGets is due.
 	lastRequestID      RequestID
 	repairDebtUntil    Time
-	heldBytes          int
+	store              *store.Store
+	recentAnswers      []recentAnswer
 	bannedSigners      []bannedSigner
 	signingKey         ed25519.PrivateKey // Derived on first use.
 	startedAt          Time
@@ -81,6 +84,8 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))
 	p.id = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
+	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.id)})
+	p.getAt = never
 	p.role = p.getInitialRole()
 	p.transport.window = initialWindow
 	p.table.maintainAt = never
@@ -178,7 +183,7 @@ func (p *Peer) GetStats() Stats {
 			stats.RelayedFeedCount++
 		}
 		if f.holding != nil {
-			stats.HeldVersionCount += len(f.holding.history)
+			stats.HeldVersionCount += len(f.holding.history.Versions())
 		}
 	}
 	return stats
@@ -245,6 +250,9 @@ func (p *Peer) finishCall() {
 		p.tickAt = p.now + tickInterval
 		p.runTick()
 	}
+	if p.now >= p.getAt {
+		p.retryGets()
+	}
 	if p.now >= p.table.maintainAt {
 		p.maintainTable()
 	}
@@ -266,7 +274,8 @@ func (p *Peer) finishCall() {
 		}
 	}
 	p.pumpQueues()
-	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.transport.checkAt, p.table.maintainAt, p.feeds.getDeadline()))
+	p.startDueWrite()
+	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.transport.checkAt, p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {
@@ -277,7 +286,6 @@ func (p *Peer) runTick() {
 	p.runGossip()
 	p.seekShortcut()
 	p.expireFetches()
-	p.retryGets()
 	p.removeIdleFeeds()
 }
 

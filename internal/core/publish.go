@@ -26,8 +26,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	putNotice(&w, &n)
 	m := p.newRouted(msgPublish, f.id, w.Bytes)
 	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
-	// Copies of large content would delay each other in the uplink, which only a large tree makes up for.
-	isCopied := isRetry || len(m.record) <= maxBodyBytes || f.countWatchers() >= popularWeight
+	isCopied := isRetry || f.isCopiedToReplicas(len(m.record))
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	p.forwardRouted(&first)
@@ -37,6 +36,12 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 			p.forwardRouted(copied.addressTo(replica))
 		}
 	}
+}
+
+// isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
+// Copies of large content would delay each other in the uplink, which only a large tree makes up for.
+func (f *feed) isCopiedToReplicas(size int) bool {
+	return size <= maxBodyBytes || f.countWatchers() >= popularWeight
 }
 
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.

@@ -2,17 +2,50 @@ package core
 
 import (
 	"slices"
+	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-const maxReplicaCandidates = 16
+// The root counts the holders of each new version: itself and its replicas, each only once the
+// version is in its storage. While one of them fails to store, a spare replica takes its part.
+const (
+	replicaCount         = HolderCount - 1
+	maxSpareCount        = 2
+	maxReplicaCandidates = 16
+	// savedReportWindow keeps a new root from reporting old versions again.
+	savedReportWindow = 25 * time.Second
+	// maxAcknowledgedCount is the number of recent versions that each acknowledgement lists.
+	maxAcknowledgedCount = 32
+	// saveTimeout is how long the root waits for a version of one packet before it takes a spare.
+	saveTimeout = time.Second
+	// minTransferRate, in bytes per second, lengthens the timeouts of larger versions. It is a quarter of 1 Mbit/s.
+	minTransferRate = 32_000
+)
 
 // replica is a neighbor that the root chose as a holder.
 type replica struct {
 	link *link
 	// sent is the last version whose content it was sent.
 	sent *Record
+	// stored is its last acknowledgement, in ascending order.
+	stored []store.ID
+}
+
+// replication is what a holder keeps about the saving of new versions.
+type replication struct {
+	// publisher waits to hear that the latest version is stored, or is zero.
+	publisher address
+	// source is the link of a root that waits for an acknowledgement, or nil.
+	source *link
+	// spares are the root's further replicas, and spareAt is the earliest time at which it takes another.
+	spares  []replica
+	spareAt Time
+}
+
+func estimateTransferTime(held *Record) time.Duration {
+	return time.Duration(len(held.Encoded)) * time.Second / minTransferRate
 }
 
 func (p *Peer) isReplicaLink(l *link) bool {
@@ -22,65 +55,124 @@ func (p *Peer) isReplicaLink(l *link) bool {
 	})
 }
 
-// selectReplicas chooses the neighbors closest to the feed, each on another
-// device. It reports whether the choice changed.
-func (p *Peer) selectReplicas(f *feed) bool {
-	root := f.root
-	previous := root.replicas
-	root.replicas = [replicaCount]replica{}
-	if p.isBuyingAlone(f) {
-		return false
+// listReplicas returns the replicas of a root that holds f, spares last.
+func (f *feed) listReplicas() []*replica {
+	replicas := make([]*replica, 0, replicaCount+maxSpareCount)
+	for _, group := range [...][]replica{f.root.replicas[:], f.holding.spares} {
+		for index := range group {
+			if group[index].link != nil {
+				replicas = append(replicas, &group[index])
+			}
+		}
 	}
+	return replicas
+}
+
+// listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
+func (p *Peer) listReplicaCandidates(f *feed, count int) (links []*link) {
 	devices := []uint32{p.options.Device}
 	for _, r := range p.listClosest(uint64(f.id), maxReplicaCandidates) {
-		if len(devices) == HolderCount {
-			break
+		if len(links) < count && (r.link.device == 0 || !slices.Contains(devices, r.link.device)) && p.now >= r.link.distrustedUntil {
+			links, devices = append(links, r.link), append(devices, r.link.device)
 		}
-		if (r.link.device != 0 && slices.Contains(devices, r.link.device)) || p.now < r.link.distrustedUntil {
-			continue
-		}
-		chosen := replica{link: r.link}
-		if index := slices.IndexFunc(previous[:], func(old replica) bool { return old.link == r.link }); index >= 0 {
-			chosen = previous[index]
-		}
-		root.replicas[len(devices)-1] = chosen
-		devices = append(devices, r.link.device)
 	}
-	return root.replicas != previous
+	return links
+}
+
+// selectReplicas chooses the root's replicas, and reports whether the choice changed.
+func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
+	var links [replicaCount]*link
+	if !p.isBuyingAlone(f) {
+		copy(links[:], p.listReplicaCandidates(f, replicaCount))
+	}
+	previous := f.root.replicas
+	for index, l := range links {
+		f.root.replicas[index] = findReplica(previous[:], l)
+		hasChanged = hasChanged || l != previous[index].link
+	}
+	if hasChanged && f.holding != nil {
+		f.holding.spares = nil
+	}
+	return hasChanged
+}
+
+// findReplica returns the replica with link l, or a new one.
+func findReplica(replicas []replica, l *link) replica {
+	if index := slices.IndexFunc(replicas, func(r replica) bool { return r.link == l }); index >= 0 {
+		return replicas[index]
+	}
+	return replica{link: l}
 }
 
 // replicate sends the root's latest version to the replicas that lack it.
 func (p *Peer) replicate(f *feed) {
-	latest := f.holding.getLatest()
-	if latest == nil {
+	h := f.holding
+	if f.root == nil || h == nil || h.getLatest() == nil || f.isPrivate {
 		return
 	}
-	if f.root.replicas[0].link == nil {
-		p.notifyPublisher(f)
-		return
-	}
-	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	w.PutUint64(uint64(f.id))
-	putDescriptor(&w, f.descriptor)
-	for index := range f.root.replicas {
-		if r := &f.root.replicas[index]; r.link != nil && r.sent != latest {
-			r.sent = latest
-			if encoded := p.rewriteRecord(f.id, latest.Encoded); encoded != nil {
-				p.send(r.link, message{kind: msgStore, head: w.Bytes, record: encoded})
-			}
+	latest := h.history.Get(store.GetID(h.getLatest()))
+	p.reviewSpares(f)
+	for _, r := range f.listReplicas() {
+		if r.sent == latest.Record || store.Contains(r.stored, store.GetID(latest.Record)) {
+			continue
 		}
+		// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
+		sendAt := latest.StoredAt + r.link.getRetryTimeout() + estimateTransferTime(latest.Record)
+		if len(r.stored) > 0 && len(h.spares) == 0 && p.now < sendAt && f.isCopiedToReplicas(len(latest.Record.Encoded)) {
+			h.maintainAt = min(h.maintainAt, sendAt)
+			continue
+		}
+		r.sent = latest.Record
+		w := wire.Writer{Bytes: make([]byte, 0, 128)}
+		w.PutUint64(uint64(f.id))
+		putDescriptor(&w, f.descriptor)
+		w.PutDuration(p.now - latest.StoredAt)
+		if encoded := p.rewriteRecord(f.id, latest.Record.Encoded); encoded != nil {
+			p.send(r.link, message{kind: msgStore, head: w.Bytes, record: encoded})
+		}
+	}
+	p.reportSaved(f)
+}
+
+// reviewSpares takes one more spare if the latest version is overdue, and fills it with the unsaved versions before that.
+func (p *Peer) reviewSpares(f *feed) {
+	h := f.holding
+	var overdue []store.ID
+	for _, v := range p.listRecentVersions(h) {
+		if !v.IsSaved && !v.IsRestored && p.now >= v.StoredAt+saveTimeout+estimateTransferTime(v.Record) {
+			overdue = append(overdue, store.GetID(v.Record))
+		}
+	}
+	if len(overdue) == 0 || p.now < h.spareAt || p.isCongested() {
+		return
+	}
+	h.spareAt = p.now + saveTimeout + estimateTransferTime(h.getLatest())
+	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, maxSpareCount)), func(l *link) bool {
+		return slices.ContainsFunc(f.listReplicas(), func(r *replica) bool {
+			return r.link == l || (l.device != 0 && r.link.device == l.device)
+		})
+	})
+	h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
+	if len(links) > 0 && len(h.spares) < maxSpareCount && p.takeRepairToken() {
+		h.spares = append(h.spares, replica{link: links[0]})
+		p.sendCopies(f, address{Peer: links[0].peer, Gateway: links[0].peer}, slices.DeleteFunc(overdue, func(id store.ID) bool {
+			return id == store.GetID(h.getLatest())
+		}))
 	}
 }
 
-// handOver makes a former root report its versions to the new one.
-func (p *Peer) handOver(f *feed) {
-	if h := f.holding; h != nil {
-		h.startUrgentInventories(p.now)
+// listRecentVersions returns the last versions that can still be reported saved.
+func (p *Peer) listRecentVersions(h *holding) []store.Version {
+	versions := h.history.Versions()
+	start := len(versions)
+	for start > max(len(versions)-maxAcknowledgedCount, 0) && p.now-versions[start-1].StoredAt < savedReportWindow {
+		start--
 	}
+	return versions[start:]
 }
 
 func (p *Peer) handleStore(l *link, r *wire.Reader) {
-	id, descriptor := FeedID(r.GetUint64()), r.GetBytes()
+	id, descriptor, age := FeedID(r.GetUint64()), r.GetBytes(), max(r.GetDuration(), 0)
 	if r.HasFailed || p.role != roleRouter {
 		return
 	}
@@ -88,60 +180,83 @@ func (p *Peer) handleStore(l *link, r *wire.Reader) {
 	if f == nil {
 		return
 	}
-	record := p.verifyRecord(f, r.Bytes, l.peer)
-	if record == nil || !record.HasContent {
+	if received := p.verifyRecord(f, r.Bytes, l.peer); received != nil && received.HasContent {
+		p.activateHolding(f).source = l
+		if !p.storeRecord(f, received, p.now-min(age, p.options.Config.Retention)) || age >= savedReportWindow {
+			p.acknowledgeStored(f)
+		}
+		p.scheduleFeed(f)
+	}
+}
+
+// acknowledgeStored lists the recent durable versions to the neighbor closest to the feed, and to a root that sent one.
+func (p *Peer) acknowledgeStored(f *feed) {
+	h := f.holding
+	ids := h.history.ListDurable(len(p.listRecentVersions(h)))
+	if len(ids) == 0 {
 		return
 	}
-	h := p.openHolding(f)
-	p.storeRecord(f, record, p.now)
-	if record.Compare(h.getLatest()) == 0 {
-		w := wire.Writer{}
-		w.PutUint64(uint64(id))
-		w.PutUvarint(record.Version)
-		p.send(l, message{kind: msgStoreAck, head: w.Bytes})
+	w := newWriter()
+	w.PutUint64(uint64(f.id))
+	store.PutIDs(&w, ids)
+	for _, l := range slices.Compact([]*link{h.source, p.selectNextHop(uint64(f.id), 0)}) {
+		if l != nil && l.state == linkReady {
+			p.send(l, message{kind: msgStoreAck, head: w.Bytes})
+		}
 	}
-	if h.source != l {
-		h.source = l
-		h.startUrgentInventories(p.now)
+	if ids[len(ids)-1] == store.GetID(h.getLatest()) {
+		h.source = nil
 	}
-	p.scheduleFeed(f)
 }
 
 func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
-	f, version := p.feeds.getPublic(FeedID(r.GetUint64())), r.GetUvarint()
-	if r.HasFailed || f == nil || f.root == nil || f.holding == nil {
+	f, ids := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxAcknowledgedCount)
+	if r.HasFailed || len(ids) == 0 || f == nil || f.root == nil {
 		return
 	}
-	if index, isFound := f.holding.search(version); isFound {
-		p.noteAcknowledgement(f, index, l.peer)
+	p.openHolding(f)
+	for _, sender := range f.listReplicas() {
+		if sender.link == l {
+			// Acknowledgements can arrive in any order.
+			merged := slices.Compact(slices.SortedFunc(slices.Values(append(ids, sender.stored...)), store.ID.Compare))
+			sender.stored = merged[max(len(merged)-maxAcknowledgedCount, 0):]
+		}
 	}
+	p.reportSaved(f)
+	p.scheduleFeed(f)
 }
 
-// noteAcknowledgement records that a replica holds the version at index, and reports it saved at the third holder.
-func (p *Peer) noteAcknowledgement(f *feed, index int, peer PeerID) {
-	v, replicas := &f.holding.history[index], &f.root.replicas
-	isReplica := func(peer PeerID) bool {
-		return slices.ContainsFunc(replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == peer })
-	}
-	if v.acknowledgers[1] != 0 || v.acknowledgers[0] == peer || !isReplica(peer) {
-		return
-	}
-	if !isReplica(v.acknowledgers[0]) {
-		v.acknowledgers[0] = peer
-	} else if v.acknowledgers[1] = peer; p.now-v.storedAt < savedReportWindow {
-		p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.record.Version, Holders: [...]PeerID{p.id, v.acknowledgers[0], peer}})
-	}
-	if index == len(f.holding.history)-1 && (v.acknowledgers[1] != 0 || replicas[1].link == nil) {
-		p.notifyPublisher(f)
-	}
-}
-
-// notifyPublisher tells the fetcher of the latest version that every available holder has it.
-func (p *Peer) notifyPublisher(f *feed) {
-	if publisher := f.root.publisher; publisher.Peer != 0 {
-		f.root.publisher = address{}
-		w := wire.Writer{}
-		w.PutUvarint(f.holding.getLatest().Version)
-		p.sendToPeer(publisher, msgStored, f.id, w.Bytes, nil)
+// reportSaved reports each recent version that has reached HolderCount holders.
+func (p *Peer) reportSaved(f *feed) {
+	h, replicas, versions := f.holding, f.listReplicas(), p.listRecentVersions(f.holding)
+	for index := range versions {
+		v, id := &versions[index], store.GetID(versions[index].Record)
+		isLatest := index == len(versions)-1
+		if v.IsRestored || (v.IsSaved && !isLatest) {
+			continue
+		}
+		holders := make([]PeerID, 0, 1+len(replicas))
+		if v.IsDurable() {
+			holders = append(holders, p.id)
+		}
+		for position, r := range replicas {
+			if store.Contains(r.stored, id) {
+				holders = append(holders, r.link.peer)
+			}
+			if position == replicaCount-1 && len(holders) == HolderCount {
+				h.spares = nil
+			}
+		}
+		if len(holders) >= HolderCount && !v.IsSaved {
+			v.IsSaved = true
+			p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: id.Version, Holders: [HolderCount]PeerID(holders)})
+		}
+		// In a mesh of fewer devices the publisher is told when all of them have the version.
+		if isLatest && len(holders) >= min(HolderCount, 1+len(replicas)) && h.publisher.Peer != 0 {
+			w := wire.Writer{}
+			w.PutUvarint(id.Version)
+			p.sendToPeer(h.publisher, msgStored, f.id, w.Bytes, nil)
+			h.publisher = address{}
+		}
 	}
 }

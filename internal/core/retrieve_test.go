@@ -90,3 +90,58 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 		t.Errorf("the replica sent %d replies, expected 1", count)
 	}
 }
+
+func TestFormerHolderReportsToANewRootWithinTheTimeLimit(t *testing.T) {
+	for seed := range uint64(4) {
+		n := newSeededTestNetwork(t, seed, 100)
+		descriptor := newTestDescriptor("eth")
+		id := n.subscribeAll(descriptor)
+		n.run(10 * time.Second)
+		closest := n.listClosestTabs(id)
+		former, requester := closest[len(closest)-1], closest[len(closest)/2]
+		n.storeOnlyCopy(former, descriptor)
+		former.peer.feeds.get(id).holding.requestInventory(former.peer.now)
+		former.peer.scheduleFeed(former.peer.feeds.get(id))
+		n.run(30*time.Second + time.Duration(seed)*1500*time.Millisecond)
+		for _, tab := range n.tabs {
+			tab.isStopped = tab != former && tab.peer.feeds.get(id).findVersion(1) != nil
+		}
+		n.requireGet(requester, descriptor, 1, 10*time.Second)
+	}
+}
+
+func TestGetOfAMissingVersionHasABoundedCost(t *testing.T) {
+	const maxPacketCount = 200
+	n := newTestNetwork(t, 60)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	requester := n.listClosestTabs(id)[40]
+	var request RequestID
+	requester.call(func(now Time) { request, _ = requester.peer.Get(now, descriptor, 1) })
+	n.run(GetTimeout + time.Second)
+	var packetCount uint32
+	for _, tab := range n.tabs {
+		packetCount += tab.peer.stats.SentPacketsByMessage[msgGet]
+	}
+	if got, isComplete := requester.gets[request]; got != nil || !isComplete || packetCount > maxPacketCount {
+		t.Errorf("Get returned %v (complete: %t) after %d packets, expected nil after at most %d", got, isComplete, packetCount, maxPacketCount)
+	}
+}
+
+func TestGetRetriesWaitForRepairTokens(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	requester, descriptor := n.tabs[0], newTestDescriptor("eth")
+	for version := range uint64(maxPendingGets) {
+		requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, version) })
+	}
+	const duration = 20 * time.Second
+	n.run(duration)
+	retryCount := 0
+	for _, get := range requester.peer.gets {
+		retryCount += int(get.attemptCount) - 1
+	}
+	if limit := maxRepairTokens + int(duration/repairTokenInterval); retryCount == 0 || retryCount > limit {
+		t.Errorf("the peer sent %d retries in %v, expected 1 to %d", retryCount, duration, limit)
+	}
+}

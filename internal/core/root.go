@@ -22,9 +22,6 @@ type rootState struct {
 	probeAt           Time
 	probeCount        uint8
 	replicas          [replicaCount]replica
-	holders           []knownHolder
-	// publisher waits to hear that its version is stored.
-	publisher address
 	// callAt is the earliest time of the next call that no update carries.
 	callAt Time
 }
@@ -33,7 +30,9 @@ type rootState struct {
 func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 	switch {
 	case !isRoot && f.root != nil:
-		p.handOver(f)
+		if f.holding != nil {
+			f.holding.requestInventory(p.now)
+		}
 		if f.root, p.feeds.hasIdle = nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)

@@ -43,8 +43,8 @@ type Options struct {
 	Trackers []string
 	// Network's Logger is set by New.
 	Network webrtc.Options
-	// StateDirectory keeps the last displayed version of each feed. If it is
-	// empty, versions can go backward across a restart.
+	// StateDirectory keeps the last displayed version of each feed, and the versions held for the
+	// mesh. If it is empty, versions can go backward across a restart, which also loses the held ones.
 	StateDirectory string
 	// MaxRequestsPerMinute is passed to core.Peer.SetRequestCap, unless it is nil.
 	MaxRequestsPerMinute *float64
@@ -77,6 +77,7 @@ type Node struct {
 	options   Options
 	network   *webrtc.Network
 	store     store
+	heldStore *heldStore // Nil without a state directory.
 	transport *warmTransport
 	startedAt time.Time
 	// ctx ends at Close. workers counts the goroutines that Close waits for.
@@ -141,6 +142,10 @@ func New(options Options) (*Node, error) {
 		watches:         map[core.FeedID]*watch{},
 		requestTimes:    map[string][]core.Time{},
 	}
+	if options.StateDirectory != "" {
+		n.heldStore = newHeldStore(options.Peer.Namespace)
+		options.Peer.Storage = n.heldStore
+	}
 	var err error
 	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
 		return nil, err
@@ -155,9 +160,13 @@ func New(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.workers.Go(n.writePendingValues)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if err := n.restoreHeld(); err != nil {
+		n.cancel()
+		return nil, errors.Join(err, n.store.close())
+	}
+	n.workers.Go(n.writePendingValues)
 	n.timer = time.AfterFunc(0, func() { n.call(func(core.Time) {}) })
 	return n, nil
 }
@@ -261,5 +270,5 @@ func (n *Node) Close() error {
 	n.network.Wait()
 	n.workers.Wait()
 	n.transport.close()
-	return n.store.close()
+	return errors.Join(n.heldStore.close(), n.store.close())
 }

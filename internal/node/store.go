@@ -68,15 +68,9 @@ func openStore(directory string) (store, error) {
 }
 
 func openDatabase(directory string) (*bbolt.DB, error) {
-	path := filepath.Join(directory, databaseName)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := createDatabase(directory); err != nil {
-			return nil, err
-		}
-	}
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	database, err := openOrCreateDatabase(directory, databaseName, initializeDatabase)
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", databaseName, err)
+		return nil, err
 	}
 	err = database.View(func(transaction *bbolt.Tx) error {
 		var format []byte
@@ -94,8 +88,34 @@ func openDatabase(directory string) (*bbolt.DB, error) {
 	return database, nil
 }
 
+func initializeDatabase(transaction *bbolt.Tx) error {
+	if _, err := transaction.CreateBucket(recordsBucket); err != nil {
+		return err
+	}
+	meta, err := transaction.CreateBucket(metaBucket)
+	if err != nil {
+		return err
+	}
+	return meta.Put(formatKey, []byte(stateFormat))
+}
+
+// openOrCreateDatabase calls initialize only for a new file.
+func openOrCreateDatabase(directory, name string, initialize func(*bbolt.Tx) error) (*bbolt.DB, error) {
+	path := filepath.Join(directory, name)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := createDatabase(directory, name, initialize); err != nil {
+			return nil, err
+		}
+	}
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", name, err)
+	}
+	return database, nil
+}
+
 // createDatabase gives the file its name only when it is complete, because bbolt's first write is not atomic.
-func createDatabase(directory string) error {
+func createDatabase(directory, name string, initialize func(*bbolt.Tx) error) error {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return err
@@ -107,7 +127,7 @@ func createDatabase(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(directory, databaseName+".new")
+	file, err := os.CreateTemp(directory, name+".new")
 	if err != nil {
 		return err
 	}
@@ -117,21 +137,11 @@ func createDatabase(directory string) error {
 	if err != nil {
 		return err
 	}
-	err = database.Update(func(transaction *bbolt.Tx) error {
-		if _, err := transaction.CreateBucket(recordsBucket); err != nil {
-			return err
-		}
-		meta, err := transaction.CreateBucket(metaBucket)
-		if err != nil {
-			return err
-		}
-		return meta.Put(formatKey, []byte(stateFormat))
-	})
-	if err = errors.Join(err, database.Close()); err != nil {
+	if err = errors.Join(database.Update(initialize), database.Close()); err != nil {
 		return err
 	}
 	// Unlike a rename, a link cannot replace a database that another process has just created.
-	if err := os.Link(file.Name(), filepath.Join(directory, databaseName)); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := os.Link(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	for ; directory != existing; directory = filepath.Dir(directory) {

@@ -114,7 +114,7 @@ async function deleteOldestEntries(database: IDBDatabase): Promise<void> {
   for (const key of excessKeys) store.delete(key);
 }
 
-function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
+export function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(toError(request.error));

@@ -121,7 +121,9 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 					p.apply(batch)
 				}
 				for _, written := range p.FinishWrite(p.now, isSuccess) {
-					acknowledged = append(acknowledged, feedVersion{written.History.Feed(), GetID(written.Record)})
+					for _, held := range written.Records {
+						acknowledged = append(acknowledged, feedVersion{written.History.Feed(), GetID(held)})
+					}
 				}
 				batch = nil
 			case draw >= 98:

@@ -24,10 +24,10 @@ type Batch struct {
 	Puts    []Entry
 }
 
-// Written is a version that a write has made durable.
+// Written is the versions of one history in a write.
 type Written struct {
 	History *History
-	Record  *record.Record
+	Records []*record.Record
 }
 
 // writer has at most one batch in progress, so the versions that arrive during one write share the next.
@@ -90,6 +90,7 @@ func (s *Store) StartWrite(now wire.Time) *Batch {
 
 // addPending adds pending versions to batch, newest first, until they exceed maxBytes. It returns their size.
 func (h *History) addPending(batch *Batch, maxBytes int) (size int) {
+	written := Written{History: h}
 	for index := range slices.Backward(h.versions) {
 		v := &h.versions[index]
 		if v.state != statePending {
@@ -103,10 +104,11 @@ func (h *History) addPending(batch *Batch, maxBytes int) (size int) {
 			batch.Deletes = append(batch.Deletes, buildKey(h.feed, id))
 		}
 		batch.Puts = append(batch.Puts, h.encodeEntry(v))
-		h.store.writing = append(h.store.writing, Written{h, v.Record})
+		written.Records = append(written.Records, v.Record)
 		v.state = stateWriting
 		size += len(v.Record.Encoded)
 	}
+	h.store.writing = append(h.store.writing, written)
 	return size
 }
 
@@ -117,14 +119,11 @@ func (s *Store) FinishWrite(now wire.Time, isSuccess bool) (durable []Written) {
 		return nil
 	}
 	for _, written := range s.writing {
-		switch v := written.History.Get(GetID(written.Record)); {
-		case v == nil || v.Record != written.Record || v.state != stateWriting:
-		case isSuccess:
-			v.state, v.replaced = stateDurable, nil
+		written.Records = slices.DeleteFunc(written.Records, func(held *record.Record) bool {
+			return !written.History.finishVersion(held, isSuccess)
+		})
+		if len(written.Records) > 0 {
 			durable = append(durable, written)
-		default:
-			v.state = statePending
-			written.History.markDirty()
 		}
 	}
 	if s.readyAt = now; !isSuccess {
@@ -135,4 +134,19 @@ func (s *Store) FinishWrite(now wire.Time, isSuccess bool) (durable []Written) {
 	}
 	s.batch, s.writing = nil, nil
 	return durable
+}
+
+// finishVersion reports whether held has become durable. It may have been dropped or replaced during the write.
+func (h *History) finishVersion(held *record.Record, isSuccess bool) bool {
+	v := h.Get(GetID(held))
+	if v == nil || v.Record != held || v.state != stateWriting {
+		return false
+	}
+	if isSuccess {
+		v.state, v.replaced = stateDurable, nil
+	} else {
+		v.state = statePending
+		h.markDirty()
+	}
+	return isSuccess
 }

@@ -55,6 +55,7 @@ type Slot struct {
 	tab     workload.Tab
 	actions []action
 	probes  []pendingProbe
+	storage heldStorage
 	// clockJump is the sum of the clock_jump offsets of the tab's device.
 	clockJump                 time.Duration
 	endAt, swapAt             time.Duration
@@ -142,6 +143,7 @@ func (s *Slot) scheduleAction() {
 func (s *Slot) handleTimer() {
 	s.lastTimerAt = s.Now
 	s.Peer.HandleTimer(s.GetPeerTime())
+	s.completeDueWrite()
 	s.FinishCall()
 }
 
@@ -156,6 +158,9 @@ func (s *Slot) FinishCall() {
 		return
 	}
 	s.timerAt = max(min(s.Peer.NextDeadline(), workload.Never)-s.clockOffset, s.Now, s.lastTimerAt+minTimerInterval)
+	if s.storage.batch != nil {
+		s.timerAt = min(s.timerAt, max(s.storage.completeAt, s.Now))
+	}
 }
 
 // Crash ends the tab without a message, and replaces it.
@@ -189,12 +194,13 @@ func (s *Slot) openTab() {
 	peer, err := core.NewPeer(s.GetPeerTime(), core.Options{
 		Config: s.harness.options.Config, Namespace: workload.Namespace, Seed: s.tab.Seed,
 		WallClock: s.harness.options.Epoch.Add(s.Now + s.tab.ClockSkew + s.clockJump),
-		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.records.VerifyRecord,
+		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.records.VerifyRecord, Storage: s,
 	}, s.driver)
 	if err != nil {
 		panic(fmt.Errorf("core.NewPeer rejected validated options: %w", err))
 	}
 	s.Peer = peer
+	s.restoreStorage()
 	s.updateFaults()
 	for _, feed := range feeds {
 		s.subscribe(feed)

@@ -26,6 +26,8 @@ export interface WasmCalls {
   handleTrackerState: [index: number, isOpen: boolean];
   handleTrackerMessage: [index: number];
   handleTrackerTimeout: [];
+  handleWriteResult: [isSuccess: boolean];
+  restoreHeld: [];
   subscribe: [handle: number];
   unsubscribe: [handle: number];
   get: [handle: number, version: bigint];
@@ -51,6 +53,9 @@ export interface WasmImports {
   reportFreshness(handle: number, ...statusAndStaleTime: [...Slice, number]): void;
   failSubscription(handle: number, ...message: Slice): void;
   failGet(handle: number, ...message: Slice): void;
+  deleteHeld(...key: Slice): void;
+  putHeld(...keyAndValue: [...Slice, ...Slice]): void;
+  commitHeld(): void;
   preconnect(handle: number): void;
   /** The slices are the method, the URL, the headers and the body. */
   fetch(request: number, handle: number, ...slicesAndIsStream: [...Slice, ...Slice, ...Slice, ...Slice, number]): void;

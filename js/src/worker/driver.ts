@@ -1,6 +1,7 @@
 import type { CoreEventKind, CoreStatus, EngineOptions, PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
+import { HeldStore } from './held-store.ts';
 import { Links } from './links.ts';
 import { Outbox } from './outbox.ts';
 import { Requests } from './requests.ts';
@@ -27,6 +28,7 @@ export class Driver {
   private readonly links: Links;
   private readonly requests: Requests;
   private readonly trackers: TrackerSockets;
+  private readonly heldStore: HeldStore;
   private readonly options: EngineOptions;
   private readonly outbox: Outbox;
 
@@ -42,6 +44,7 @@ export class Driver {
     });
     this.links = new Links(this.peer, (command) => outbox.post(command));
     this.requests = new Requests(outbox, (report) => this.handleMessage(report));
+    this.heldStore = new HeldStore(options.namespace, (message) => outbox.post({ type: 'error', message }));
     this.trackers = new TrackerSockets(options.trackers, this.peer);
   }
 
@@ -52,6 +55,7 @@ export class Driver {
     this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, seed);
     this.peer.call('readStats', []);
     this.statsTimer = setInterval(() => this.peer.call('readStats', []), STATS_INTERVAL_MS);
+    if (!isReceiveOnly) void this.heldStore.restore((keysAndValues) => this.peer.call('restoreHeld', [], ...keysAndValues));
   }
 
   handleMessage(message: PageMessage): void {
@@ -93,6 +97,7 @@ export class Driver {
       case 'close':
         peer.call('closePeer', []);
         peer.stop();
+        this.heldStore.close();
         clearInterval(this.statsTimer);
     }
   }
@@ -104,7 +109,7 @@ export class Driver {
   }
 
   private createImports(): WasmImports {
-    const { peer, links, requests, trackers, outbox } = this;
+    const { peer, links, requests, trackers, heldStore, outbox } = this;
     return {
       send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
       openLink: (link, ...offer) => links.open(link, peer.readText(...offer) || undefined),
@@ -133,6 +138,10 @@ export class Driver {
       },
       failSubscription: (handle, ...message) => outbox.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
       failGet: (handle, ...message) => outbox.post({ type: 'get_failed', handle, message: peer.readText(...message) }),
+
+      deleteHeld: (...key) => heldStore.addChange(peer.viewBytes(...key).slice()),
+      putHeld: (keyAddress, keySize, ...value) => heldStore.addChange(peer.viewBytes(keyAddress, keySize).slice(), peer.viewBytes(...value).slice()),
+      commitHeld: () => void heldStore.commit().then((isSuccess) => peer.call('handleWriteResult', [isSuccess])),
 
       preconnect: (handle) => outbox.post({ type: 'preconnect', handle }),
       fetch: (request, handle, ...slices) => {

@@ -1,0 +1,261 @@
+package core
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
+
+// testDisk is the Storage of one tab and of its successors.
+type testDisk struct {
+	tab        *testTab
+	entries    map[store.Key][]byte
+	writeDelay time.Duration
+	isBroken   bool
+}
+
+func (d *testDisk) WriteHeld(batch *store.Batch) {
+	tab := d.tab
+	tab.callAfter(d.writeDelay, func(now Time) {
+		if !d.isBroken {
+			for _, key := range batch.Deletes {
+				delete(d.entries, key)
+			}
+			for _, entry := range batch.Puts {
+				d.entries[entry.Key] = entry.Value
+			}
+		}
+		tab.peer.HandleWriteResult(now, !d.isBroken)
+	})
+}
+
+func (d *testDisk) hasVersion(descriptor *Descriptor, version uint64) bool {
+	content := d.tab.network.signResponse(descriptor, version, 0).Content
+	return slices.ContainsFunc(slices.Collect(maps.Values(d.entries)), func(value []byte) bool { return bytes.HasSuffix(value, content) })
+}
+
+// start opens a new tab with the disk.
+func (d *testDisk) start(n *testNetwork, options Options) {
+	options.Storage = d
+	d.tab = n.addTab(options)
+	var entries []store.Entry
+	for _, key := range slices.SortedFunc(maps.Keys(d.entries), func(a, b store.Key) int { return bytes.Compare(a[:], b[:]) }) {
+		entries = append(entries, store.Entry{Key: key, Value: d.entries[key]})
+	}
+	d.tab.call(func(now Time) { d.tab.peer.RestoreHeld(now, entries) })
+}
+
+func getDisk(tab *testTab) *testDisk { return tab.peer.options.Storage.(*testDisk) }
+
+// newDiskNetwork returns tabs with disks that have watched one feed for 20 s.
+func newDiskNetwork(t *testing.T, seed uint64, tabCount int) (*testNetwork, *Descriptor, FeedID) {
+	n := newSeededTestNetwork(t, seed, 0)
+	for range tabCount {
+		(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, Options{})
+		n.run(time.Second)
+	}
+	n.run(15 * time.Second)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	return n, descriptor, id
+}
+
+// listSaved returns the first EventSaved of each version, in the order of the versions.
+func (n *testNetwork) listSaved() []Event {
+	saved := map[uint64]Event{}
+	for _, tab := range n.tabs {
+		for _, event := range tab.events {
+			if event.Kind == EventSaved && saved[event.Version].Kind != EventSaved {
+				saved[event.Version] = event
+			}
+		}
+	}
+	var events []Event
+	for _, version := range slices.Sorted(maps.Keys(saved)) {
+		events = append(events, saved[version])
+	}
+	return events
+}
+
+// startGets asks for every saved version. The result checks the answers, and must be called 10 s later.
+func (n *testNetwork) startGets(requester *testTab, descriptor *Descriptor) (check func()) {
+	saved := n.listSaved()
+	if len(saved) < 5 {
+		n.t.Fatalf("%d versions are saved, expected at least 5", len(saved))
+	}
+	requests := make([]RequestID, len(saved))
+	for index, event := range saved {
+		requester.call(func(now Time) { requests[index], _ = requester.peer.Get(now, descriptor, event.Version) })
+	}
+	return func() {
+		for index, event := range saved {
+			if got := requester.gets[requests[index]]; got == nil || got.Hash != sha256.Sum256(n.signResponse(descriptor, event.Version, 0).Content) {
+				n.t.Errorf("Get of the saved version %d returned %v by %v", event.Version, got, n.now)
+			}
+		}
+	}
+}
+
+func (n *testNetwork) requireAllSaved(requester *testTab, descriptor *Descriptor) {
+	check := n.startGets(requester, descriptor)
+	n.run(10 * time.Second)
+	check()
+}
+
+func (n *testNetwork) runUntil(what string, condition func() bool) {
+	n.t.Helper()
+	for deadline := n.now + time.Minute; !condition(); n.run(50 * time.Millisecond) {
+		if n.now > deadline {
+			n.t.Fatalf("timeout waiting until %s", what)
+		}
+	}
+}
+
+func TestSavedVersionsSurviveARollingRestart(t *testing.T) {
+	for seed := range uint64(5) {
+		n, descriptor, id := newDiskNetwork(t, seed, 6)
+		tabs := slices.Clone(n.tabs)
+		requester := n.addTab(Options{IsReceiveOnly: true})
+		n.run(10 * time.Second)
+		for _, tab := range tabs {
+			tab.isStopped = true
+			disk := getDisk(tab)
+			disk.start(n, Options{})
+			disk.tab.subscribe(descriptor, SubscribeOptions{})
+			n.after(10*time.Second, n.startGets(requester, descriptor))
+			n.runUntil("the restarted tab is live", func() bool { return disk.tab.values[id].Record != nil && disk.tab.values[id].Status == StatusLive })
+		}
+		n.requireAllSaved(requester, descriptor)
+	}
+}
+
+func TestOneRestartedHolderServesEverySavedVersion(t *testing.T) {
+	for name, options := range map[string]Options{"router": {}, "leaf": {IsReceiveOnly: true}} {
+		t.Run(name, func(t *testing.T) {
+			n, descriptor, id := newDiskNetwork(t, 1, 20)
+			closest := n.listClosestTabs(id)
+			for _, tab := range n.tabs {
+				tab.isStopped = len(getDisk(tab).entries) > 0
+			}
+			saved := n.listSaved()
+			n.run(20 * time.Second)
+			disk := getDisk(closest[1])
+			disk.start(n, options)
+			n.runUntil("the restarted tab has joined", func() bool { return disk.tab.peer.GetStats().IsJoined })
+			n.requireAllSaved(closest[len(closest)-1], descriptor)
+			// The root has copied the versions, so they outlive this holder too.
+			disk.tab.isStopped = true
+			n.requireGet(closest[len(closest)-2], descriptor, saved[0].Version, 10*time.Second)
+		})
+	}
+}
+
+func TestRestoredVersionsAreServedButNeverDisplayed(t *testing.T) {
+	n, descriptor, id := newDiskNetwork(t, 1, 5)
+	tabs := slices.Clone(n.tabs)
+	for _, tab := range tabs {
+		tab.isStopped = true
+	}
+	n.run(time.Minute)
+	n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+	for _, tab := range tabs {
+		getDisk(tab).start(n, Options{})
+		n.run(time.Second)
+	}
+	n.addTab(Options{})
+	n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	n.requireAllSaved(n.tabs[len(n.tabs)-1], descriptor)
+	for _, tab := range n.listRunning() {
+		if shown := tab.values[id].Record; shown != nil {
+			t.Errorf("tab %d displayed version %d while the current one is %d", tab.index, shown.Version, n.getVersion(descriptor))
+		}
+	}
+	n.respond = n.buildResponse
+	n.run(30 * time.Second)
+	n.requireLive(n.listRunning(), descriptor)
+}
+
+func TestHolderWithAnOldOrEmptyDiskGetsTheMissingVersions(t *testing.T) {
+	for _, isEmpty := range []bool{false, true} {
+		n, descriptor, id := newDiskNetwork(t, 1, 3)
+		disk := getDisk(n.listRoots(id)[0])
+		backup := maps.Clone(disk.entries)
+		if n.run(20 * time.Second); isEmpty {
+			clear(backup)
+		}
+		saved := n.listSaved()
+		disk.tab.isStopped, disk.entries = true, backup
+		disk.start(n, Options{})
+		n.run(30 * time.Second)
+		for _, event := range saved {
+			if !disk.hasVersion(descriptor, event.Version) {
+				t.Errorf("empty disk %t: version %d is not on the disk 30 s after the restart", isEmpty, event.Version)
+			}
+		}
+	}
+}
+
+func TestSlowDisksDelaySavingButNotDisplay(t *testing.T) {
+	n, descriptor, _ := newDiskNetwork(t, 1, 8)
+	for _, tab := range n.tabs {
+		getDisk(tab).writeDelay = 7 * time.Second
+	}
+	savedCount := len(n.listSaved())
+	for range 300 {
+		n.run(100 * time.Millisecond)
+		n.requireLive(n.tabs, descriptor)
+		saved := n.listSaved()
+		last := saved[len(saved)-1]
+		for _, holder := range last.Holders {
+			if !getDisk(n.findTab(holder)).hasVersion(descriptor, last.Version) {
+				t.Fatalf("version %d was reported saved before it was on the disk of %x", last.Version, holder)
+			}
+		}
+	}
+	if count := len(n.listSaved()) - savedCount; count < 7 {
+		t.Errorf("%d versions were saved in 30 s, expected at least 7", count)
+	}
+}
+
+func TestSpareTakesThePartOfAHolderWhoseDiskFails(t *testing.T) {
+	for _, ranks := range [][]int{{0}, {2}, {0, 1}} {
+		n, descriptor, id := newDiskNetwork(t, 1, 12)
+		closest := n.listClosestTabs(id)
+		for _, rank := range ranks {
+			getDisk(closest[rank]).isBroken = true
+		}
+		first := n.getVersion(descriptor) + 1
+		n.run(30 * time.Second)
+		saved := slices.DeleteFunc(n.listSaved(), func(event Event) bool { return event.Version < first })
+		if len(saved) < int(n.getVersion(descriptor)-first)-1 {
+			t.Errorf("broken holders %v: %d versions of %d to %d are saved", ranks, len(saved), first, n.getVersion(descriptor))
+		}
+		for _, event := range saved {
+			if slices.ContainsFunc(event.Holders[:], func(holder PeerID) bool { return getDisk(n.findTab(holder)).isBroken }) {
+				t.Errorf("broken holders %v: version %d is saved on one of them", ranks, event.Version)
+			}
+		}
+	}
+}
+
+func TestPrivateFeedNeverReachesStorage(t *testing.T) {
+	n, descriptor, id := newDiskNetwork(t, 1, 3)
+	for _, tab := range n.tabs {
+		tab.isStopped = true
+	}
+	// The application has made the source private since the disk was written.
+	disk := getDisk(n.tabs[0])
+	disk.start(n, Options{})
+	disk.tab.subscribe(descriptor, SubscribeOptions{IsPrivate: true})
+	n.run(30 * time.Second)
+	if value := disk.tab.values[id]; value.Status != StatusLive || len(disk.entries) > 0 {
+		t.Errorf("the feed is %v and the disk has %d entries, expected live and none", value.Status, len(disk.entries))
+	}
+}
