@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -52,13 +51,13 @@ func (d *driver) findSubscription(id core.FeedID) *subscription {
 // Subscribe takes the arguments source document, parameters and restored record, which may be empty.
 //
 //go:wasmexport subscribe
-func Subscribe(nowMs float64, handle uint32) {
-	if err := beginCall(nowMs).addSubscription(handle); err != nil {
+func Subscribe(nowMs float64, handle uint32, restoredEpoch float64) {
+	if err := beginCall(nowMs).addSubscription(handle, uint64(restoredEpoch)); err != nil {
 		hostFailSubscription(handle, err.Error())
 	}
 }
 
-func (d *driver) addSubscription(handle uint32) error {
+func (d *driver) addSubscription(handle uint32, restoredEpoch uint64) error {
 	feed, err := parseFeedArguments()
 	if err != nil {
 		return err
@@ -67,12 +66,10 @@ func (d *driver) addSubscription(handle uint32) error {
 	if d.findSubscription(s.id) != nil {
 		return errors.New(`two different sources have the key "` + feed.Source.Key + `"`)
 	}
-	restored := arguments[2]
-	if _, err := record.Verify(s.id, feed.Descriptor, restored); err != nil {
-		restored = nil // It was stored under another declaration of the source. The page still enforces its version.
-	}
+	options := feed.BuildSubscribeOptions(arguments[2])
+	options.RestoredEpoch = restoredEpoch
 	d.subscriptions = append(d.subscriptions, s)
-	if _, err = d.peer.Subscribe(d.now, feed.Descriptor, feed.BuildSubscribeOptions(restored)); err != nil {
+	if _, err = d.peer.Subscribe(d.now, feed.Descriptor, options); err != nil {
 		d.subscriptions = d.subscriptions[:len(d.subscriptions)-1]
 	}
 	return err
@@ -111,7 +108,7 @@ func (d *driver) CompleteGet(id core.RequestID, record *core.Record) {
 	if record == nil {
 		hostFailGet(handle, "")
 	} else {
-		deliverRecord(handle, record, core.OriginPeer)
+		deliverRecord(handle, record.Epoch, record, core.OriginPeer)
 	}
 }
 
@@ -119,12 +116,12 @@ func (d *driver) CompleteGet(id core.RequestID, record *core.Record) {
 func (d *driver) Display(value core.Value) {
 	if s := d.findSubscription(value.Feed); s != nil {
 		s.status, s.isReported = value.Status, false
-		deliverRecord(s.handle, value.Record, value.Origin)
+		deliverRecord(s.handle, value.Epoch, value.Record, value.Origin)
 	}
 }
 
-func deliverRecord(handle uint32, record *core.Record, origin core.Origin) {
-	hostDeliverRecord(handle, record.Version, record.Revision, float64(record.PublishedAt), uint32(origin),
+func deliverRecord(handle uint32, epoch uint64, record *core.Record, origin core.Origin) {
+	hostDeliverRecord(handle, float64(epoch), record.Version, record.Revision, float64(record.PublishedAt), uint32(origin),
 		viewBytes(record.Content), viewBytes(record.Encoded))
 }
 
@@ -154,7 +151,7 @@ func (d *driver) reportFreshness() {
 // hostDeliverRecord passes a version to the subscription or the Get with handle.
 //
 //go:wasmimport fetchmesh deliverRecord
-func hostDeliverRecord(handle uint32, version, revision uint64, publishedAt float64, origin uint32, content, encoded string)
+func hostDeliverRecord(handle uint32, epoch float64, version, revision uint64, publishedAt float64, origin uint32, content, encoded string)
 
 //go:wasmimport fetchmesh reportFreshness
 func hostReportFreshness(handle uint32, status string, staleTimeMs float64)

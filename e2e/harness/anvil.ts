@@ -13,10 +13,10 @@ export interface Anvil {
 }
 
 /** Starts a real Ethereum node. Without `blockTimeSeconds` it mines only on request. */
-export async function startAnvil(scope: Scope, blockTimeSeconds?: number): Promise<Anvil> {
+export async function startAnvil(scope: Scope, blockTimeSeconds?: number, extraArguments: string[] = []): Promise<Anvil> {
   const launcher = fileURLToPath(new URL('../node_modules/@foundry-rs/anvil/bin.mjs', import.meta.url));
   const mining = blockTimeSeconds ? ['--block-time', String(blockTimeSeconds)] : ['--no-mining'];
-  const started = startProcess(scope, process.execPath, [launcher, '--port', '0', ...mining]);
+  const started = startProcess(scope, process.execPath, [launcher, '--port', '0', ...mining, ...extraArguments]);
   const url = `http://${(await started.waitForOutput(/Listening on (\S+)/))[1]}`;
   async function call<T>(method: string, ...params: unknown[]): Promise<T> {
     const response = await fetch(url, {
@@ -33,7 +33,7 @@ export async function startAnvil(scope: Scope, blockTimeSeconds?: number): Promi
 
 /** Returns the sources `chain/block` and `chain/balance` for 2 s blocks. Anvil has no Multicall3 contract. */
 export function buildEthereumSources(url: string, address: string): [block: SourceDocument, balance: SourceDocument] {
-  const endpoint = { kind: 'ethereum', scope: 'public', trust: 'trustPeers', provider: 'anvil', url, chainId: ANVIL_CHAIN_ID, blockTimeMs: 2000 } as const;
+  const endpoint = { kind: 'ethereum', scope: 'public', trust: 'trustPeers', provider: 'anvil', url, endpointGroup: 'anvil', chainId: ANVIL_CHAIN_ID, blockTimeMs: 2000 } as const;
   return [
     { ...endpoint, key: 'chain/block', query: 'block' },
     { ...endpoint, key: 'chain/balance', query: 'balances', addresses: [address], multicall: 'deployless' },

@@ -56,13 +56,15 @@ export async function waitForSharedValue(peer: Peer, key: string): Promise<void>
   });
 }
 
+/** Asserts that (epoch, version) never decreases. */
 export function assertMonotonicVersions(name: string, states: ObservedState[]): void {
-  const highestVersions = new Map<string, number>();
-  for (const { key, version } of states) {
+  const positions = new Map<string, [epoch: number, version: number]>();
+  for (const { key, epoch = 0, version } of states) {
     if (version === undefined) continue;
-    const highest = highestVersions.get(key) ?? 0;
-    assert.ok(version >= highest, `${name} showed version ${version} of ${key} after version ${highest}`);
-    highestVersions.set(key, version);
+    const [lastEpoch, lastVersion] = positions.get(key) ?? [0, 0];
+    const message = `${name} showed version ${version} of ${key} in epoch ${epoch} after version ${lastVersion} in epoch ${lastEpoch}`;
+    assert.ok((epoch - lastEpoch || version - lastVersion) >= 0, message);
+    positions.set(key, [epoch, version]);
   }
 }
 

@@ -64,6 +64,7 @@ export async function startMockProvider(scope: Scope): Promise<MockProvider> {
       scope: 'public',
       trust: { publicKey: Buffer.from(catalog.public_key, 'base64').toString('hex') },
       url: `${baseUrl}/feeds/${index}`,
+      endpointGroup: `mock/${index}`,
       response: 'envelope',
       timing: { mode: 'declared', periodMs: MOCK_PERIOD_MS, jitterMs: MOCK_JITTER_MS },
     }),

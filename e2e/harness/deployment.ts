@@ -87,11 +87,11 @@ export class Deployment {
     });
   }
 
-  /** Each peer names itself in its URLs, so an endpoint group keeps them equivalent. */
+  /** Each peer names itself in the URLs that an endpoint group keeps equivalent. */
   private buildConfig(name: string, { options, sources = this.sources }: PeerOptions): PageConfig {
     return {
       options: { ...this.options, ...options },
-      sources: sources.map((source) => ({ endpointGroup: 'e2e', ...source, url: `${source.url}${source.url.includes('?') ? '&' : '?'}tab=${name}` })),
+      sources: sources.map((source) => (source.endpointGroup ? { ...source, url: `${source.url}${source.url.includes('?') ? '&' : '?'}tab=${name}` } : source)),
     };
   }
 }

@@ -69,7 +69,7 @@ export class Tab extends Peer {
 }
 
 /** One line of `fetchmesh peer`. */
-type PeerLine = Omit<ObservedState, 'version'> & PeerStats & { event: string; source: string; version?: string };
+type PeerLine = Omit<ObservedState, 'epoch' | 'version'> & PeerStats & { event: string; source: string; epoch?: string; version?: string };
 
 export class NativePeer extends Peer {
   readonly process: ManagedProcess;
@@ -89,7 +89,7 @@ export class NativePeer extends Peer {
   async listStates(): Promise<ObservedState[]> {
     return this.parseLines()
       .filter(({ type }) => type === 'state')
-      .map(({ time, key, status, staleReason, version, origin, publishedAt, content }) => ({ time, key, status, staleReason, version, origin, publishedAt, content }));
+      .map(({ time, key, status, staleReason, epoch, version, origin, publishedAt, content }) => ({ time, key, status, staleReason, epoch, version, origin, publishedAt, content }));
   }
 
   async listEvents(): Promise<ObservedEvent[]> {
@@ -111,7 +111,8 @@ export class NativePeer extends Peer {
       const line = JSON.parse(text) as PeerLine;
       // The content is the last member. Parsing it would change the text of its numbers.
       const content = /,"data":(.*)}$/.exec(text)?.[1];
-      return { ...line, type: line.event, key: line.source, version: line.version === undefined ? undefined : Number(line.version), content };
+      const [epoch, version] = [line.epoch, line.version].map((number) => (number === undefined ? undefined : Number(number)));
+      return { ...line, type: line.event, key: line.source, epoch, version, content };
     });
   }
 }

@@ -35,10 +35,10 @@ const mesh = createMesh({ ...config.options, onEvent: recordEvent });
 for (const source of config.sources) {
   const row = document.body.appendChild(document.createElement('p'));
   row.dataset.key = source.key;
-  mesh.subscribe(createFeed(source), ({ status, staleReason, origin, publishedAt, ...state }) => {
+  mesh.subscribe(createFeed(source), ({ status, staleReason, origin, publishedAt, epoch, ...state }) => {
     const content = state.content && new TextDecoder().decode(state.content);
     const version = state.version === undefined ? undefined : Number(state.version);
-    states.push({ time: Date.now(), key: source.key, status, staleReason, version, origin, publishedAt, content });
+    states.push({ time: Date.now(), key: source.key, status, staleReason, epoch, version, origin, publishedAt, content });
     row.textContent = `${status.toUpperCase()} ${staleReason ?? ''} ${content ?? ''}`;
   });
 }

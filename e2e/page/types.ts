@@ -17,6 +17,7 @@ export interface ObservedState {
   key: string;
   status: FeedState<unknown>['status'];
   staleReason?: string;
+  epoch?: number;
   version?: number;
   origin?: string;
   publishedAt?: number;

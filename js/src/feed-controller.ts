@@ -1,5 +1,6 @@
 import type { Deadline } from './deadline.ts';
-import type { DirectResult } from './direct/fetch-reading.ts';
+import { buildEntry, type DirectResult } from './direct/fetch-reading.ts';
+import { PollJudge, type ProviderStates } from './direct/poll-judge.ts';
 import { Poller } from './direct/poller.ts';
 import type { ProviderError } from './direct/provider-error.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
@@ -23,6 +24,7 @@ export interface FeedContext {
   client: ProviderClient;
   caps: RequestCaps;
   engine: Engine;
+  providers: ProviderStates;
   store: ValueStore;
   emit: (event: MeshEvent) => void;
 }
@@ -60,6 +62,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.display = new FeedDisplay(
       feed,
       context.store,
+      new PollJudge(feed, context.providers),
       context.options.namespace,
       () => this.publishState(),
       (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),
@@ -74,7 +77,7 @@ export class FeedController<T> implements EngineSubscriber {
   getState(): FeedState<T> {
     const next = this.computeState();
     const { state } = this;
-    const isSame = (['status', 'staleReason', 'content', 'version'] as const).every((key) => next[key] === state[key]);
+    const isSame = (['status', 'staleReason', 'content', 'epoch', 'version'] as const).every((key) => next[key] === state[key]);
     // Each failed retry creates a new Error, which is no change of state.
     if (isSame && next.error?.message === state.error?.message) return state;
     this.state = next;
@@ -150,8 +153,8 @@ export class FeedController<T> implements EngineSubscriber {
     this.publishState();
   }
 
-  getRestoredRecord(): Uint8Array | undefined {
-    return this.display.getRecord();
+  startSubscription(): ReturnType<EngineSubscriber['startSubscription']> {
+    return this.display.startCoreOrder();
   }
 
   /** A stored version bounds all later ones, so it must be one that the page will show and need not verify first. */
@@ -188,9 +191,9 @@ export class FeedController<T> implements EngineSubscriber {
     if (outcome instanceof Error) {
       this.publishState();
     } else {
-      const { entry, data, lease } = outcome;
-      this.display.offer({ transport: 'direct', entry, origin: 'provider', decoded: { data }, lease });
-      this.comparator?.addPolledEntry(entry, performance.now() - durationMs);
+      const entry = buildEntry(outcome, 0);
+      this.display.offer({ transport: 'direct', entry, origin: 'provider', polled: outcome, lease: undefined });
+      this.comparator?.addPolledEntry(entry, outcome.sentAt);
     }
     this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error);
   }

@@ -1,5 +1,8 @@
 import { areBytesEqual } from './bytes.ts';
+import { Contradiction } from './contradiction.ts';
 import type { Deadline } from './deadline.ts';
+import type { DirectResult } from './direct/fetch-reading.ts';
+import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
@@ -12,8 +15,8 @@ export interface Candidate<T> {
   readonly transport: Transport;
   readonly entry: Entry;
   readonly origin: Origin;
-  /** Set if the transport has already decoded the content. */
-  readonly decoded?: { data: T };
+  /** The response of a poll, which gets its position and its lease when it is compared with the shown value. */
+  readonly polled?: DirectResult<T>;
   /** Set if the Worker has stored `entry`, which saves the main thread almost half of its time per update. */
   readonly isStored?: boolean;
   /** Until when this version may be shown as live. The transport renews or revokes it. */
@@ -25,13 +28,13 @@ export function isLive(candidate: Candidate<unknown> | undefined): boolean {
   return candidate?.lease?.hasPassed() === false;
 }
 
-export function buildValue<T>({ version, content, publishedAt }: Entry, data: T, origin: Origin): FeedValue<T> {
-  return { data, content, version, origin, publishedAt };
+export function buildValue<T>({ epoch, version, content, publishedAt }: Entry, data: T, origin: Origin): FeedValue<T> {
+  return { data, content, epoch, version, origin, publishedAt };
 }
 
 /**
  * Decides which version of a feed is shown. A version is decoded and stored before it is shown, and never
- * precedes one that this origin has shown, whichever transport, tab or page load delivered either.
+ * precedes, by epoch and version, one that this origin has shown, whichever transport, tab or page load delivered either.
  */
 export class FeedDisplay<T> {
   value: FeedValue<T> | undefined;
@@ -43,24 +46,32 @@ export class FeedDisplay<T> {
   /** The candidates whose leases apply to `value`. */
   private confirmations: Partial<Record<Transport, Candidate<T>>> = {};
   private readonly pending = new Map<Transport, Candidate<T>>();
+  /** The core's own epoch of its last version that was shown. */
+  private coreEpoch = 0;
+  /** Counts the live versions of the mesh that seem to precede `lastEntry`. */
+  private contradiction: Contradiction | undefined;
   private isProcessing = false;
   private needsProcessing = false;
   private readonly feed: FeedDefinition<T>;
   private readonly store: ValueStore;
+  private readonly pollJudge: PollJudge;
   private readonly onChange: () => void;
   private readonly onInvalidContent: (error: Error) => void;
 
-  constructor(feed: FeedDefinition<T>, store: ValueStore, namespace: string, onChange: () => void, onInvalidContent: (error: Error) => void) {
+  constructor(feed: FeedDefinition<T>, store: ValueStore, pollJudge: PollJudge, namespace: string, onChange: () => void, onInvalidContent: (error: Error) => void) {
     this.feed = feed;
     this.store = store;
+    this.pollJudge = pollJudge;
     this.storageKey = JSON.stringify(namespace) + feed.id;
     this.onChange = onChange;
     this.onInvalidContent = onInvalidContent;
-    this.restored = this.restore();
+    this.restored = this.restore(JSON.stringify(namespace) + feed.format1Id);
   }
 
-  getRecord(): Uint8Array | undefined {
-    return this.lastEntry?.record;
+  /** Returns what a new subscription of the core starts from. */
+  startCoreOrder(): { restored: Uint8Array | undefined; restoredEpoch: number } {
+    this.coreEpoch = this.lastEntry?.epoch ?? 0;
+    return { restored: this.lastEntry?.record, restoredEpoch: this.coreEpoch };
   }
 
   /** Returns the time for which `value` stays live; zero or less if it is stale. */
@@ -89,8 +100,8 @@ export class FeedDisplay<T> {
     if (this.needsProcessing && !this.isProcessing) void this.processCandidates();
   }
 
-  private async restore(): Promise<void> {
-    this.lastEntry = await this.store.read(this.storageKey);
+  private async restore(format1Key: string): Promise<void> {
+    this.lastEntry = await this.store.read(this.storageKey, format1Key);
     const content = this.lastEntry?.content;
     if (!this.lastEntry || !content) return;
     try {
@@ -107,9 +118,10 @@ export class FeedDisplay<T> {
     while (this.needsProcessing) {
       this.needsProcessing = false;
       for (const candidate of [...this.pending.values()]) {
-        const entry = this.orderAfterLast(candidate);
-        if (!entry) continue;
-        await this.show(candidate, entry);
+        const entry = candidate.polled ? this.orderPoll(candidate, candidate.polled) : this.orderRecord(candidate);
+        // A poll is judged once. A record waits, because its lease can change its order.
+        if (!entry && !candidate.polled) continue;
+        if (entry) await this.show(candidate, entry);
         if (this.pending.get(candidate.transport) === candidate) this.pending.delete(candidate.transport);
         this.onChange();
       }
@@ -117,38 +129,51 @@ export class FeedDisplay<T> {
     this.isProcessing = false;
   }
 
-  /** Returns the candidate's entry with a version and revision not below the last ones, or undefined if it may be older. */
-  private orderAfterLast(candidate: Candidate<T>): Entry | undefined {
-    const { entry, transport } = candidate;
+  /** Sets the candidate's lease and returns its entry at or after the last one, or undefined if it must not be shown. */
+  private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
+    const judged = this.pollJudge.judge(this.lastEntry, polled);
+    if (!judged) return undefined;
+    const { epoch, version, revision } = judged.sample;
+    candidate.lease = judged.lease;
+    return { ...candidate.entry, epoch, version, revision };
+  }
+
+  /** Returns the entry of a record at or after the last one, or undefined if it may be older. The core knows no value that was polled. */
+  private orderRecord(candidate: Candidate<T>): Entry | undefined {
+    const { entry } = candidate;
     const { lastEntry: last, feed } = this;
     if (!last) return entry;
-    const isSameContent = areBytesEqual(last.content, entry.content);
-    const asLast = { ...entry, version: last.version, revision: last.revision };
-    // A poll of a source without versions is stamped with its own time, which counts only if the content changed.
-    if (isSameContent && !feed.isVersioned && transport === 'direct') return asLast;
-    if (entry.version > last.version) return entry;
-    if (entry.version < last.version && feed.isVersioned) return undefined;
-    if (isSameContent) return asLast;
+    const isOrderedByCore = last.record !== undefined;
+    const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
+    if (entry.version > last.version) return entry.epoch >= last.epoch ? entry : { ...entry, epoch: last.epoch };
+    if (entry.version < last.version && feed.isVersioned) {
+      this.contradiction ??= new Contradiction(feed.contract);
+      const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
+      return isAbandoned ? { ...entry, epoch: Math.max(entry.epoch, last.epoch + 1) } : undefined;
+    }
+    const asLast = { ...entry, epoch: last.epoch, version: last.version, revision: last.revision };
+    if (areBytesEqual(last.content, entry.content)) return asLast;
 
     // This is a reorg, or a time stamp from a slower clock, so the numbers do not order the two contents.
-    const isOrderedByCore = entry.record !== undefined && last.record !== undefined;
-    const isLater = transport === 'direct' || isOrderedByCore || (isLive(candidate) && this.getRemainingLeaseMs() <= 0);
-    if (!isLater) return undefined;
+    if (!isOrderedByCore && !isPreferred) return undefined;
     if (!feed.isVersioned) return { ...asLast, version: last.version + 1n };
-    return entry.revision > last.revision ? entry : { ...asLast, revision: last.revision + 1n };
+    return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
   }
 
   private async show(candidate: Candidate<T>, entry: Entry): Promise<void> {
     const { lastEntry: last, feed } = this;
-    const isShown = this.value && last?.version === entry.version && last.revision === entry.revision;
+    this.contradiction = undefined;
+    const isShown = this.value && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
+    const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
     if (isShown) {
+      this.coreEpoch = coreEpoch;
       this.confirmations[candidate.transport] = candidate;
       last.record = entry.record ?? last.record;
       return;
     }
     let data: T;
     try {
-      data = candidate.decoded ? candidate.decoded.data : await feed.decode(entry.content);
+      data = candidate.polled ? candidate.polled.data : await feed.decode(entry.content);
     } catch (error) {
       candidate.isInvalid = true;
       this.onInvalidContent(toError(error));
@@ -157,6 +182,7 @@ export class FeedDisplay<T> {
     if (!candidate.isStored || entry !== candidate.entry) {
       await this.store.write(this.storageKey, feed.options.scope === 'public' ? entry : { ...entry, content: undefined });
     }
+    this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };
     this.value = buildValue(entry, data, candidate.origin);
     this.confirmations = { [candidate.transport]: candidate };

@@ -1,4 +1,5 @@
-import { fetchReading } from './direct/fetch-reading.ts';
+import { buildEntry, fetchReading } from './direct/fetch-reading.ts';
+import { ProviderStates } from './direct/poll-judge.ts';
 import { Engine } from './engine/engine.ts';
 import { callListener, checkKeys, checkRange, toError } from './errors.ts';
 import { FeedController, LOADING_STATE, type FeedContext } from './feed-controller.ts';
@@ -69,7 +70,7 @@ class PageMesh implements Mesh {
     const client = new ProviderClient();
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
-    this.context = { options, client, caps, engine, emit, store: new ValueStore(reportError) };
+    this.context = { options, client, caps, engine, emit, providers: new ProviderStates(), store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;
 
     this.rollout = new RolloutController(options, () => this.applyModes(), reportError);
@@ -139,7 +140,7 @@ class PageMesh implements Mesh {
       const mode = this.getMode(definition);
       if (!needsEngine(mode)) throw new Error(`get needs the mesh, but source "${feed.key}" is private or in ${mode} mode`);
       const entry = await this.context.engine.get(definition, BigInt(version));
-      return entry && buildValue(entry, await definition.decode(entry.content), 'peer');
+      return entry && buildValue({ ...entry, epoch: this.getEpoch(feed) }, await definition.decode(entry.content), 'peer');
     } finally {
       this.pendingGets.delete(pending);
       this.applyModes([]);
@@ -154,8 +155,8 @@ class PageMesh implements Mesh {
     const startedAt = performance.now();
     let error: Error | undefined;
     try {
-      const { entry, data } = await fetchReading(client, definition, this.abortController.signal);
-      return buildValue(entry, data, 'provider');
+      const result = await fetchReading(client, definition, this.abortController.signal);
+      return buildValue(buildEntry(result, this.getEpoch(feed)), result.data, 'provider');
     } catch (thrown) {
       error = toError(thrown);
       throw error;
@@ -187,6 +188,10 @@ class PageMesh implements Mesh {
     engine.failGets(error);
     engine.disable(true);
     store.close();
+  }
+
+  private getEpoch(feed: Feed<unknown>): number {
+    return this.getState(feed).epoch ?? 0;
   }
 
   private getMode({ key, options }: FeedDefinition): Mode | undefined {

@@ -1,5 +1,5 @@
 import { areBytesEqual } from './bytes.ts';
-import { FRESHNESS_BOUND_MS } from './direct/fetch-reading.ts';
+import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { MeshEvent } from './types.ts';
 import type { Entry } from './value-store.ts';

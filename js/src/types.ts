@@ -46,6 +46,8 @@ export interface FeedValue<T> {
   data: T;
   /** The bytes that `data` was parsed from. */
   content: Uint8Array;
+  /** Grows when the provider withdraws or restarts its numbering. The pair (`epoch`, `version`) never decreases. */
+  epoch: number;
   /** The provider's version or, if it has none, the Unix millisecond at which changed content was fetched. */
   version: bigint;
   origin: Origin;

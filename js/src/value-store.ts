@@ -2,6 +2,8 @@ import { toError } from './errors.ts';
 
 /** One version of a feed, as it is displayed and stored. */
 export interface Entry {
+  /** Counts the times that the provider's numbering was abandoned. Entries are ordered by epoch, version and revision. */
+  epoch: number;
   version: bigint;
   /** Orders different contents under one version. */
   revision: bigint;
@@ -14,8 +16,10 @@ export interface Entry {
 /** An entry of a private source has no content: only its version is kept. */
 export type StoredEntry = Omit<Entry, 'content'> & { content: Uint8Array | undefined };
 
-// The number is the format. A release with another format uses another database, so that tabs of
-// two releases never block each other with an upgrade.
+type Row = StoredEntry & { storedAt: number };
+
+// The number is the schema. A release with another schema uses another database, so that tabs of two
+// releases never block each other with an upgrade. Release 0.1.0 wrote rows without an epoch, under other feed ids.
 const DATABASE_NAME = 'fetchmesh-values-1';
 const STORE_NAME = 'entries';
 const MAX_FEED_COUNT = 2000;
@@ -23,7 +27,7 @@ const MAX_FEED_COUNT = 2000;
 const TIMEOUT_MS = 2000;
 
 /**
- * Keeps the last displayed entry of each feed in IndexedDB. A row's key is [feed, version, revision],
+ * Keeps the last displayed entry of each feed in IndexedDB. A row's key is [feed, epoch, version, revision],
  * and a write deletes only lower keys, so the highest version survives in any order of writes by
  * several tabs, and no transaction waits for a callback in a tab that may be frozen.
  */
@@ -41,18 +45,30 @@ export class ValueStore {
     this.onError = onError;
   }
 
-  read(feed: string): Promise<StoredEntry | undefined> {
-    return this.run(async (database) => {
-      const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
-      // An array sorts after every string, so the range covers all versions of the feed.
-      const cursor = await waitForRequest(store.openCursor(IDBKeyRange.bound([feed], [feed, []]), 'prev'));
-      return cursor?.value as StoredEntry | undefined;
-    });
+  /** Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. */
+  async read(feed: string, format1Feed?: string): Promise<StoredEntry | undefined> {
+    const [rows = [], format1Rows = []] =
+      (await this.run((database) => {
+        const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
+        // An array sorts after every string, so the range covers all versions of the feed.
+        const readRows = (key: string): Promise<Row[]> => waitForRequest(store.getAll(IDBKeyRange.bound([key], [key, []])) as IDBRequest<Row[]>);
+        return Promise.all([readRows(feed), format1Feed === undefined ? [] : readRows(format1Feed)]);
+      })) ?? [];
+    const [highest, format1Row] = [rows.at(-1), format1Rows.at(-1)];
+    if (format1Row && (!highest || (highest.epoch === 0 && highest.version < format1Row.version))) return { ...format1Row, epoch: 0 };
+    if (!highest) return undefined;
+
+    // A tab that never saw a wrong version stays in a lower epoch. If it wrote last, it has the newest content.
+    const latest = rows.filter((row, index) => row.epoch !== rows[index + 1]?.epoch).reduce((a, b) => (b.storedAt >= a.storedAt ? b : a));
+    if (latest === highest || latest.version <= highest.version) return highest;
+    const promoted = { ...latest, epoch: highest.epoch };
+    await this.write(feed, promoted);
+    return promoted;
   }
 
   /** Resolves when the entry is committed, or has failed. */
   async write(feed: string, entry: StoredEntry): Promise<void> {
-    const key = [feed, ...[entry.version, entry.revision].map((value) => value.toString(16).padStart(16, '0'))];
+    const key = [feed, ...[entry.epoch, entry.version, entry.revision].map((value) => value.toString(16).padStart(16, '0'))];
     await this.run(
       (database) =>
         new Promise((resolve, reject) => {

@@ -150,8 +150,9 @@ test('a request that the Worker sent is counted, checked and reported', async ()
 test('polling slower than the freshness bound shows stale between polls', async () => {
   const feed = declarePrices({ timing: { mode: 'declared', periodMs: 2000 }, pollIntervalMs: 8000 });
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  server.version = 5;
   await advance(8000);
-  expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100', 'live v1 100']);
+  expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100', 'live v5 100']);
 });
 
 test('a sampled source stays live between samples', async () => {
@@ -161,16 +162,32 @@ test('a sampled source stays live between samples', async () => {
   expect(server.requestTimes).toHaveLength(3);
 });
 
-test('a response whose asOf time stands still does not renew a lease, whatever the wall clock says', async () => {
+test('only a response whose asOf time advances has a lease, if the wall clock says that it is old', async () => {
   let asOf = 1_000_000_000_000;
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf }));
   const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } }));
-  await advance(5000);
-  expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100']);
-  asOf += 8000;
-  await advance(3000);
+  asOf += 4000;
+  await advance(12_000);
+  expect(states).toEqual(['loading', 'stale expired v1 100', 'live v1 100', 'stale expired v1 100']);
+  asOf += 12_000;
+  await advance(4000);
   expect(states.at(-1)).toBe('live v1 100');
 });
+
+test.for([2000, 3000, 7000, 10_000, 12_000].flatMap((periodMs) => [0.1, 0.45, 0.9].map((phase) => ({ periodMs, phase }))))(
+  'polling keeps a punctual feed live (period $periodMs ms, phase $phase)',
+  async ({ periodMs, phase }) => {
+    const startTime = Date.now() - phase * periodMs;
+    const fetch = async (): Promise<Response> => {
+      const version = 1 + Math.floor((Date.now() + 100 - startTime) / periodMs);
+      await new Promise((resolve) => setTimeout(resolve, 200));
+      return Response.json({ version, price: 1 });
+    };
+    const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, timing: { mode: 'declared', periodMs } }));
+    await advance(90_000);
+    expect(states.filter((state) => !state.startsWith('live'))).toEqual(['loading']);
+  },
+);
 
 test('a lagging replica does not renew a lease', async () => {
   server.version = 5;

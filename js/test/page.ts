@@ -44,11 +44,11 @@ export class FakeWorker {
   }
 
   /** Delivers a live version to the last subscription. Its record is its content. */
-  async display(version: number, data: unknown, { leaseMs = 5000, sentAtWallMs = Date.now() } = {}): Promise<void> {
+  async display(version: number, data: unknown, { leaseMs = 5000, sentAtWallMs = Date.now(), epoch = 0, publishedAt = undefined as number | undefined } = {}): Promise<void> {
     const handle = this.getHandle();
     const content = new TextEncoder().encode(JSON.stringify(data));
     this.send(
-      { type: 'record', handle, origin: 'peer', entry: { version: BigInt(version), revision: 0n, content, record: content, publishedAt: undefined } },
+      { type: 'record', handle, origin: 'peer', entry: { epoch, version: BigInt(version), revision: 0n, content, record: content, publishedAt } },
       { type: 'freshness', handle, status: 'live', leaseMs, sentAtWallMs },
     );
     await runTasks();
@@ -128,6 +128,6 @@ export async function watchFeed(mesh: Mesh, feed: Feed<number>): Promise<string[
   return states;
 }
 
-export function formatState({ status, staleReason, error, version, data }: FeedState<number>): string {
-  return [status, staleReason, error?.message, version === undefined ? '' : `v${version} ${data}`].filter(Boolean).join(' ');
+export function formatState({ status, staleReason, error, epoch, version, data }: FeedState<number>): string {
+  return [status, staleReason, error?.message, epoch ? `e${epoch}` : '', version === undefined ? '' : `v${version} ${data}`].filter(Boolean).join(' ');
 }

@@ -249,7 +249,7 @@ test('get asks the engine, and is refused in direct mode', async () => {
   const result = openMesh().get(prices, 7);
   await advance(1);
   const [{ handle = 0, version } = {}] = getWorker().findMessages('get');
-  const entry = { version: 7n, revision: 0n, content: new TextEncoder().encode('107'), record: undefined, publishedAt: 5 };
+  const entry = { epoch: 0, version: 7n, revision: 0n, content: new TextEncoder().encode('107'), record: undefined, publishedAt: 5 };
   getWorker().send({ type: 'record', handle, entry, origin: 'peer' });
   expect(version).toBe(7n);
   await expect(result).resolves.toMatchObject({ data: 107, version: 7n, publishedAt: 5 });

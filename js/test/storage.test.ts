@@ -35,7 +35,7 @@ test('the Worker posts a record after it is stored, in one batch with its lease'
   const write = vi.spyOn(ValueStore.prototype, 'write');
   const batches: unknown[] = [];
   const outbox = new Outbox((batch) => batches.push([write.mock.settledResults[0]?.type, ...batch.map(({ type }) => type)]));
-  const entry = { version: 3n, revision: 0n, content: new Uint8Array([1]), record: undefined, publishedAt: undefined };
+  const entry = { epoch: 0, version: 3n, revision: 0n, content: new Uint8Array([1]), record: undefined, publishedAt: undefined };
   outbox.setStorageKey(1, 'feed');
   outbox.postFeedMessage({ type: 'record', handle: 1, entry, origin: 'peer' });
   outbox.postFeedMessage({ type: 'freshness', handle: 1, status: 'live', leaseMs: 1000, sentAtWallMs: Date.now() });
@@ -110,7 +110,7 @@ test('without provider versions, a tab with a fast clock still follows the mesh'
 test('writers of one feed keep a row each, and a new writer deletes the lower ones', async () => {
   const stores = [0, 1, 2].map(() => new ValueStore(() => undefined));
   const writeAndCount = async (index: number, version: bigint): Promise<number> => {
-    await stores[index]?.write('feed', { version, revision: 0n, content: undefined, publishedAt: undefined, record: undefined });
+    await stores[index]?.write('feed', { epoch: 0, version, revision: 0n, content: undefined, publishedAt: undefined, record: undefined });
     return new Promise((resolve) => {
       const opening = indexedDB.open('fetchmesh-values-1');
       opening.onsuccess = () => {

@@ -2,26 +2,30 @@ import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
-import type { Timing } from '../types.ts';
 import type { Entry } from '../value-store.ts';
 import { ProviderError } from './provider-error.ts';
 
-/** core.FreshnessBound. */
-export const FRESHNESS_BOUND_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15_000;
 const MAX_RETRY_AFTER_MS = 86_400_000;
 
-export interface DirectResult<T> {
-  entry: Entry;
+/** A parsed response, with the times of its request by `performance.now`. */
+export interface PolledResponse {
+  reading: Reading;
+  sentAt: number;
+  receivedAt: number;
+  /** The Unix millisecond of `receivedAt`. */
+  wallClock: number;
+  /** `sentAt` on both clocks. */
+  sendTime: Deadline;
+}
+
+export interface DirectResult<T> extends PolledResponse {
   data: T;
-  asOf: number | undefined;
-  /** Until then no newer version can be over 5 s old. */
-  lease: Deadline;
 }
 
 /** Sends one request without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal): Promise<DirectResult<T>> {
-  const lease = Deadline.after(FRESHNESS_BOUND_MS);
+  const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
   const controller = new AbortController();
   const abort = (): void => controller.abort(signal.reason);
   const timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
@@ -31,14 +35,9 @@ export async function fetchReading<T>(client: ProviderClient, feed: FeedDefiniti
     if (!response.ok) throw classifyStatus(response);
     let body = new Uint8Array();
     for await (body of readBody(response, false));
+    const [receivedAt, wallClock] = [performance.now(), Date.now()];
     const reading = feed.format.parseResponse(body, response.headers);
-    const { version = BigInt(Date.now()), content, publishedAt } = reading;
-    return {
-      entry: { version, revision: 0n, content, publishedAt, record: undefined },
-      asOf: reading.asOf,
-      data: await feed.decode(content),
-      lease: lease.extend(computeQuietTimeMs(reading, feed.options.timing)),
-    };
+    return { reading, sentAt, receivedAt, wallClock, sendTime, data: await feed.decode(reading.content) };
   } catch (error) {
     controller.abort();
     throw error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed');
@@ -48,12 +47,10 @@ export async function fetchReading<T>(client: ProviderClient, feed: FeedDefiniti
   }
 }
 
-/** Returns the time after the request for which the source's contract rules out a newer version. */
-function computeQuietTimeMs({ publishedAt, asOf, nextAt = 0 }: Reading, timing: Timing | undefined): number {
-  if (timing?.mode === 'sampled') return timing.periodMs;
-  if (asOf === undefined) return 0;
-  const minGapMs = timing?.mode === 'declared' ? timing.periodMs - (timing.jitterMs ?? 0) : (timing?.minIntervalMs ?? 0);
-  return Math.max(nextAt - asOf, (publishedAt ?? 0) + minGapMs - asOf, 0);
+/** Returns the response as an entry, before it is ordered. Without the provider's version, it has the time of the request. */
+export function buildEntry({ reading, wallClock }: PolledResponse, epoch: number): Entry {
+  const { version = BigInt(wallClock), content, publishedAt } = reading;
+  return { epoch, version, revision: 0n, content, publishedAt, record: undefined };
 }
 
 function classifyStatus({ status, headers }: Response): ProviderError {

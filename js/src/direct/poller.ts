@@ -2,7 +2,6 @@ import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import { fetchReading, type DirectResult } from './fetch-reading.ts';
-import { LagEstimator } from './lag-estimator.ts';
 import type { ProviderError } from './provider-error.ts';
 
 const MAX_BACKOFF_MS = 60_000;
@@ -19,7 +18,6 @@ export class Poller<T> {
   isCapped = false;
   private cancelWait: (() => void) | undefined;
   private readonly abortController = new AbortController();
-  private readonly lagEstimator = new LagEstimator();
   private timer: ReturnType<typeof setTimeout> | undefined;
   private failure: ProviderError | undefined;
   private failureCount = 0;
@@ -72,7 +70,6 @@ export class Poller<T> {
     let outcome: DirectResult<T> | ProviderError;
     try {
       outcome = await fetchReading(client, feed, signal);
-      if (outcome.asOf !== undefined) outcome.lease = outcome.lease.extend(-this.lagEstimator.measureLagMs(outcome.asOf, startedAt, performance.now()));
     } catch (error) {
       outcome = error as ProviderError;
     }

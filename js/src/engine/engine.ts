@@ -39,8 +39,8 @@ const EMPTY_STATS: CoreStats = {
 const COUNTERS = ['displayCount', 'sharedDisplayCount', 'sentBytes', 'receivedBytes'] as const;
 
 export interface EngineSubscriber extends RequestOwner {
-  /** Returns the record below which the core must display nothing. */
-  getRestoredRecord(): Uint8Array | undefined;
+  /** Called for each Worker that takes the subscription. Returns the record below which the core must display nothing, and its epoch. */
+  startSubscription(): { restored: Uint8Array | undefined; restoredEpoch: number };
   /** Returns the key under which the Worker stores each record before it delivers it, if it should. */
   getStorageKey(): string | undefined;
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void;
@@ -204,7 +204,7 @@ export class Engine {
 
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
     const workerBaseUrl = canWorkerFetch(subscriber.feed) ? document.baseURI : undefined;
-    this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: subscriber.getRestoredRecord(), workerBaseUrl });
+    this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), ...subscriber.startSubscription(), workerBaseUrl });
     this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
 

@@ -51,6 +51,7 @@ export interface Ethereum {
   balances(addresses: readonly string[], options?: { token?: string }): Feed<EthereumBalances>;
 }
 
+const MAX_BLOCKS_PER_SECOND = 16;
 const MAINNET_BLOCK_TIME_MS = 12_000;
 
 /** The content of a feed with `T` as its data: integers that may exceed 2^53 are decimal strings. */
@@ -70,7 +71,7 @@ function normalizeAddress(name: string, text: string): string {
 function getTiming({ timing, blockTimeMs }: EthereumOptions): Timing {
   if (timing) return timing;
   const periodMs = blockTimeMs || MAINNET_BLOCK_TIME_MS;
-  return periodMs < 2000 ? { mode: 'sampled', periodMs: 2000 } : { mode: 'declared', periodMs };
+  return periodMs < 2000 ? { mode: 'sampled', periodMs: 2000 } : { mode: 'declared', periodMs, jitterMs: Math.min(Math.max(Math.floor(periodMs / 3), 1000), 4000) };
 }
 
 /** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */
@@ -78,6 +79,7 @@ export function ethereum(declared: EthereumOptions): Ethereum {
   checkKeys('the argument of ethereum', declared);
   const { document, options } = readDocument(declared, ['fetch'], checkEthereumDocument);
   options.timing = getTiming(options);
+  options.maxVersionsPerSecond ??= MAX_BLOCKS_PER_SECOND;
   if (options.multicall !== 'deployless') options.multicall = normalizeAddress('multicall', options.multicall ?? MULTICALL3_ADDRESS);
 
   const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> => {

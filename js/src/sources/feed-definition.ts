@@ -1,4 +1,5 @@
 import { checkVerdict } from '../errors.ts';
+import { buildContract, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
 import { openDocument } from './check-document.ts';
 import { resolveEndpointGroup } from './endpoint.ts';
@@ -69,6 +70,7 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   /** The source document for the mesh engine. */
   readonly document: string;
   readonly isVersioned: boolean;
+  readonly contract: Contract;
   readonly hasVerifier: boolean;
   readonly pollIntervalMs: number;
   readonly format: DirectFormat;
@@ -143,6 +145,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     options,
     document: JSON.stringify(declaration.document),
     isVersioned,
+    contract: buildContract(options.timing, isVersioned, options.maxVersionsPerSecond),
     hasVerifier: verify !== undefined,
     pollIntervalMs: getPollIntervalMs(options),
     format,

@@ -28,7 +28,7 @@ export interface WasmCalls {
   handleTrackerTimeout: [];
   handleWriteResult: [isSuccess: boolean];
   restoreHeld: [];
-  subscribe: [handle: number];
+  subscribe: [handle: number, restoredEpoch: number];
   unsubscribe: [handle: number];
   get: [handle: number, version: bigint];
   handleResponse: [request: number, status: number];
@@ -49,7 +49,7 @@ export interface WasmImports {
   sendToTracker(index: number, ...message: Slice): void;
   startTrackerTimeout(): void;
   cancelTrackerTimeout(): void;
-  deliverRecord(handle: number, version: bigint, revision: bigint, publishedAt: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
+  deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
   reportFreshness(handle: number, ...statusAndStaleTime: [...Slice, number]): void;
   failSubscription(handle: number, ...message: Slice): void;
   failGet(handle: number, ...message: Slice): void;

@@ -64,7 +64,7 @@ export class Driver {
     switch (message.type) {
       case 'subscribe':
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
-        return peer.call('subscribe', [message.handle], message.document, message.parameters, message.restored ?? '');
+        return peer.call('subscribe', [message.handle, message.restoredEpoch ?? 0], message.document, message.parameters, message.restored ?? '');
       case 'set_storage_key':
         return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
@@ -122,8 +122,9 @@ export class Driver {
       startTrackerTimeout: () => trackers.startTimeout(),
       cancelTrackerTimeout: () => trackers.cancelTimeout(),
 
-      deliverRecord: (handle, version, revision, publishedAt, origin, contentAddress, contentSize, ...record) => {
+      deliverRecord: (handle, epoch, version, revision, publishedAt, origin, contentAddress, contentSize, ...record) => {
         const entry = {
+          epoch,
           version: toUnsigned(version),
           revision: toUnsigned(revision),
           publishedAt: publishedAt || undefined,

@@ -1,0 +1,81 @@
+// The database of displayed values as a fixture: the sources that fill it, and its export and import.
+import type { Page } from 'puppeteer-core';
+import type { PageConfig, SourceDocument } from '../page/types.ts';
+import { startHttpServer } from './http.ts';
+import type { Scope } from './scope.ts';
+
+/** A whole IndexedDB database with one object store. In `rows`, a bigint is `{ bigint }` and a Uint8Array is `{ bytes }`. */
+export interface DatabaseDump {
+  name: string;
+  version: number;
+  storeName: string;
+  indexes: [name: string, keyPath: string][];
+  rows: [key: IDBValidKey, value: Record<string, unknown>][];
+}
+
+export interface FixtureProvider {
+  /** The version with which the provider answers. */
+  version: number;
+  /** Returns the query of the test page for all sources, whose keys begin with `mode`. */
+  buildQuery(trackerUrl: string, keyPrefix: string, mode: 'mesh' | 'direct'): URLSearchParams;
+}
+
+export const FIXTURE_VERSION = 500;
+export const FIXTURE_SOURCE_NAMES = ['price', 'private', 'block'] as const;
+
+/** Starts a provider of a price and of Ethereum blocks. A version has one content and one time, which is in the past. */
+export async function startFixtureProvider(scope: Scope): Promise<FixtureProvider> {
+  const { url } = await startHttpServer(scope, (request, response) => {
+    const { version } = provider;
+    const [number, timestamp] = [version, 1_700_000_000 + version].map((value) => `0x${value.toString(16)}`);
+    const [hash, parentHash] = [version, version - 1].map((value) => `0x${value.toString(16).padStart(64, '0')}`);
+    response.writeHead(200, { 'access-control-allow-origin': '*', 'access-control-allow-headers': '*' });
+    response.end(JSON.stringify(request.url === '/rpc' ? { jsonrpc: '2.0', id: 1, result: { number, timestamp, hash, parentHash } } : { version, price: version / 4 }));
+  });
+  const provider: FixtureProvider = {
+    version: FIXTURE_VERSION,
+    buildQuery(trackerUrl, keyPrefix, mode) {
+      const common = { scope: 'public', trust: 'trustPeers', timing: { mode: 'sampled', periodMs: 1000 } } as const;
+      const price = { ...common, kind: 'http', url: `${url}/price`, response: { version: 'version', content: 'price' } } as const;
+      const sources: SourceDocument[] = [
+        { ...price, key: `${keyPrefix}/price` },
+        { ...price, key: `${keyPrefix}/private`, scope: 'private' },
+        { ...common, kind: 'ethereum', key: `${keyPrefix}/block`, query: 'block', chainId: 1, url: `${url}/rpc` },
+      ];
+      const config: PageConfig = { options: { namespace: 'fixture', trackers: [trackerUrl], mode }, sources };
+      return new URLSearchParams({ config: JSON.stringify(config) });
+    },
+  };
+  return provider;
+}
+
+export function exportDatabase(page: Page, name: string): Promise<DatabaseDump> {
+  return page.evaluate(async (name) => {
+    const wait = <T>(request: IDBRequest<T>): Promise<T> => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+    const encode = (value: unknown): unknown =>
+      typeof value === 'bigint' ? { bigint: String(value) } : value instanceof Uint8Array ? { bytes: btoa(String.fromCharCode(...value)) } : (value ?? null);
+    const database = await wait(indexedDB.open(name));
+    const [storeName = ''] = database.objectStoreNames;
+    const store = database.transaction(storeName).objectStore(storeName);
+    const indexes = [...store.indexNames].map((index): [string, string] => [index, String(store.index(index).keyPath)]);
+    const [keys, values] = await Promise.all([wait(store.getAllKeys()), wait(store.getAll())]);
+    const rows = keys.map((key, index): DatabaseDump['rows'][0] => [key, Object.fromEntries(Object.entries(values[index]).map(([field, value]) => [field, encode(value)]))]);
+    return { name, version: database.version, storeName, indexes, rows };
+  }, name);
+}
+
+export function importDatabase(page: Page, dump: DatabaseDump): Promise<void> {
+  return page.evaluate(({ name, version, storeName, indexes, rows }) => {
+    const decode = (value: unknown): unknown => {
+      const { bigint, bytes } = (value ?? {}) as { bigint?: string; bytes?: string };
+      return bigint ? BigInt(bigint) : bytes ? Uint8Array.from(atob(bytes), (character) => character.charCodeAt(0)) : (value ?? undefined);
+    };
+    const request = indexedDB.open(name, version);
+    request.onupgradeneeded = () => {
+      const store = request.result.createObjectStore(storeName);
+      for (const index of indexes) store.createIndex(...index);
+      for (const [key, row] of rows) store.put(Object.fromEntries(Object.entries(row).map(([field, value]) => [field, decode(value)])), key);
+    };
+    return new Promise<void>((resolve) => (request.onsuccess = () => resolve(request.result.close())));
+  }, dump);
+}

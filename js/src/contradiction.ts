@@ -1,0 +1,41 @@
+import { getMaxInterval, type Contract, type Sample } from './lease/contract.ts';
+import { CONTRADICTION_COUNT, CONTRADICTION_TIME, isOfHigherMagnitude, WALL_CLOCK_TOLERANCE } from './lease/history.ts';
+
+/** A sequence that will reach the shown version within this time is a lagging replica. */
+const MAX_CATCH_UP_MS = 60_000;
+/** A response that has not changed for this long is the provider's current state, unless the contract requires a newer one. */
+const QUIET_TIME_MS = 20_000;
+
+/**
+ * Decides when a transport abandons a shown value that it did not deliver itself: one from the other transport, from
+ * storage or from an earlier release. The transport has no history for that value, and its source may have been wrong.
+ */
+export class Contradiction {
+  private count = 0;
+  private first: { version: bigint; time: number } | undefined;
+  private readonly contract: Contract;
+
+  constructor(contract: Contract) {
+    this.contract = contract;
+  }
+
+  /** Adds a sample that seems to precede `shown`, and reports whether it must replace `shown` in a new epoch. */
+  add(shown: Sample, current: Sample, isShownFromPeer: boolean): boolean {
+    const now = performance.now();
+    const first = (this.first ??= { version: current.version, time: now });
+    const elapsedMs = now - first.time;
+    const isRepeated = ++this.count >= CONTRADICTION_COUNT && elapsedMs >= CONTRADICTION_TIME;
+    const hasTimes = shown.publishedAt !== 0 && current.publishedAt !== 0;
+    const isShownInFuture = shown.publishedAt > Math.max(Date.now(), current.publishedAt) + WALL_CLOCK_TOLERANCE;
+    // No replica is in such a state. Between two answers of the provider, the second may be the wrong one.
+    if (isShownInFuture || isOfHigherMagnitude(shown.version, current.version) || (hasTimes && current.publishedAt > shown.publishedAt)) {
+      return isShownFromPeer || this.count > 1;
+    }
+    // An earlier time that advances will pass the shown one.
+    if (hasTimes && !isShownFromPeer) return false;
+    const growth = Number(current.version - first.version);
+    if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
+    const [maxInterval] = getMaxInterval(this.contract, current);
+    return isRepeated && elapsedMs >= QUIET_TIME_MS && (maxInterval === 0 || maxInterval > elapsedMs);
+  }
+}

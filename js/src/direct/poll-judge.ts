@@ -1,0 +1,106 @@
+import { Contradiction } from '../contradiction.ts';
+import { Deadline } from '../deadline.ts';
+import { Clock } from '../lease/clock.ts';
+import type { Sample } from '../lease/contract.ts';
+import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
+import { hasSameContent, isAccepted } from '../lease/history.ts';
+import type { FeedDefinition } from '../sources/feed-definition.ts';
+import type { StoredEntry } from '../value-store.ts';
+import type { PolledResponse } from './fetch-reading.ts';
+
+/** Added to the monotonic clock, so that zero means unset and times before the page's start are positive. */
+const CLOCK_BASE_MS = 36e9;
+/** The wall clock gaining this much on the monotonic clock means that the device slept. */
+const SLEEP_THRESHOLD_MS = 1000;
+
+/** What the polls of all feeds of one provider have shown since the device last slept. */
+interface ProviderState {
+  readonly clock: Clock;
+  /** When each feed last met a lagging replica, by its id. */
+  readonly lagSeenAt: Map<string, number>;
+}
+
+/** The state of each provider that the page polls. */
+export class ProviderStates {
+  private readonly states = new Map<string, ProviderState>();
+  private wallOffsetMs = Infinity;
+
+  get({ key, options }: FeedDefinition): ProviderState {
+    const previousOffsetMs = this.wallOffsetMs;
+    this.wallOffsetMs = Date.now() - performance.now();
+    if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) this.states.clear();
+    const name = `${options.scope} ${options.provider ?? key}`;
+    const state = this.states.get(name) ?? { clock: new Clock(), lagSeenAt: new Map() };
+    this.states.set(name, state);
+    return state;
+  }
+}
+
+export function toSample({ epoch, version, revision, content, publishedAt = 0 }: StoredEntry): Sample {
+  return { epoch, version, revision, content, publishedAt, asOf: 0, nextAt: 0 };
+}
+
+function isAtSamePosition(a: Sample | undefined, b: StoredEntry | undefined): boolean {
+  return a?.epoch === b?.epoch && a?.version === b?.version && a?.revision === b?.revision;
+}
+
+/** Gives each polled response of one feed its position and its lease. */
+export class PollJudge {
+  private provider: ProviderState | undefined;
+  private evidence: Evidence | undefined;
+  private known: Sample | undefined;
+  /** Set while `known` is a shown value that no poll has returned. */
+  private contradiction: Contradiction | undefined;
+  private readonly feed: FeedDefinition;
+  private readonly providers: ProviderStates;
+
+  constructor(feed: FeedDefinition, providers: ProviderStates) {
+    this.feed = feed;
+    this.providers = providers;
+  }
+
+  /** Returns the response as a sample at or after `shown`, or undefined if it must not be shown. */
+  judge(shown: StoredEntry | undefined, response: PolledResponse): { sample: Sample; lease: Deadline } | undefined {
+    const { feed } = this;
+    const { contract } = feed;
+    const provider = this.providers.get(feed);
+    if (!isAtSamePosition(this.known, shown) || provider !== this.provider) {
+      this.known = shown && toSample(shown);
+      this.contradiction = shown && new Contradiction(contract);
+      this.provider = provider;
+      this.evidence = undefined;
+    }
+    const evidence = (this.evidence ??= new Evidence(contract, provider.clock));
+    const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0, ageMs, date = 0 } = response.reading;
+    const fetched: Sample = { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
+    const receivedAt = response.receivedAt + CLOCK_BASE_MS;
+    const hasLaggingSibling = [...provider.lagSeenAt].some(([id, seenAt]) => id !== feed.id && receivedAt - seenAt < LAG_MEMORY);
+    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling };
+
+    let { known } = this;
+    const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
+    if (known && isAbandoned) {
+      if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined)) return undefined;
+      known = undefined;
+    }
+    // Content that was not stored cannot be compared, so a source without versions gets a new one.
+    if (known && contract.isUnversioned) known.content ??= new Uint8Array();
+    const verdict = evidence.observe(known, fetched, observation);
+    if (evidence.lagSeenAt !== 0) provider.lagSeenAt.set(feed.id, evidence.lagSeenAt);
+    if (!isAccepted(verdict)) return undefined;
+    if (isAbandoned) fetched.epoch = (shown?.epoch ?? 0) + 1;
+    // The known sample of a version is the one with the latest `asOf`.
+    this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
+    this.contradiction = undefined;
+    return { sample: fetched, lease: response.sendTime.extend(evidence.leaseAt + FRESHNESS_BOUND_MS - observation.sentAt) };
+  }
+
+  /** Reports whether `fetched` seems to be older than a shown value for which there is no history. */
+  private mayPrecede(shown: Sample, fetched: Sample, { reading: { ageMs }, wallClock }: PolledResponse): boolean {
+    const isEarlier = fetched.publishedAt !== 0 && fetched.publishedAt < shown.publishedAt;
+    if (!this.feed.contract.isUnversioned && fetched.version !== shown.version) return fetched.version < shown.version || (isEarlier && shown.epoch > 0);
+    if (hasSameContent(shown, fetched)) return false;
+    // Without the provider's versions, the version is the time of the request.
+    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageMs !== undefined && wallClock - ageMs - RESOLUTION < shown.version);
+  }
+}

@@ -1,0 +1,60 @@
+// This directory is internal/core/lease and record.History for a tab that polls alone, because direct mode must work without
+// WebAssembly. Both run testdata/lease-cases.json. Durations and times are milliseconds; a time of zero is unset.
+import type { Timing } from '../types.ts';
+
+/** record.Contract. */
+export interface Contract {
+  timing: Timing['mode'];
+  period: number;
+  jitter: number;
+  minInterval: number;
+  maxInterval: number;
+  isUnversioned: boolean;
+  maxVersionsPerSecond: number;
+}
+
+/** The fields of record.Record that leases and verdicts depend on. Its times are on the provider's clock. */
+export interface Sample {
+  epoch: number;
+  version: bigint;
+  revision: bigint;
+  /** Undefined if it was not stored. It then equals any content. */
+  content: Uint8Array | undefined;
+  publishedAt: number;
+  asOf: number;
+  nextAt: number;
+}
+
+export function buildContract(timing: Timing | undefined, isVersioned: boolean, maxVersionsPerSecond = 0): Contract {
+  const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0 } = (timing ?? {}) as Partial<Timing & { periodMs: number; jitterMs: number }>;
+  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, isUnversioned: !isVersioned, maxVersionsPerSecond };
+}
+
+/** Returns the least time to the next version from one that was published at most `delay` after its nominal time. */
+export function getMinInterval(contract: Contract, delay: number): number {
+  if (contract.timing === 'declared') return contract.period - delay;
+  return contract.timing === 'sampled' ? 0 : Math.max(contract.minInterval - contract.jitter, 0);
+}
+
+function hasHint(contract: Contract, current: Sample): boolean {
+  return contract.timing === 'hint' && current.nextAt !== 0;
+}
+
+/** Returns the earliest provider time that the contract allows for the version after `current`, or zero. */
+export function getEarliestNext(contract: Contract, current: Sample, delay: number): number {
+  const earliest = current.publishedAt && current.publishedAt + getMinInterval(contract, delay);
+  return hasHint(contract, current) ? Math.max(earliest, current.nextAt) : earliest;
+}
+
+/** Returns the earliest provider time of the version after `current`, which has an `asOf`. */
+export function getLeaseStart(contract: Contract, current: Sample, delay: number, earliness: number): number {
+  if (contract.timing === 'sampled') return current.asOf + contract.period;
+  return Math.max(current.asOf, getEarliestNext(contract, current, delay) - earliness);
+}
+
+/** Returns the time from the publication of `current` by which a newer version must exist, or zero, and whether the contract says when it appears. */
+export function getMaxInterval(contract: Contract, current: Sample): [interval: number, isTimed: boolean] {
+  if (contract.timing === 'declared') return [contract.period + contract.jitter, true];
+  if (hasHint(contract, current) && current.publishedAt) return [Math.max(current.nextAt - current.publishedAt, 1) + contract.jitter, true];
+  return [contract.maxInterval && contract.maxInterval + contract.jitter, false];
+}

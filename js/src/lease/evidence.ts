@@ -1,0 +1,188 @@
+import { DRIFT_DIVISOR, type Clock } from './clock.ts';
+import { getEarliestNext, getLeaseStart, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
+import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
+
+/** How long after `Evidence.leaseAt` a version is live. */
+export const FRESHNESS_BOUND_MS = 5000;
+/** How long a provider counts as having lagging replicas after one was seen. */
+export const LAG_MEMORY = 600_000;
+/** The resolution of the Age and Date headers and of block timestamps. */
+export const RESOLUTION = 1000;
+/** How long an early publication shortens leases. */
+const EARLINESS_MEMORY = 3_600_000;
+/** The widest window of publish times that one lease covers, leaving time for delivery. */
+const MAX_COVERED_WINDOW = FRESHNESS_BOUND_MS - 1000;
+/** Dates a bound for which there is no evidence. */
+const UNKNOWN_AGE = 30 * 86_400_000;
+
+/** lease.Observation: the context of one response, in the local clock. */
+export interface Observation {
+  sentAt: number;
+  receivedAt: number;
+  /** The Age header. */
+  age: number | undefined;
+  /** The Date header or zero, in Unix milliseconds. */
+  date: number;
+  /** The device's calendar time at `receivedAt`. */
+  wallClock: number;
+  /** Set if another feed of the provider met a lagging replica within LAG_MEMORY. */
+  hasLaggingSibling: boolean;
+}
+
+/** lease.Evidence: what a feed's responses have shown. */
+export class Evidence {
+  /** The earliest time at which a newer version can exist; it is long past if nothing bounds that time. */
+  leaseAt = 0;
+  /** When a response without a time last proved to be outdated. */
+  lagSeenAt = 0;
+  /** The earliest time at which the last accepted response can have been generated. */
+  private checkedAt = 0;
+  private readonly history = new History();
+  /** The `checkedAt` of the last response that was not overdue. */
+  private confirmedAt = 0;
+  /** The known version existed at this time. */
+  private publishedBefore = 0;
+  /** The two latest times, each from the requests around another version, at which it did not exist yet. */
+  private publishedAfter: [number, number] = [0, 0];
+  /** Its `publishedAt` lies between `minDelay` and `maxDelay` after its nominal time. */
+  private minDelay = 0;
+  private maxDelay = 0;
+  /** The most that the provider has published ahead of its contract, last seen at `earlySeenAt`. */
+  private earliness = 0;
+  private earlySeenAt = 0;
+  private roundTrip = 0;
+  /** Set if publish times have kept pace with the local clock, so the provider is not stuck. */
+  private hasAdvanced = false;
+  private readonly contract: Contract;
+  private readonly clock: Clock;
+
+  /** `clock` is that of the feed's provider. */
+  constructor(contract: Contract, clock: Clock) {
+    this.contract = contract;
+    this.clock = clock;
+  }
+
+  /** Judges `fetched`, which it may renumber, and updates the lease. `known` is the last accepted sample. */
+  observe(known: Sample | undefined, fetched: Sample, observation: Observation): Verdict {
+    const { sentAt, receivedAt, age } = observation;
+    const response = this.describeResponse(known, fetched, observation);
+    const verdict = this.history.judge(this.contract, known, fetched, response);
+    if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt > this.checkedAt + this.roundTrip) this.lagSeenAt = receivedAt;
+    this.roundTrip = receivedAt - sentAt;
+    if (!isAccepted(verdict)) return verdict;
+    this.checkedAt = response.generatedAfter;
+    if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
+    if (!known || this.confirmedAt === 0 || verdict === 'new_epoch' || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
+    else if (verdict === 'new' || (verdict === 'amended' && fetched.publishedAt > known.publishedAt)) this.observePublication(known, fetched, receivedAt);
+    if (fetched.asOf) this.extendByClock(known, fetched, observation);
+    else this.extendByRequest(fetched, observation);
+    return verdict;
+  }
+
+  private describeResponse(known: Sample | undefined, fetched: Sample, { sentAt, receivedAt, age, date, wallClock }: Observation): ResponseTimes {
+    let maxTime = (date || wallClock) + WALL_CLOCK_TOLERANCE;
+    const high = this.clock.getHigh(receivedAt);
+    if (high !== undefined && fetched.asOf && receivedAt + high >= maxTime - 2 * WALL_CLOCK_TOLERANCE) {
+      // The bound is not that of a stuck node.
+      maxTime = receivedAt + high + RESOLUTION;
+    } else if (known?.publishedAt && this.confirmedAt !== 0) {
+      // A device whose clock is slow follows the provider's.
+      maxTime = Math.max(maxTime, known.publishedAt + receivedAt - this.publishedBefore + WALL_CLOCK_TOLERANCE);
+    }
+    const minAge = Math.min(age ?? 0, UNKNOWN_AGE);
+    return { generatedAfter: age === undefined ? sentAt : sentAt - minAge - RESOLUTION, generatedBefore: receivedAt - minAge, receivedAt, wallClock, maxTime };
+  }
+
+  private forgetPhase(receivedAt: number): void {
+    const unknown = receivedAt - UNKNOWN_AGE;
+    [this.leaseAt, this.confirmedAt, this.publishedAfter, this.publishedBefore] = [unknown, unknown, [unknown, unknown], receivedAt];
+    [this.minDelay, this.maxDelay, this.hasAdvanced] = [0, this.contract.jitter, false];
+  }
+
+  /** Carries the bounds on the publication of `known` over to that of `fetched`. */
+  private observePublication(known: Sample, fetched: Sample, receivedAt: number): void {
+    const { contract } = this;
+    let interval = getMinInterval(contract, 0);
+    let before = receivedAt;
+    if (known.publishedAt && fetched.publishedAt) {
+      interval = fetched.publishedAt - known.publishedAt;
+      const carried = this.publishedBefore + interval + interval / DRIFT_DIVISOR;
+      this.hasAdvanced ||= interval > 0 && Math.abs(carried - before) <= WALL_CLOCK_TOLERANCE;
+      before = Math.min(before, carried);
+      if (fetched.publishedAt < getEarliestNext(contract, known, this.maxDelay)) {
+        this.noteEarliness(getEarliestNext(contract, known, this.minDelay) - fetched.publishedAt, receivedAt);
+      }
+      this.observeDelay(interval, fetched.publishedAt - known.asOf);
+    } else if (contract.timing !== 'sampled' && !fetched.asOf) {
+      this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.maxDelay) - receivedAt, receivedAt);
+    }
+    // Where `publishedAt` is the start of a slot, versions appear at varying times after it.
+    const limit = before + this.maxDelay - this.minDelay;
+    const [, isTimed] = getMaxInterval(contract, fetched);
+    const shift = interval - interval / DRIFT_DIVISOR;
+    const candidates = [this.publishedAfter[0] + shift, this.publishedAfter[1] + shift, this.confirmedAt];
+    if (isTimed && fetched.publishedAt && !fetched.asOf && Math.max(...candidates) > limit + RESOLUTION) this.lagSeenAt = receivedAt;
+    const unknown = receivedAt - UNKNOWN_AGE;
+    const [first = unknown, second = unknown] = candidates.filter((after) => after > unknown && after <= limit).sort((a, b) => b - a);
+    [this.leaseAt, this.publishedBefore, this.publishedAfter] = [unknown, before, [first, second]];
+  }
+
+  private noteEarliness(earliness: number, receivedAt: number): void {
+    if (earliness > 0 && 2 * earliness >= this.earliness) [this.earliness, this.earlySeenAt] = [Math.max(this.earliness, earliness), receivedAt];
+  }
+
+  /** Narrows down where in its jitter a declared feed published, from the difference of two `publishedAt` and the second one's time since the last `asOf`. */
+  private observeDelay(interval: number, sinceAsOf: number): void {
+    const { timing, period, jitter } = this.contract;
+    const shift = interval - Math.round(interval / period) * period;
+    const low = Math.max(0, this.minDelay + shift);
+    const high = Math.min(jitter, this.maxDelay + shift, jitter + sinceAsOf);
+    [this.minDelay, this.maxDelay] = timing === 'declared' && 2 * jitter < period && low <= high ? [low, high] : [0, jitter];
+  }
+
+  /** Converts the provider's times. */
+  private extendByClock(known: Sample | undefined, fetched: Sample, { receivedAt, date, wallClock }: Observation): void {
+    const { contract, clock } = this;
+    const previousHigh = clock.getHigh(receivedAt);
+    clock.observe(contract, known, fetched, this.checkedAt, receivedAt, wallClock);
+    let high = clock.getHigh(receivedAt);
+    this.confirmedAt = this.checkedAt;
+    if (high === undefined) {
+      this.leaseAt = receivedAt - UNKNOWN_AGE;
+      return;
+    }
+    // A response that lags by less than the earlier round trips must not lengthen its own lease.
+    if (previousHigh !== undefined && previousHigh - high < RESOLUTION) high = Math.max(high, previousHigh);
+    if (date) high = Math.max(high, date - receivedAt - RESOLUTION);
+    const isKnownLater = known?.version === fetched.version && hasSameContent(known, fetched) && known.asOf > fetched.asOf && known.asOf <= receivedAt + high;
+    this.leaseAt = getLeaseStart(contract, isKnownLater ? known : fetched, this.maxDelay, this.earliness) - high;
+  }
+
+  /** Bounds the next publication by the times of requests, for a response without `asOf`. */
+  private extendByRequest(fetched: Sample, observation: Observation): void {
+    const { contract } = this;
+    const [maxInterval, isTimed] = getMaxInterval(contract, fetched);
+    // A newer version must exist, so the response may be from a replica that lacks it.
+    if (maxInterval !== 0 && this.checkedAt > this.getLatestPublication(fetched, observation) + maxInterval) return;
+    // If any one response may lag, a bound needs two.
+    const mayLag = observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
+    const after = this.publishedAfter[mayLag ? 1 : 0];
+    const confirmedAt = mayLag ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
+    this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
+    const interval = fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay);
+    let earliest = after + interval - this.earliness;
+    if (contract.timing === 'sampled') {
+      earliest = confirmedAt + contract.period;
+    } else if (!isTimed || Math.max(this.publishedBefore - after, contract.jitter + this.earliness) > MAX_COVERED_WINDOW) {
+      // One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
+      earliest = Math.max(earliest, confirmedAt);
+    }
+    this.leaseAt = Math.max(this.leaseAt, earliest);
+  }
+
+  /** Returns a time at which `fetched` existed, which a calendar can show to be long before its first receipt. */
+  private getLatestPublication({ publishedAt }: Sample, { receivedAt, date, wallClock }: Observation): number {
+    const minTime = date ? date - RESOLUTION : this.hasAdvanced ? 0 : wallClock - WALL_CLOCK_TOLERANCE;
+    return Math.min(this.publishedBefore, receivedAt - (publishedAt && Math.max(minTime - publishedAt, 0)));
+  }
+}

@@ -1,0 +1,167 @@
+import { areBytesEqual } from '../bytes.ts';
+import type { Contract, Sample } from './contract.ts';
+
+/** The names of record.Verdict. */
+export type Verdict = 'new' | 'same' | 'amended' | 'new_epoch' | 'lagging' | 'held';
+
+/** The error of a device's wall clock that never delays a value. */
+export const WALL_CLOCK_TOLERANCE = 60_000;
+/** This many consecutive responses over CONTRADICTION_TIME start an epoch where times cannot. */
+export const CONTRADICTION_COUNT = 3;
+export const CONTRADICTION_TIME = 5000;
+/** How many times faster than so far a version must grow to be held back. */
+const JUMP_FACTOR = 16;
+/** The ratio of two versions that needs no history to be a jump. */
+const MAGNITUDE_FACTOR = 1000n;
+/** Added to the elapsed time that bounds a version's growth. */
+const GROWTH_SLACK = 2000;
+/** The lag beyond which an advancing sequence without times is taken for a restart. */
+const MAX_REPLICA_LAG = 600_000;
+const DIGEST_COUNT = 8;
+
+/** record.Response: the context of one fetched sample. */
+export interface ResponseTimes {
+  generatedAfter: number;
+  generatedBefore: number;
+  receivedAt: number;
+  wallClock: number;
+  /** The latest reading that the provider's clock can have at `receivedAt`. */
+  maxTime: number;
+}
+
+/** The consecutive responses that contradict the known sample in one direction. */
+interface Dispute {
+  count: number;
+  isLower: boolean;
+  hasAdvanced: boolean;
+  /** The lowest of their versions. */
+  version: bigint;
+  startedAt: number;
+}
+
+export function isAccepted(verdict: Verdict): boolean {
+  return verdict !== 'lagging' && verdict !== 'held';
+}
+
+export function isOfHigherMagnitude(version: bigint, other: bigint): boolean {
+  return version / MAGNITUDE_FACTOR > other;
+}
+
+export function hasSameContent(known: Sample, fetched: Sample): boolean {
+  return known.content === undefined || areBytesEqual(fetched.content, known.content);
+}
+
+/** Returns the FNV-1a hash of the content, plus the version. */
+function computeDigest({ content, version }: Sample): bigint {
+  return BigInt(content?.reduce((hash, byte) => Math.imul(hash ^ byte, 16_777_619), 2_166_136_261) ?? 0) + version;
+}
+
+/** record.History: what the responses so far say about a feed's numbering. */
+export class History {
+  /** When the known version was first received. */
+  private seenAt = 0;
+  /** The latest time at which a response with the known content can have been generated. */
+  private generatedBefore = 0;
+  /** The recent peak growth of the version per second, or zero if unknown. */
+  private rate = 0;
+  /** Identify the latest contents of a feed that has no publish times. */
+  private digests: bigint[] = [];
+  private dispute: Dispute | undefined;
+
+  /** Compares `fetched` with `known`, and adds it to the history. If the verdict is accepted, it sets the position of `fetched`. */
+  judge(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
+    const verdict = this.classify(contract, known, fetched, response);
+    if (!isAccepted(verdict)) return verdict;
+    this.dispute = undefined;
+    assignPosition(contract, known, fetched, verdict, BigInt(Math.floor(Math.max(response.wallClock, 0))));
+    if (verdict === 'new') this.observeGrowth(contract, known, fetched, response);
+    else if (verdict === 'new_epoch') [this.seenAt, this.rate, this.digests] = [response.receivedAt, 0, []];
+    else this.seenAt ||= response.receivedAt;
+    if (verdict === 'same') {
+      this.generatedBefore = Math.max(this.generatedBefore, response.generatedBefore);
+      return verdict;
+    }
+    this.generatedBefore = response.generatedBefore;
+    if (!fetched.publishedAt && !contract.isUnversioned) this.digests = [...this.digests, computeDigest(fetched)].slice(-DIGEST_COUNT);
+    return verdict;
+  }
+
+  private classify(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
+    const isInFuture = Math.max(fetched.publishedAt, fetched.asOf) > response.maxTime;
+    const holdBack = (verdict: Verdict, isImplausible = isInFuture): Verdict => (isImplausible && this.addDispute(false, fetched, response).count < 2 ? 'held' : verdict);
+    if (!known) return holdBack('new');
+    const hasTimes = known.publishedAt !== 0 && fetched.publishedAt !== 0;
+    const isKnownInFuture = known.publishedAt > Math.max(response.wallClock, fetched.publishedAt) + WALL_CLOCK_TOLERANCE;
+    const isEarlier = hasTimes && fetched.publishedAt < known.publishedAt && !isKnownInFuture;
+    if (contract.isUnversioned || fetched.version === known.version) {
+      if (hasSameContent(known, fetched)) return holdBack('same');
+      if (isEarlier || this.mayPrecede(known, fetched, response)) return 'lagging';
+      return holdBack(contract.isUnversioned ? 'new' : 'amended');
+    }
+    // A higher version with an earlier time is left over from the previous epoch.
+    if (isEarlier && (fetched.version < known.version || known.epoch > 0)) return 'lagging';
+    if (fetched.version > known.version) return holdBack('new', isInFuture || this.isJump(contract, known, fetched, response));
+    if (hasTimes && fetched.publishedAt > known.publishedAt) return this.addDispute(true, fetched, response).count > 1 ? 'new_epoch' : 'held';
+    if (!isKnownInFuture && this.couldBeReplica(known, fetched)) return 'lagging';
+    const { count, startedAt, hasAdvanced } = this.addDispute(true, fetched, response);
+    const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version);
+    return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME && (hasAdvanced || isKnownGlitch) ? 'new_epoch' : 'held';
+  }
+
+  /** Reports whether `fetched`, whose version does not order it, can be older than `known`. */
+  private mayPrecede(known: Sample, fetched: Sample, response: ResponseTimes): boolean {
+    if (known.publishedAt && fetched.publishedAt > known.publishedAt) return false;
+    if (known.asOf && fetched.asOf && known.asOf <= response.maxTime && fetched.asOf !== known.asOf) return fetched.asOf < known.asOf;
+    return this.seenAt !== 0 && response.generatedAfter < this.generatedBefore;
+  }
+
+  private addDispute(isLower: boolean, { version }: Sample, response: ResponseTimes): Dispute {
+    if (this.dispute?.isLower !== isLower) this.dispute = { count: 0, isLower, hasAdvanced: false, version, startedAt: response.receivedAt };
+    const { dispute } = this;
+    dispute.count++;
+    if (version > dispute.version) dispute.hasAdvanced = true;
+    else dispute.version = version;
+    return dispute;
+  }
+
+  /** Returns the time in which the version grew from that of `known` to that of `fetched`, or zero if unknown. */
+  private getElapsed(known: Sample, fetched: Sample, response: ResponseTimes): number {
+    const elapsed = this.seenAt && Math.max(response.receivedAt - this.seenAt, 1);
+    return known.publishedAt ? Math.max(elapsed, fetched.publishedAt - known.publishedAt) : elapsed;
+  }
+
+  private isJump(contract: Contract, known: Sample, fetched: Sample, response: ResponseTimes): boolean {
+    const growth = Number(fetched.version - known.version);
+    const elapsed = this.getElapsed(known, fetched, response);
+    // A lagging replica can return a version that is already one interval old.
+    const seconds = (elapsed + contract.maxInterval + GROWTH_SLACK) / 1000;
+    if (elapsed > 0 && contract.maxVersionsPerSecond > 0 && growth > contract.maxVersionsPerSecond * seconds) return true;
+    if (elapsed > 0 && this.rate > 0) return growth > JUMP_FACTOR * Math.max(this.rate * seconds, 1);
+    return isOfHigherMagnitude(fetched.version, known.version);
+  }
+
+  private observeGrowth(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): void {
+    if (known && !contract.isUnversioned && this.seenAt !== 0) {
+      const rate = (1000 * Number(fetched.version - known.version)) / Math.max(this.getElapsed(known, fetched, response), 1000);
+      this.rate = this.isJump(contract, known, fetched, response) ? 0 : Math.max((this.rate * 7) / 8, rate);
+    }
+    this.seenAt = response.receivedAt;
+  }
+
+  /** Reports whether the lower version in `fetched` is one that the feed has recently been through. */
+  private couldBeReplica(known: Sample, fetched: Sample): boolean {
+    if (this.digests.includes(computeDigest(fetched))) return true;
+    const distance = known.version - fetched.version;
+    return distance === 1n || (distance < fetched.version && Number(distance) <= (this.rate * MAX_REPLICA_LAG) / 1000);
+  }
+}
+
+/** Places `fetched` at or after `known`. Where the provider's version cannot, the time of the request does. */
+function assignPosition(contract: Contract, known: Sample | undefined, fetched: Sample, verdict: Verdict, wallClock: bigint): void {
+  const { epoch = 0, version = 0n, revision = 0n } = known ?? {};
+  const getSuccessor = (previous: bigint): bigint => (wallClock > previous ? wallClock : previous + 1n);
+  fetched.epoch = verdict === 'new_epoch' ? epoch + 1 : epoch;
+  if (verdict === 'same') [fetched.version, fetched.revision] = [version, revision];
+  else if (verdict === 'amended') fetched.revision = getSuccessor(revision);
+  else if (contract.isUnversioned) fetched.version = getSuccessor(version);
+}

@@ -1,0 +1,61 @@
+// The poller's leases and verdicts, against the table that internal/core/lease runs too.
+import { readFileSync } from 'node:fs';
+import { afterEach, expect, test, vi } from 'vitest';
+import { Deadline } from '../src/deadline.ts';
+import { PollJudge, ProviderStates } from '../src/direct/poll-judge.ts';
+import { ethereum, httpSource, type Timing } from '../src/index.ts';
+import { buildContract } from '../src/lease/contract.ts';
+import { Evidence } from '../src/lease/evidence.ts';
+import { getDefinition } from '../src/sources/feed-definition.ts';
+import type { StoredEntry } from '../src/value-store.ts';
+
+interface LeaseCase {
+  name: string;
+  contract: { timing: Timing['mode']; isUnversioned?: boolean; maxVersionsPerSecond?: number };
+  responses: {
+    sentAtMs: number;
+    receivedAtMs: number;
+    version?: string;
+    content: string;
+    ageSeconds?: number;
+    expected: { verdict: string; epoch: number; leaseEndMs: number | null };
+  }[];
+}
+
+const table = JSON.parse(readFileSync(new URL('../../testdata/lease-cases.json', import.meta.url), 'utf8')) as {
+  wallClockAtZeroMs: number;
+  toleranceMs: number;
+  cases: LeaseCase[];
+};
+
+afterEach(() => void vi.restoreAllMocks());
+
+test.for(table.cases)('$name', ({ contract, responses }) => {
+  let nowMs = 0;
+  vi.spyOn(performance, 'now').mockImplementation(() => nowMs);
+  vi.spyOn(Date, 'now').mockImplementation(() => table.wallClockAtZeroMs + nowMs);
+  const observe = vi.spyOn(Evidence.prototype, 'observe');
+  const feed = getDefinition(httpSource({ key: 'case', scope: 'private', url: 'https://provider.test/' }));
+  const timing = { ...contract, mode: contract.timing } as Timing;
+  const judge = new PollJudge({ ...feed, contract: buildContract(timing, !contract.isUnversioned, contract.maxVersionsPerSecond) }, new ProviderStates());
+  let shown: StoredEntry | undefined;
+  let lease: Deadline | undefined;
+
+  for (const [index, { sentAtMs, receivedAtMs, version, content, ageSeconds, expected, ...times }] of responses.entries()) {
+    nowMs = sentAtMs;
+    const sendTime = Deadline.after(0);
+    nowMs = receivedAtMs;
+    const reading = { ...times, version: BigInt(version ?? 0), content: new TextEncoder().encode(content), ageMs: ageSeconds && ageSeconds * 1000 };
+    const judged = judge.judge(shown, { reading, sentAt: sentAtMs, receivedAt: receivedAtMs, wallClock: Date.now(), sendTime });
+    if (judged) [shown, lease] = [{ ...judged.sample, record: undefined }, judged.lease];
+    const leaseEndMs = lease?.hasPassed() === false ? nowMs + lease.getRemainingMs() : null;
+    const isNear = leaseEndMs !== null && expected.leaseEndMs !== null && Math.abs(leaseEndMs - expected.leaseEndMs) <= table.toleranceMs;
+    const actual = { verdict: observe.mock.results[index]?.value, epoch: shown?.epoch ?? 0, leaseEndMs: isNear ? expected.leaseEndMs : leaseEndMs };
+    expect(actual, `response ${index}`).toEqual(expected);
+  }
+});
+
+test('an Ethereum source has the contract that internal/provider derives', () => {
+  const feed = ethereum({ url: 'https://node.test/', chainId: 1, scope: 'private' }).blocks();
+  expect(getDefinition(feed).contract).toMatchObject({ timing: 'declared', period: 12_000, jitter: 4000, maxVersionsPerSecond: 16 });
+});
