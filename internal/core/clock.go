@@ -176,7 +176,7 @@ func (p *Peer) encodeClocks(w *wire.Writer) {
 // mergeClocks uses a neighbor's readings only while samples from requests are
 // few, so that errors do not accumulate from reading to reading.
 func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
-	readAt := p.fromStamp(r.GetUint32(), l.clockOffset)
+	readAt := p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	for range min(int(r.GetByte()), maxProviders) {
 		provider, reading := providerKey(r.GetUint32()), r.GetUvarint()
 		if r.HasFailed || provider.isPrivate() || reading > record.MaxUnixMilliseconds {

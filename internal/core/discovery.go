@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -92,7 +93,7 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 			return isInRegion(r.peer, m.key, prefixBits) && !r.link.isFull && r.peer != m.origin.Peer
 		})
 		for _, r := range closest {
-			if r.peer != m.origin.Peer && r.link.via == nil && r.link.health == healthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
+			if r.peer != m.origin.Peer && r.link.via == nil && r.link.GetHealth() == transport.HealthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
 				peers = append(peers, r.peer)
 			}
 		}
@@ -152,7 +153,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 		// The tolerance widens with time, in case the count is wrong.
 		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.join.joinedAt).Seconds()/2)
 		if !isPlausible {
-			p.table.findSelfAt = p.now + initialRoundTrip
+			p.table.findSelfAt = p.now + transport.InitialRoundTrip
 			break
 		}
 		if len(peers) >= nearCount {
@@ -302,7 +303,7 @@ func (p *Peer) askNearRouters() {
 
 // noteLostRouter starts the repair of the nearest links. It runs before l leaves the table.
 func (p *Peer) noteLostRouter(l *link) {
-	if l.health == healthUnresponsive && l.state == linkReady {
+	if l.GetHealth() == transport.HealthUnresponsive && l.state == linkReady {
 		copy(p.table.lostAt[1:], p.table.lostAt[:])
 		p.table.lostAt[0] = p.now
 		if index := min(max(2, len(p.links.all)/5), len(p.table.lostAt)-1); p.now-p.table.lostAt[index] < 15*time.Second {

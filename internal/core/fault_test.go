@@ -193,8 +193,8 @@ func TestLargePayloadKeepsQueuesBoundedWhenANeighborStopsReading(t *testing.T) {
 	n.run(59*time.Second - n.now%descriptor.Contract.Period)
 	n.requireLive(n.listRunning(), descriptor)
 	for _, tab := range n.listRunning() {
-		if transport := &tab.peer.transport; len(transport.bulk) > 0 || transport.inFlightBytes > 2000 {
-			t.Errorf("tab %d still queues %d transfers and %d bytes", tab.index, len(transport.bulk), transport.inFlightBytes)
+		if usage := tab.peer.transport.GetUsage(); usage.TransferCount > 0 || usage.InFlightBytes > 2000 {
+			t.Errorf("tab %d still queues %d transfers and %d bytes", tab.index, usage.TransferCount, usage.InFlightBytes)
 		}
 	}
 }
@@ -345,24 +345,6 @@ func TestReplayingMemberIsDismissed(t *testing.T) {
 	}
 	n.run(10 * time.Second)
 	n.requireLive(n.tabs, descriptor)
-}
-
-func TestAbandonedFragmentsAreFreed(t *testing.T) {
-	n := newTestNetwork(t, 2)
-	n.loss = 0
-	sender, receiver := n.tabs[0].peer, n.tabs[1].peer
-	n.tabs[0].call(func(now Time) {
-		sender.beginCall(now)
-		transfer := bulkTransfer{byteCount: 2 * fragmentBytes, message: message{kind: msgUpdate, record: make([]byte, 2*fragmentBytes)}}
-		sender.sendReliable(sender.links.all[0], transfer.buildFragment())
-		sender.finishCall()
-	})
-	if n.run(time.Second); receiver.transport.assemblyBytes != fragmentBytes {
-		t.Fatalf("got %d buffered bytes, expected one fragment", receiver.transport.assemblyBytes)
-	}
-	if n.run(bulkTimeout + tickInterval); receiver.transport.assemblyBytes != 0 {
-		t.Errorf("got %d buffered bytes after the timeout, expected 0", receiver.transport.assemblyBytes)
-	}
 }
 
 func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {

@@ -88,7 +88,7 @@ func (p *Peer) startFetch(f *feed) {
 	p.stats.PaidRequestCount++
 	p.announceRequest(f)
 	// The announcement must leave before the request does.
-	p.pumpQueues()
+	p.transport.Flush()
 	fetch := FetchRequest{ID: q.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {
 		fetch.KnownVersion = f.record.Version

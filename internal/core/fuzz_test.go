@@ -2,10 +2,12 @@ package core
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func newFuzzNetwork(t testing.TB, onPacket func(from, to *testTab, packet []byte)) (*testNetwork, *Descriptor) {
@@ -16,6 +18,12 @@ func newFuzzNetwork(t testing.TB, onPacket func(from, to *testTab, packet []byte
 	n.subscribeAll(descriptor)
 	n.run(5 * time.Second)
 	return n, descriptor
+}
+
+// buildDistantPacket returns an empty bundle whose sequence number is a quarter of the range after that of packet.
+func buildDistantPacket(packet []byte) []byte {
+	header := append(slices.Clone(packet), 0, 0, 0)
+	return []byte{byte(wire.MsgBundle), 0, header[2] + 0x40, 0}
 }
 
 // FuzzPacket passes one arbitrary packet to every peer of a running mesh. No
@@ -35,8 +43,10 @@ func FuzzPacket(f *testing.F) {
 		n, descriptor := newFuzzNetwork(t, nil)
 		for _, tab := range n.tabs {
 			l := tab.peer.links.all[0]
-			l.received = 0
-			tab.call(func(now Time) { tab.peer.HandlePacket(now, l.id, packet) })
+			// The first packet moves the window of duplicates far from the second.
+			for _, sent := range [...][]byte{buildDistantPacket(packet), packet} {
+				tab.call(func(now Time) { tab.peer.HandlePacket(now, l.id, sent) })
+			}
 		}
 		n.run(4 * time.Second)
 		for _, tab := range n.tabs {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -57,20 +58,20 @@ func (p *Peer) runGossip() {
 	}
 	var quietest *link
 	for _, l := range p.links.all {
-		if l.state != linkReady || l.health != healthGood {
+		if l.state != linkReady || l.GetHealth() != transport.HealthGood {
 			continue
 		}
-		if quietest == nil || l.heardAt < quietest.heardAt {
+		if quietest == nil || l.GetHeardTime() < quietest.GetHeardTime() {
 			quietest = l
 		}
 	}
 	for _, l := range p.links.all {
-		if l != quietest && l.state == linkReady && l.health == healthGood && p.now-l.heardAt > idleLinkInterval {
+		if l != quietest && l.state == linkReady && l.GetHealth() == transport.HealthGood && p.now-l.GetHeardTime() > idleLinkInterval {
 			p.probeLink(l)
 		}
 	}
 	if quietest != nil {
-		p.sendReliable(quietest, p.buildGossip(quietest, true))
+		p.sendNow(quietest, p.buildGossip(quietest, true))
 	}
 }
 
@@ -116,8 +117,7 @@ func (p *Peer) buildGossip(l *link, isRequest bool) message {
 func (p *Peer) handleGossip(l *link, r *wire.Reader) {
 	var isRequest bool
 	if r.GetFlags(&isRequest); isRequest {
-		l.nextSequence++
-		p.sendUnreliable(l, p.buildGossip(l, false), l.nextSequence)
+		p.transport.SendOnce(&l.Link, p.buildGossip(l, false).toTransport())
 	}
 	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
 }

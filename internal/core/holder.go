@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
@@ -133,7 +134,7 @@ func (p *Peer) maintainHolding(f *feed) {
 
 // watchLink pings a neighbor that has been silent for interval.
 func (p *Peer) watchLink(l *link, interval time.Duration) {
-	if l != nil && l.state == linkReady && l.health == healthGood && p.now-l.heardAt > interval {
+	if l != nil && l.state == linkReady && l.GetHealth() == transport.HealthGood && p.now-l.GetHeardTime() > interval {
 		p.probeLink(l)
 	}
 }

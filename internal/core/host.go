@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 // LinkID names one connection of one Peer. The Peer allocates it, starting at
 // 1, and never reuses it.
@@ -11,7 +15,7 @@ type RequestID uint32
 
 // MaxPacketBytes is the size limit of a packet: the largest data channel
 // message that fits in one UDP datagram.
-const MaxPacketBytes = 1160
+const MaxPacketBytes = wire.MaxPacketBytes
 
 // MaxDescriptionBytes is the size limit of an offer or an answer.
 const MaxDescriptionBytes = 4096

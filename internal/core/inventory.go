@@ -176,13 +176,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
 func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
-	queuedCount := 0
-	for _, transfer := range p.transport.bulk {
-		if transfer.kind == msgCopy {
-			queuedCount += 1 + transfer.size()/fragmentBytes
-		}
-	}
-	if queuedCount > maxBulkTransfers/4 || p.isCongested() {
+	if !p.transport.HasBackgroundRoom() {
 		return
 	}
 	size := 0

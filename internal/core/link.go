@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -32,28 +33,19 @@ const (
 	linkReady
 )
 
-// health grades how long a neighbor has left packets unacknowledged.
-type health uint8
-
-const (
-	healthGood health = iota
-	// healthSuspect links are used only where no other link makes progress.
-	healthSuspect
-	// healthUnresponsive links are not used, and are closed unless they recover.
-	healthUnresponsive
-)
-
 // link is one connection to a neighbor, direct or relayed.
 type link struct {
 	id    LinkID
 	state linkState
 	// role is declaredRole, or roleLeaf while the link is slow, so that nothing is routed through or stored on it.
 	role, declaredRole role
-	// hasHello and hasClock are the two conditions of linkReady.
-	hasHello, hasClock bool
-	peer               PeerID // Zero until a tracker offer or an open dial is answered.
-	via                *link  // The common neighbor of a relayed link.
-	channel
+	// hasHello and Link.HasClock are the two conditions of linkReady.
+	hasHello bool
+	peer     PeerID // Zero until a tracker offer or an open dial is answered.
+	via      *link  // The common neighbor of a relayed link.
+	transport.Link
+	helloCount, remoteHelloCount uint32
+	greeting                     []byte // The estimates in the hello, until the clock offset is known.
 
 	device        uint32
 	isEstablished bool
@@ -64,9 +56,6 @@ type link struct {
 	isMobile            bool
 	isOfferer           bool
 	isFromTracker       bool
-	// isUnverified is set after a long pause, until the neighbor acknowledges a packet.
-	// What it sent before it closed the link may still be in the driver's buffer.
-	isUnverified bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
 	isSpare, isRemoteSpare bool
 	// pinnedUntil keeps a shortlist member's link to a holder.
@@ -129,12 +118,12 @@ func (s *linkSet) setPeer(l *link, peer PeerID) {
 }
 
 func (l *link) isUsable() bool {
-	return l.state == linkReady && l.health < healthUnresponsive && !l.isUnverified
+	return l.state == linkReady && l.GetHealth() < transport.HealthUnresponsive && !l.IsUnverified()
 }
 
 // isAvoided reports whether l is failing or slow, or its neighbor is distrusted.
 func (l *link) isAvoided(now Time) bool {
-	return l.health != healthGood || l.isSlow || now < l.distrustedUntil
+	return l.GetHealth() != transport.HealthGood || l.IsSlow() || now < l.distrustedUntil
 }
 
 func (p *Peer) addLink(peer PeerID, via *link) *link {
@@ -144,9 +133,12 @@ func (p *Peer) addLink(peer PeerID, via *link) *link {
 	}
 	s.lastID++
 	l := &link{id: s.lastID, state: linkDescribing, peer: peer, via: via, setup: &linkSetup{expiresAt: p.now + max(signalTimeout, 2*p.getConnectTimeout())}}
-	l.nextSequence = uint16(p.random.Uint64())
-	l.roundTrip = cmp.Or(p.transport.typicalRoundTrip, initialRoundTrip)
-	l.variation = l.roundTrip / 8
+	var envelopeBytes uint8
+	if via != nil {
+		envelopeBytes = relayHeaderBytes
+	}
+	l.Owner = l
+	p.transport.AddLink(&l.Link, uint16(p.random.Uint64()), envelopeBytes)
 	s.ids, s.peers, s.all = append(s.ids, l.id), append(s.peers, peer), append(s.all, l)
 	s.setupCount++
 	if via == nil {
@@ -177,13 +169,13 @@ func (p *Peer) countUsableLinks() (count int) {
 }
 
 func (l *link) isReplaceable(now Time) bool {
-	return l.via == nil && l.isSilent && now-l.waitingSince >= l.getUnresponsiveTimeout()
+	return l.via == nil && l.IsOverdue(now)
 }
 
 func (p *Peer) closeLongestSilentLink() {
 	var longest *link
 	for _, l := range p.links.all {
-		if l.isReplaceable(p.now) && (longest == nil || l.waitingSince < longest.waitingSince) {
+		if l.isReplaceable(p.now) && (longest == nil || l.GetWaitStart() < longest.GetWaitStart()) {
 			longest = l
 		}
 	}
@@ -194,7 +186,7 @@ func (p *Peer) closeLongestSilentLink() {
 
 // getConnectTimeout returns the time allowed from the answer to the hello. A peer that has measured no link assumes slow ones.
 func (p *Peer) getConnectTimeout() time.Duration {
-	return max(connectTimeout, connectRoundTripCount*cmp.Or(p.transport.typicalRoundTrip, maxSupportedRoundTrip))
+	return max(connectTimeout, connectRoundTripCount*cmp.Or(p.transport.GetTypicalRoundTrip(), maxSupportedRoundTrip))
 }
 
 // openRelayedLink starts a link to peer through a common neighbor, or returns nil at the limit.
@@ -231,7 +223,8 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 }
 
 func (p *Peer) openLink(l *link) {
-	l.state, l.heardAt = linkOpen, p.now
+	l.state = linkOpen
+	p.transport.OpenLink(&l.Link)
 	l.setup.expiresAt = p.now + p.getConnectTimeout()
 	p.sendHello(l)
 }
@@ -249,7 +242,7 @@ func (p *Peer) sendHello(l *link) {
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
-	p.sendReliable(l, message{kind: msgHello, head: w.Bytes})
+	p.sendNow(l, message{kind: wire.MsgHello, head: w.Bytes})
 }
 
 func (p *Peer) handleHello(l *link, r *wire.Reader) {
@@ -294,10 +287,11 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 
 // completeLink makes l ready once it has both the hello and a clock offset.
 func (p *Peer) completeLink(l *link) {
-	if l.state != linkOpen || !l.hasHello || !l.hasClock {
+	if l.state != linkOpen || !l.hasHello || !l.HasClock() {
 		return
 	}
 	l.state, l.setup = linkReady, nil
+	l.MarkReady()
 	p.links.setupCount--
 	p.mergeEstimates(l, &wire.Reader{Bytes: l.greeting}, false)
 	l.greeting = nil
@@ -314,7 +308,7 @@ func (p *Peer) completeLink(l *link) {
 }
 
 func (p *Peer) inheritMain(l *link) {
-	if l.isMain && l.role == roleRouter && !l.isUnverified {
+	if l.isMain && l.role == roleRouter && !l.IsUnverified() {
 		p.markMain()
 	}
 }
@@ -325,7 +319,7 @@ func (p *Peer) closeLink(l *link) {
 		return
 	}
 	if l.state >= linkOpen {
-		p.transmit(l, []byte{byte(msgBye)}, nil, nil)
+		p.transport.SendRaw(&l.Link, []byte{byte(wire.MsgBye)}, nil)
 	}
 	if l.via == nil {
 		p.host.CloseLink(l.id)
@@ -365,20 +359,15 @@ func (p *Peer) removeLink(l *link) {
 		p.rebuildRouters()
 		p.rerouteUnacknowledged(l)
 	}
-	p.transport.discardLink(l)
+	p.transport.RemoveLink(&l.Link)
 	p.invalidateTable()
 }
 
-func (p *Peer) setHealth(l *link, value health) {
-	if l.health == value {
-		return
-	}
-	isWorse := value > l.health
-	l.health = value
+func (p *Peer) handleHealthChange(l *link, isWorse bool) {
 	if l.state != linkReady {
 		return
 	}
-	if value == healthUnresponsive {
+	if l.GetHealth() == transport.HealthUnresponsive {
 		p.noteLostRouter(l)
 	}
 	if l.role == roleRouter {
@@ -393,19 +382,15 @@ func (p *Peer) setHealth(l *link, value health) {
 }
 
 func (l *link) updateRole() {
-	if l.role = l.declaredRole; l.isSlow {
+	if l.role = l.declaredRole; l.IsSlow() {
 		l.role = roleLeaf
 	}
 }
 
-func (p *Peer) setSlow(l *link, isSlow bool) {
-	if l.isSlow == isSlow {
-		return
-	}
-	if isSlow && l.state == linkReady && l.health == healthGood {
+func (p *Peer) handleSpeedChange(l *link) {
+	if l.IsSlow() && l.state == linkReady && l.GetHealth() == transport.HealthGood {
 		p.noteLostRouter(l)
 	}
-	l.isSlow = isSlow
 	if l.updateRole(); l.state == linkReady {
 		p.rebuildRouters()
 	}

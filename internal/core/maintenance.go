@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 // minDesktopRouters keep the estimate above the level at which a phone that has stepped down would return.
@@ -161,7 +163,7 @@ func (p *Peer) setRole(value role) {
 		}
 	}
 	if value == roleRouter {
-		p.table.findSelfAt, p.table.nearChangedAt, p.table.searches = p.now+initialRoundTrip, p.now, nil
+		p.table.findSelfAt, p.table.nearChangedAt, p.table.searches = p.now+transport.InitialRoundTrip, p.now, nil
 		p.answerHeldOffers()
 	}
 }

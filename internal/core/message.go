@@ -5,20 +5,11 @@ import "github.com/fetchmesh/fetchmesh/internal/core/wire"
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
 const ProtocolVersion = 3
 
-// messageType is a packet's first byte.
-type messageType uint8
+type messageType = wire.MessageType
 
 // Messages before msgFind travel over one link; the others are routed.
 const (
-	msgAck messageType = iota
-	msgPing
-	msgBye
-	msgRelay
-	msgRelayed
-	msgFragment
-	msgHello
-	msgBundle
-	msgGossip
+	msgGossip = wire.MsgBundle + 1 + iota
 	msgSubscribe
 	msgUnsubscribe
 	msgUpdate
@@ -71,16 +62,8 @@ func newWriter() wire.Writer { return wire.Writer{Bytes: make([]byte, 0, 48)} }
 func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 	r := &wire.Reader{Bytes: body}
 	switch kind {
-	case msgHello:
+	case wire.MsgHello:
 		p.handleHello(from, r)
-	case msgBundle:
-		forEachPart(body, func(kind messageType, part []byte) {
-			if from.state == linkReady {
-				p.dispatchMessage(from, kind, part)
-			}
-		})
-	case msgFragment:
-		p.handleFragment(from, r)
 	case msgGossip:
 		p.handleGossip(from, r)
 	case msgSubscribe:
@@ -99,7 +82,7 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 		p.handleStoreAck(from, r)
 	default:
 		if kind >= msgFind && kind < messageTypeCount {
-			if m := p.decodeRouted(kind, r, from.clockOffset); m != nil {
+			if m := p.decodeRouted(kind, r, from.GetClockOffset()); m != nil {
 				p.receiveRouted(m)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
@@ -43,7 +44,7 @@ type Peer struct {
 	tickAt    Time
 	role      role
 	isClosed  bool
-	transport transport
+	transport transport.Transport
 	links     linkSet
 	feeds     feedSet
 	loopback  []*routed // Messages to this peer, delivered at the end of the call.
@@ -62,7 +63,7 @@ type Peer struct {
 	gets               []*pendingGet
 	getAt              Time // When retryGets is due.
 	lastRequestID      RequestID
-	repairDebtUntil    Time
+	relayBuffer        []byte
 	store              *store.Store
 	recentAnswers      []recentAnswer
 	bannedSigners      []bannedSigner
@@ -87,7 +88,7 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.id)})
 	p.getAt = never
 	p.role = p.getInitialRole()
-	p.transport.window = initialWindow
+	p.transport.Init((*transportHandler)(p), now)
 	p.table.maintainAt = never
 	p.table.nearDistance = maxDistance
 	p.feeds.deadline = never
@@ -154,7 +155,7 @@ func (p *Peer) Close(now Time) {
 	for _, entry := range p.feeds.entries {
 		p.resign(entry.feed)
 	}
-	p.pumpQueues()
+	p.transport.Flush()
 	p.isClosed = true
 	p.closeAllLinks()
 	p.disconnectTracker()
@@ -196,8 +197,9 @@ func (p *Peer) beginCall(now Time) bool {
 	}
 	gap := now + clockBase - p.now
 	p.now += max(gap, 0)
-	if lateness := p.now - p.deadline; lateness > schedulingAllowance/2 && (!p.areTimersThrottled || lateness > tickInterval) {
-		p.suspectSelf(min(lateness, pauseThreshold))
+	p.transport.SetTime(p.now)
+	if lateness := p.now - p.deadline; !p.areTimersThrottled || lateness > tickInterval {
+		p.transport.NoteLateTimer(min(lateness, pauseThreshold))
 	}
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
@@ -209,7 +211,7 @@ func (p *Peer) beginCall(now Time) bool {
 func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
-	p.transport.discardQueued(p.links.all)
+	p.transport.DiscardQueued()
 	// After a longer pause the only links left may lead to peers that were paused too.
 	wasMain := p.join.isMain && len(p.table.routers) > 0 && gap < longPause
 	p.noteAlone()
@@ -230,7 +232,10 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	}
 	for _, l := range p.links.all {
 		if l.state == linkReady {
-			l.isMain, l.isUnverified = l.isMain && wasMain, l.isUnverified || gap >= longPause
+			l.isMain = l.isMain && wasMain
+			if gap >= longPause {
+				l.RequireVerification()
+			}
 			p.sendHello(l)
 		}
 	}
@@ -240,12 +245,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 // finishCall runs every due timer and local message, and sets the next deadline.
 // Timers run on every call, so that a peer with throttled timers keeps time by its traffic.
 func (p *Peer) finishCall() {
-	if p.now >= p.transport.deadline {
-		p.retransmitDue()
-	}
-	if p.now >= p.transport.checkAt {
-		p.checkDueLinks()
-	}
+	p.transport.RunTimers()
 	if p.now >= p.tickAt {
 		p.tickAt = p.now + tickInterval
 		p.runTick()
@@ -273,15 +273,17 @@ func (p *Peer) finishCall() {
 			p.deliverRouted(m)
 		}
 	}
-	p.pumpQueues()
+	p.transport.Flush()
 	p.startDueWrite()
-	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.deadline, p.transport.checkAt, p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
+	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {
 	p.expireLinks()
-	p.reviewLinks()
-	p.expireAllAssemblies(maxAssembliesPerLink)
+	wasSlow := p.transport.IsSlow()
+	if p.transport.Tick(); wasSlow != p.transport.IsSlow() {
+		p.table.hasChanged = true
+	}
 	p.runJoin()
 	p.runGossip()
 	p.seekShortcut()

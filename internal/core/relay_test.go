@@ -47,9 +47,9 @@ func TestLossyRelayLeavesTheWindowToOtherLinks(t *testing.T) {
 	peakBytes := 0
 	for range 200 {
 		// Packets that were sent before the link was limited cannot be recalled, so only increases count.
-		previousBytes := l.inFlightBytes
-		if n.run(100 * time.Millisecond); l.inFlightBytes > previousBytes {
-			peakBytes = max(peakBytes, l.inFlightBytes)
+		previousBytes := l.GetInFlightBytes()
+		if n.run(100 * time.Millisecond); l.GetInFlightBytes() > previousBytes {
+			peakBytes = max(peakBytes, l.GetInFlightBytes())
 		}
 	}
 	if !l.isUsable() || peakBytes < 8000 || peakBytes > 20_000 {

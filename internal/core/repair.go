@@ -47,7 +47,7 @@ func (p *Peer) repairFeed(f *feed) {
 	}
 	switch l := f.parent; {
 	case f.repairCount == 0:
-		if p.now-l.ackedAt > overdueMargin && (p.now-l.heardAt > overdueMargin || p.now-l.ackedAt > FreshnessBound) {
+		if p.now-l.GetAckTime() > overdueMargin && (p.now-l.GetHeardTime() > overdueMargin || p.now-l.GetAckTime() > FreshnessBound) {
 			p.probeLink(l)
 		}
 	case p.isCongested() || !p.takeRepairToken():

@@ -117,7 +117,7 @@ func (p *Peer) replicate(f *feed) {
 			continue
 		}
 		// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
-		sendAt := latest.StoredAt + r.link.getRetryTimeout() + estimateTransferTime(latest.Record)
+		sendAt := latest.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(latest.Record)
 		if len(r.stored) > 0 && len(h.spares) == 0 && p.now < sendAt && f.isCopiedToReplicas(len(latest.Record.Encoded)) {
 			h.maintainAt = min(h.maintainAt, sendAt)
 			continue

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // maxOwnFailureCount failures in a row can each be taken for the problem of one device, and be followed by a request at once.
@@ -16,7 +18,7 @@ func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
 	var deliveries []func()
 	n.onPacket = func(from, to *testTab, packet []byte) {
 		for link, remote := range to.remotes {
-			if to.isStopped && remote.tab == from && messageType(packet[0]) != msgBye {
+			if to.isStopped && remote.tab == from && messageType(packet[0]) != wire.MsgBye {
 				deliveries = append(deliveries, func() { to.call(func(now Time) { to.peer.HandlePacket(now, link, packet) }) })
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -141,7 +142,7 @@ func TestGetRetriesWaitForRepairTokens(t *testing.T) {
 	for _, get := range requester.peer.gets {
 		retryCount += int(get.attemptCount) - 1
 	}
-	if limit := maxRepairTokens + int(duration/repairTokenInterval); retryCount == 0 || retryCount > limit {
+	if limit := transport.MaxRepairTokens + int(duration/transport.RepairTokenInterval); retryCount == 0 || retryCount > limit {
 		t.Errorf("the peer sent %d retries in %v, expected 1 to %d", retryCount, duration, limit)
 	}
 }

@@ -156,7 +156,7 @@ func (p *Peer) getLinkRoundTrip() time.Duration {
 		roundTrips := buffer[:0]
 		for _, l := range p.links.all {
 			if l.isUsable() {
-				roundTrips = append(roundTrips, l.roundTrip)
+				roundTrips = append(roundTrips, l.GetRoundTrip())
 			}
 		}
 		if slices.Sort(roundTrips); len(roundTrips) > 0 {

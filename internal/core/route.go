@@ -234,11 +234,9 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 		}
 	}
 	switch encoded := hop.encode(); {
-	case m.kind == msgCopy:
-		p.queueBulk(l, encoded, 0)
-	case m.kind == msgPublish && m.mode == routeToKey && encoded.size() <= maxBodyBytes && p.transport.hasRoom():
+	case m.kind == msgPublish && m.mode == routeToKey && encoded.size() <= maxBodyBytes && p.transport.HasRoom():
 		// Every watcher waits for this packet, so it is sent twice.
-		p.sendUnreliable(l, encoded, p.sendReliable(l, encoded))
+		p.transport.SendDuplicate(&l.Link, encoded.toTransport(), p.sendNow(l, encoded))
 	default:
 		p.send(l, encoded)
 	}
@@ -247,25 +245,18 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 // rerouteUnacknowledged sends the routed messages that wait on a failing link another way.
 func (p *Peer) rerouteUnacknowledged(l *link) {
 	var messages []*routed
-	for index := range p.transport.unacknowledged {
-		packet := &p.transport.unacknowledged[index]
-		if packet.link != l || packet.isRerouted || (packet.kind < msgFind && packet.kind != msgBundle) {
-			continue
+	p.transport.Reclaim(&l.Link, func(kind messageType, body []byte) bool {
+		if kind < msgFind {
+			return false
 		}
-		consider := func(kind messageType, body []byte) {
-			if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, 0); kind >= msgFind && m != nil {
-				if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
-					packet.isRerouted = true
-					messages = append(messages, m)
-				}
+		if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, 0); m != nil {
+			if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
+				messages = append(messages, m)
+				return true
 			}
 		}
-		if body := slices.Concat(packet.head, packet.record); packet.kind == msgBundle {
-			forEachPart(body, consider)
-		} else {
-			consider(packet.kind, body)
-		}
-	}
+		return false
+	})
 	for _, m := range messages {
 		p.forwardRouted(m)
 	}

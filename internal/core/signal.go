@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -178,7 +179,7 @@ func (p *Peer) resolveGlare(peer PeerID) bool {
 	if existing == nil {
 		return true
 	}
-	isSimultaneous := existing.state < linkReady || (existing.via == nil && p.now-existing.heardAt < glareInterval)
+	isSimultaneous := existing.state < linkReady || (existing.via == nil && p.now-existing.GetHeardTime() < glareInterval)
 	if isSimultaneous && (!existing.isOfferer || existing.state == linkReady || p.id < peer) {
 		return false
 	}
@@ -246,7 +247,7 @@ func (p *Peer) acceptAnswer(l *link, description []byte) {
 	if len(description) == 0 {
 		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + refusalInterval, hasRefused: true})
 		s := p.getSearch(p.getSlot(l.peer) &^ compareBools(p.isFrugal(), false))
-		s.retryAt = min(s.retryAt, p.now+initialRoundTrip*time.Duration(s.attemptCount/2))
+		s.retryAt = min(s.retryAt, p.now+transport.InitialRoundTrip*time.Duration(s.attemptCount/2))
 		p.closeLink(l)
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 // A router keeps one link in each slot, and links to its nearest routers. A
@@ -101,7 +103,7 @@ func (p *Peer) invalidateTable() {
 // getProgressLimit returns the distance to key that a next hop must be under.
 // Nothing is routed through a leaf or a slow peer, so any router makes progress for it.
 func (p *Peer) getProgressLimit(key uint64) uint64 {
-	if p.role == roleRouter && !p.transport.isSlow {
+	if p.role == roleRouter && !p.transport.IsSlow() {
 		return uint64(p.id) ^ key
 	}
 	return maxDistance
@@ -185,7 +187,7 @@ func (l *link) fillsSlot() bool {
 	if l.state < linkReady {
 		return l.peer != 0 && l.isOfferer
 	}
-	return l.role != roleLeaf && l.health < healthUnresponsive
+	return l.role != roleLeaf && l.GetHealth() < transport.HealthUnresponsive
 }
 
 // need is how much a link to some peer would add to the table.

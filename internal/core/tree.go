@@ -76,7 +76,7 @@ func (p *Peer) reviewFeed(f *feed) {
 			best = f.parent
 		}
 		// Leaving a parent that still works is optional.
-		if best != f.parent && best != nil && f.parent != nil && !p.takeRepairTokens(1, f.parent.isUsable() && !f.parent.isAvoided(p.now)) {
+		if best != f.parent && best != nil && f.parent != nil && !p.transport.TakeRepairTokens(1, f.parent.isUsable() && !f.parent.isAvoided(p.now)) {
 			best = f.parent
 			p.scheduleReview(f, p.now+p.addJitter(tickInterval/2))
 		}
@@ -228,7 +228,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	}
 	if hasRecord {
 		known.Version, known.Revision = r.GetUvarint(), r.GetUvarint()
-		checkedAt = p.fromStamp(r.GetUint32(), l.clockOffset)
+		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
 	if r.HasFailed || p.role != roleRouter || (weight == 0 && p.isCongested()) {
@@ -244,7 +244,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		index = len(f.children)
 	}
 	f.children = slices.Insert(f.children, index, child{l, weight})
-	if f.proof != nil && !p.transport.isUpdatePending(l, id) {
+	if f.proof != nil && !p.transport.IsUpdatePending(&l.Link, id) {
 		known.Hash = f.record.Hash
 		order := f.record.Compare(&known)
 		if !hasRecord || order > 0 {

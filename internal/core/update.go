@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -85,14 +86,14 @@ func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
 	if m.record == nil {
 		return 0
 	}
-	return p.sendForFeed(l, m, f.id)
+	return p.transport.SendUpdate(&l.Link, m.toTransport(), f.id)
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
 func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
-	var streamed []*link
+	var streamed []*transport.Link
 	if isNewVersion && source != nil {
-		streamed = p.transport.acceptStream()
+		streamed = p.transport.AcceptStream()
 	}
 	if len(f.children) == 0 {
 		return
@@ -103,7 +104,7 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
 	sequences := buffer[:0]
 	for _, c := range f.children {
 		var sequence uint16
-		if c.link != source && c.link.isUsable() && !slices.Contains(streamed, c.link) {
+		if c.link != source && c.link.isUsable() && !slices.Contains(streamed, &c.link.Link) {
 			sequence = p.sendUpdate(f, c.link, m)
 		}
 		sequences = append(sequences, sequence)
@@ -112,15 +113,15 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
 		return
 	}
 	for index, c := range f.children {
-		if c.weight >= duplicateWeight && sequences[index] != 0 && p.transport.hasRoom() {
-			p.sendUnreliable(c.link, m, sequences[index])
+		if c.weight >= duplicateWeight && sequences[index] != 0 && p.transport.HasRoom() {
+			p.transport.SendDuplicate(&c.link.Link, m.toTransport(), sequences[index])
 		}
 	}
 }
 
 func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 	id := FeedID(r.GetUint64())
-	n := p.getNotice(r, l.clockOffset)
+	n := p.getNotice(r, l.GetClockOffset())
 	if r.HasFailed {
 		return
 	}
@@ -159,7 +160,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 // handlePull sends the content with the requested hash, or the newer one that replaced it.
 func (p *Peer) handlePull(l *link, r *wire.Reader) {
 	f := p.feeds.getPublic(FeedID(r.GetUint64()))
-	if r.GetRaw(len(Record{}.Hash)); !r.HasFailed && f != nil && f.proof != nil && !p.transport.isUpdatePending(l, f.id) {
+	if r.GetRaw(len(Record{}.Hash)); !r.HasFailed && f != nil && f.proof != nil && !p.transport.IsUpdatePending(&l.Link, f.id) {
 		p.sendUpdate(f, l, p.buildUpdate(f, true))
 	}
 }

@@ -1,8 +1,10 @@
-package core
+package transport
 
 import (
 	"math"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -19,19 +21,19 @@ type clockBounds struct {
 	origin       uint32 // The offset, in wrapping milliseconds, to which the bounds are relative.
 	isSet        bool
 	lower, upper time.Duration
-	sampledAt    Time
+	sampledAt    wire.Time
 }
 
 // addSample takes in the neighbor's clock reading, made between sentAt and now.
-func (c *clockBounds) addSample(sentAt, now Time, remoteStamp uint32) {
+func (c *clockBounds) addSample(sentAt, now wire.Time, remoteStamp uint32) {
 	// A stamp is truncated to whole milliseconds, as the converted times are.
-	upper := time.Duration(int32(remoteStamp-c.origin-toStamp(sentAt))) * time.Millisecond
-	width := time.Duration(toStamp(now)-toStamp(sentAt)) * time.Millisecond
+	upper := time.Duration(int32(remoteStamp-c.origin-wire.ToStamp(sentAt))) * time.Millisecond
+	width := time.Duration(wire.ToStamp(now)-wire.ToStamp(sentAt)) * time.Millisecond
 	drift := (now - c.sampledAt) / driftDivisor
 	c.lower, c.upper, c.sampledAt = max(c.lower-drift, upper-width), min(c.upper+drift, upper), now
 	if !c.isSet || c.lower > c.upper {
 		// Bounds that contradict each other mean that one clock has stopped for a while.
-		c.origin, c.lower, c.upper, c.isSet = remoteStamp-toStamp(sentAt), -width, 0, true
+		c.origin, c.lower, c.upper, c.isSet = remoteStamp-wire.ToStamp(sentAt), -width, 0, true
 	}
 }
 

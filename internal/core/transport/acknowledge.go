@@ -1,9 +1,11 @@
-package core
+package transport
 
 import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // An acknowledgement repeats the header, and adds the receiver's clock, its uplink delay and its typical base round trip.
@@ -13,29 +15,27 @@ const (
 	ackRoundTripUnit = 8 * time.Millisecond
 )
 
-func (p *Peer) sendAck(l *link, header []byte) {
-	t := &p.transport
-	ack := [ackBytes]byte{byte(msgAck), l.encodeAttempt(header[1] & attemptMask), header[2], header[3]}
-	binary.BigEndian.PutUint32(ack[headerBytes:], toStamp(p.now))
-	ack[8] = byte(max(t.uplinkFreeAt-p.now, 0) / ackDelayUnit)
+func (t *Transport) sendAck(l *Link, header []byte) {
+	ack := [ackBytes]byte{byte(wire.MsgAck), l.encodeAttempt(header[1] & attemptMask), header[2], header[3]}
+	binary.BigEndian.PutUint32(ack[headerBytes:], wire.ToStamp(t.now))
+	ack[8] = byte(max(t.uplinkFreeAt-t.now, 0) / ackDelayUnit)
 	if units := (t.typicalBaseRoundTrip + ackRoundTripUnit - 1) / ackRoundTripUnit; units <= 255 {
 		ack[9] = byte(units)
 	}
-	p.transmit(l, ack[:], nil, nil)
+	t.transmit(l, ack[:], nil, nil)
 }
 
-func (p *Peer) handleAck(l *link, ack []byte) {
+func (t *Transport) handleAck(l *Link, ack []byte) {
 	if len(ack) < ackBytes {
 		return
 	}
-	t := &p.transport
 	attempt, sequence := ack[1]&attemptMask, binary.BigEndian.Uint16(ack[2:])
 	l.remoteDelay = time.Duration(ack[8]) * ackDelayUnit
 	if attempt == attemptProbe {
 		// A probe from before a pause does not verify the link.
-		if sentAt := p.now - time.Duration(uint16(toStamp(p.now))-sequence)*time.Millisecond; l.probedAt != 0 && !l.isUnverified {
-			p.sampleRoundTrip(l, &unacknowledged{}, sentAt, ack)
-			p.noteAcknowledged(l)
+		if sentAt := t.now - time.Duration(uint16(wire.ToStamp(t.now))-sequence)*time.Millisecond; l.probedAt != 0 && !l.isUnverified {
+			t.sampleRoundTrip(l, &unacknowledged{}, sentAt, ack)
+			t.noteAcknowledged(l)
 		}
 		return
 	}
@@ -50,8 +50,7 @@ func (p *Peer) handleAck(l *link, ack []byte) {
 	t.release(index)
 	if l.isUnverified {
 		l.isUnverified = false
-		p.rebuildRouters()
-		p.inheritMain(l)
+		t.handler.HandleLinkEvent(l, EventVerified)
 	}
 	if packet.retryAt <= t.deadline {
 		t.updateDeadline()
@@ -61,27 +60,25 @@ func (p *Peer) handleAck(l *link, ack []byte) {
 		sentAt = packet.sentAt
 	}
 	baseRoundTrip := l.clock.getBaseRoundTrip()
-	l.queueDelay = p.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
+	l.queueDelay = t.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
 	l.sampleLoss(attempt)
 	if packet.isBulk {
-		l.adaptBulkWindow(p.now)
+		l.adaptBulkWindow(t.now)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
-		t.adaptWindow(p.now, packet.getWireBytes(), p.now-sentAt-baseRoundTrip)
-		p.sampleRoundTrip(l, &packet, sentAt, ack)
+		t.adaptWindow(t.now, packet.getWireBytes(), t.now-sentAt-baseRoundTrip)
+		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	} else if !l.hasClock {
 		// The time since the first attempt is too long, but it gives valid bounds, and the link can open.
-		p.sampleRoundTrip(l, &packet, sentAt, ack)
+		t.sampleRoundTrip(l, &packet, sentAt, ack)
 	}
-	p.noteAcknowledged(l)
-	p.completeLink(l)
+	t.noteAcknowledged(l)
 }
 
 // sampleRoundTrip updates the clock offset, the retransmission timeout and the link's grade.
-func (p *Peer) sampleRoundTrip(l *link, packet *unacknowledged, sentAt Time, ack []byte) {
-	t := &p.transport
+func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire.Time, ack []byte) {
 	t.witnessedAt = max(t.witnessedAt, sentAt+packet.uplinkDelay)
-	l.clock.addSample(sentAt, p.now, binary.BigEndian.Uint32(ack[headerBytes:]))
+	l.clock.addSample(sentAt, t.now, binary.BigEndian.Uint32(ack[headerBytes:]))
 	typical := l.clock.getBaseRoundTrip()
 	for _, other := range [...]time.Duration{t.typicalBaseRoundTrip, time.Duration(ack[9]) * ackRoundTripUnit} {
 		if other != 0 {
@@ -89,13 +86,13 @@ func (p *Peer) sampleRoundTrip(l *link, packet *unacknowledged, sentAt Time, ack
 		}
 	}
 	l.clockUncertainty = l.clock.getUncertainty(typical)
-	l.clockOffset = l.clock.estimateOffset() + toStamp(l.clockUncertainty)
+	l.clockOffset = l.clock.estimateOffset() + wire.ToStamp(l.clockUncertainty)
 	if sentAt < l.sampledSentAt {
 		return // A later packet has overtaken this one, so its delay has passed.
 	}
 	l.sampledSentAt = sentAt
-	sample := max(p.now-sentAt-packet.uplinkDelay, l.clock.getBaseRoundTrip())
-	p.gradeRoundTrip(l, sample)
+	sample := max(t.now-sentAt-packet.uplinkDelay, l.clock.getBaseRoundTrip())
+	t.gradeRoundTrip(l, sample)
 	switch {
 	case !l.hasClock || sample < l.roundTrip/3 || (l.isSilent && sample > 3*l.roundTrip):
 		// Smoothing would take dozens of samples to follow a step, and an idle link gives few.
@@ -106,61 +103,59 @@ func (p *Peer) sampleRoundTrip(l *link, packet *unacknowledged, sentAt Time, ack
 	}
 }
 
-func (t *transport) updateDeadline() {
-	t.deadline = never
+func (t *Transport) updateDeadline() {
+	t.deadline = wire.Never
 	for index := range t.unacknowledged {
 		t.deadline = min(t.deadline, t.unacknowledged[index].retryAt)
 	}
 }
 
 // retransmitDue resends what timed out. A silent link gets only probes, and does not hold the window.
-func (p *Peer) retransmitDue() {
-	t := &p.transport
+func (t *Transport) retransmitDue() {
 	for index := 0; index < len(t.unacknowledged); index++ {
 		packet := &t.unacknowledged[index]
 		l := packet.link
 		switch expiresAt := packet.firstSentAt + max(packetLifetime, l.getUnresponsiveTimeout()); {
-		case p.now < packet.retryAt:
+		case t.now < packet.retryAt:
 			continue
-		case p.now >= expiresAt && packet.kind != msgHello:
+		case t.now >= expiresAt && packet.Type != wire.MsgHello:
 			t.release(index)
 			index--
 		case l.isSilent:
 			t.releaseWindow(packet)
-			packet.retryAt = p.now + maxProbeInterval
+			packet.retryAt = t.now + maxProbeInterval
 		case packet.attempt > 0 && l.timeoutCount > 0:
 			// The check that is due with this timeout decides whether the link is silent.
-			packet.retryAt = max(l.checkAt, p.now+time.Millisecond)
+			packet.retryAt = max(l.checkAt, t.now+time.Millisecond)
 		default:
 			packet.attempt = min(packet.attempt+1, maxAttempt)
-			p.transmitAttempt(packet)
+			t.transmitAttempt(packet)
 		}
-		if l.state == linkReady && l.checkAt == 0 && l.waitingSince != 0 {
-			p.scheduleCheck(l, l.waitingSince+l.getRetryTimeout())
+		if l.state == stateReady && l.checkAt == 0 && l.waitingSince != 0 {
+			t.scheduleCheck(l, l.waitingSince+l.GetRetryTimeout())
 		}
 	}
 	t.updateDeadline()
 }
 
 // resumeRetransmissions resends what l has not acknowledged, unless it may still be on its way.
-func (p *Peer) resumeRetransmissions(l *link) {
-	t := &p.transport
+func (t *Transport) resumeRetransmissions(l *Link) {
 	for index := range t.unacknowledged {
 		if packet := &t.unacknowledged[index]; packet.link == l {
-			packet.retryAt = max(p.now, packet.sentAt+l.getRetryTimeout())
+			packet.retryAt = max(t.now, packet.sentAt+l.GetRetryTimeout())
 		}
 	}
 	t.updateDeadline()
 }
 
-func (t *transport) releaseWindow(packet *unacknowledged) {
+func (t *Transport) releaseWindow(packet *unacknowledged) {
 	t.inFlightBytes -= int(packet.windowBytes)
 	packet.link.inFlightBytes -= int(packet.windowBytes)
 	packet.windowBytes = 0
 }
 
 // release removes the unacknowledged packet at index.
-func (t *transport) release(index int) {
+func (t *Transport) release(index int) {
 	packet := &t.unacknowledged[index]
 	t.releaseWindow(packet)
 	if packet.isBulk {

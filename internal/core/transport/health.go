@@ -1,9 +1,11 @@
-package core
+package transport
 
 import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Only an acknowledgement shows that a link works. A link is blamed for its silence only
@@ -23,8 +25,8 @@ const (
 	sweepSilentCount = 3
 	spotProbeCount   = 2
 
-	// A round trip is late if it exceeds twice the typical one by lateMargin.
-	lateMargin = FreshnessBound / 5
+	// A round trip is late if it exceeds twice the typical one by lateMargin, a fifth of the freshness bound.
+	lateMargin = time.Second
 	// slowSampleCount late round trips in a row make a link slow. It recovers after slowHoldInterval without one.
 	slowSampleCount  = 3
 	slowHoldInterval = 5 * time.Second
@@ -34,7 +36,7 @@ const (
 
 // linkHealth is the failure detector's state of one link.
 type linkHealth struct {
-	health health
+	health Health
 	// isSilent is set from the second timeout to the next acknowledgement, whoever is to blame.
 	isSilent bool
 	// isSlow marks a link that answers much later than the others. isReportedSlow is the neighbor's view of it.
@@ -42,232 +44,262 @@ type linkHealth struct {
 	lateSampleCount        uint8
 	timeoutCount           uint8
 	// waitingSince is when the first packet since the last acknowledgement left, or zero.
-	waitingSince Time
+	waitingSince wire.Time
 	// checkAt is the time of the next probe or grading, or zero while the link has missed no timeout.
-	checkAt                            Time
-	heardAt, ackedAt, probedAt, lateAt Time
+	checkAt                            wire.Time
+	heardAt, ackedAt, probedAt, lateAt wire.Time
 	// resumedAt is when the link last ceased to be silent.
-	resumedAt Time
+	resumedAt wire.Time
 }
 
 // detector is the failure detector's state that all links share.
 type detector struct {
-	checkAt Time // The earliest of the links'.
+	checkAt wire.Time // The earliest of the links'.
 	// witnessedAt is the latest time at which a packet was sent that has been acknowledged.
-	witnessedAt Time
+	witnessedAt wire.Time
 	// selfSuspicion is the delay that the peer attributes to itself, until selfSuspicionEnd.
 	selfSuspicion    time.Duration
-	selfSuspicionEnd Time
+	selfSuspicionEnd wire.Time
 	// typicalRoundTrip and typicalBaseRoundTrip are medians over the links, or zero while there is none.
 	typicalRoundTrip, typicalBaseRoundTrip time.Duration
 	// isSlow means that this peer's packets are late, and not those of its neighbors.
 	isSlow bool
 }
 
-func (p *Peer) getSelfSuspicion() time.Duration {
-	if p.now >= p.transport.selfSuspicionEnd {
+func (t *Transport) getSelfSuspicion() time.Duration {
+	if t.now >= t.selfSuspicionEnd {
 		return 0
 	}
-	return p.transport.selfSuspicion
+	return t.selfSuspicion
+}
+
+// IsSlow reports whether the neighbors find this peer's packets late.
+func (t *Transport) IsSlow() bool { return t.isSlow }
+
+// GetTypicalRoundTrip returns the median over the links, or zero while none has been measured.
+func (t *Transport) GetTypicalRoundTrip() time.Duration { return t.typicalRoundTrip }
+
+// NoteLateTimer makes the peer suspect itself if one of its timers ran late by more than a neighbor would wait.
+func (t *Transport) NoteLateTimer(lateness time.Duration) {
+	if lateness > schedulingAllowance/2 {
+		t.suspectSelf(lateness)
+	}
 }
 
 // suspectSelf lengthens all timeouts by twice delay, for twice that long.
-func (p *Peer) suspectSelf(delay time.Duration) {
-	if delay = min(delay, maxSelfSuspicion); delay >= p.getSelfSuspicion() {
-		p.transport.selfSuspicion, p.transport.selfSuspicionEnd = delay, p.now+2*delay
+func (t *Transport) suspectSelf(delay time.Duration) {
+	if delay = min(delay, maxSelfSuspicion); delay >= t.getSelfSuspicion() {
+		t.selfSuspicion, t.selfSuspicionEnd = delay, t.now+2*delay
 	}
 }
 
-// getRetryTimeout returns the time within which an acknowledgement is expected.
-func (c *channel) getRetryTimeout() time.Duration {
-	return max(minRetryTimeout, c.roundTrip+3*c.variation+10*time.Millisecond)
+// GetRetryTimeout returns the time within which an acknowledgement is expected.
+func (l *Link) GetRetryTimeout() time.Duration {
+	return max(minRetryTimeout, l.roundTrip+3*l.variation+10*time.Millisecond)
 }
 
 // getUnresponsiveTimeout returns the silence after which the link is not used, if this peer is not to blame.
-func (c *channel) getUnresponsiveTimeout() time.Duration {
-	return schedulingAllowance + 3*c.getRetryTimeout()
+func (l *Link) getUnresponsiveTimeout() time.Duration {
+	return schedulingAllowance + 3*l.GetRetryTimeout()
 }
 
-// probeLink tests l, unless a test is under way. The result is a change of its health or none.
-func (p *Peer) probeLink(l *link) {
-	if l.state == linkReady && l.waitingSince == 0 && p.sendProbe(l, false) {
-		p.scheduleCheck(l, l.waitingSince+l.getRetryTimeout())
+// Probe tests l, unless a test is under way. The result is a change of its health or none.
+func (t *Transport) Probe(l *Link) {
+	if l.state == stateReady && l.waitingSince == 0 && t.sendProbe(l, false) {
+		t.scheduleCheck(l, l.waitingSince+l.GetRetryTimeout())
 	}
 }
 
 // sendProbe sends a ping if the window and the repair budget allow. Its sequence
 // number is its time, so that every answer is a sample of the round trip.
-func (p *Peer) sendProbe(l *link, isOptional bool) bool {
-	if !p.transport.hasRoom() || !p.takeRepairTokens(1, isOptional) {
+func (t *Transport) sendProbe(l *Link, isOptional bool) bool {
+	if !t.HasRoom() || !t.TakeRepairTokens(1, isOptional) {
 		return false
 	}
-	header := [headerBytes]byte{byte(msgPing), l.encodeAttempt(attemptProbe)}
-	binary.BigEndian.PutUint16(header[2:], uint16(toStamp(p.now)))
-	p.transmit(l, header[:], nil, nil)
-	l.probedAt = p.now
-	p.startWaiting(l)
+	header := [headerBytes]byte{byte(wire.MsgPing), l.encodeAttempt(attemptProbe)}
+	binary.BigEndian.PutUint16(header[2:], uint16(wire.ToStamp(t.now)))
+	t.transmit(l, header[:], nil, nil)
+	l.probedAt = t.now
+	t.startWaiting(l)
 	return true
 }
 
-func (p *Peer) startWaiting(l *link) {
+func (t *Transport) startWaiting(l *Link) {
 	if l.waitingSince == 0 {
-		l.waitingSince = p.transport.uplinkFreeAt
+		l.waitingSince = t.uplinkFreeAt
 	}
 }
 
-func (p *Peer) scheduleCheck(l *link, at Time) {
+func (t *Transport) scheduleCheck(l *Link, at wire.Time) {
 	if l.checkAt == 0 || at < l.checkAt {
 		l.checkAt = at
-		p.transport.checkAt = min(p.transport.checkAt, at)
+		t.checkAt = min(t.checkAt, at)
 	}
 }
 
-func (p *Peer) updateCheckDeadline() {
-	p.transport.checkAt = never
-	for _, l := range p.links.all {
+func (t *Transport) updateCheckDeadline() {
+	t.checkAt = wire.Never
+	for _, l := range t.links {
 		if l.checkAt != 0 {
-			p.transport.checkAt = min(p.transport.checkAt, l.checkAt)
+			t.checkAt = min(t.checkAt, l.checkAt)
 		}
 	}
 }
 
 // checkDueLinks probes and grades the links that have missed a timeout.
-func (p *Peer) checkDueLinks() {
-	for _, l := range slices.Clone(p.links.all) {
-		if l.state == linkReady && l.checkAt != 0 && p.now >= l.checkAt {
-			p.checkLink(l)
+func (t *Transport) checkDueLinks() {
+	for _, l := range slices.Clone(t.links) {
+		if l.state == stateReady && l.checkAt != 0 && t.now >= l.checkAt {
+			t.checkLink(l)
 		}
 	}
-	p.updateCheckDeadline()
+	t.updateCheckDeadline()
 }
 
-func (p *Peer) checkLink(l *link) {
-	timeout, unresponsiveTimeout := l.getRetryTimeout(), l.getUnresponsiveTimeout()
+func (t *Transport) checkLink(l *Link) {
+	timeout, unresponsiveTimeout := l.GetRetryTimeout(), l.getUnresponsiveTimeout()
 	// A neighbor that is heard may have its acknowledgement queued behind other packets, but not for long.
-	silence := p.now - max(l.waitingSince, min(l.heardAt, l.waitingSince+2*unresponsiveTimeout))
-	isWitnessed := p.transport.witnessedAt >= l.waitingSince
+	silence := t.now - max(l.waitingSince, min(l.heardAt, l.waitingSince+2*unresponsiveTimeout))
+	isWitnessed := t.witnessedAt >= l.waitingSince
 	probeInterval, isProbeOptional := timeout, silence >= unresponsiveTimeout
 	if isProbeOptional {
 		probeInterval = max(timeout, min(silence/2, maxProbeInterval))
 	}
-	l.checkAt = p.now + probeInterval
-	if p.now-l.probedAt >= probeInterval/2 {
-		p.sendProbe(l, isProbeOptional)
+	l.checkAt = t.now + probeInterval
+	if t.now-l.probedAt >= probeInterval/2 {
+		t.sendProbe(l, isProbeOptional)
 	}
 	if silence < timeout {
 		return
 	}
 	if l.timeoutCount = min(l.timeoutCount+1, 2); l.timeoutCount == 1 {
-		if !isWitnessed && !slices.ContainsFunc(p.links.all, func(other *link) bool { return other.waitingSince > l.waitingSince }) {
-			p.probeQuietLinks(1, l.waitingSince)
+		if !isWitnessed && !slices.ContainsFunc(t.links, func(other *Link) bool { return other.waitingSince > l.waitingSince }) {
+			t.probeQuietLinks(1, l.waitingSince)
 		}
 		return
 	}
 	if !l.isSilent {
 		l.isSilent = true
-		p.probeAfterSilence(l)
+		t.probeAfterSilence(l)
+		t.handler.HandleLinkEvent(l, EventSilent)
 	}
 	if !isWitnessed {
 		// The more links have failed to answer, the likelier the fault is here.
-		p.suspectSelf(min(silence, time.Duration(len(p.links.all)-p.links.setupCount-1)*unresponsiveTimeout/2))
+		t.suspectSelf(min(silence, time.Duration(t.countReadyLinks()-1)*unresponsiveTimeout/2))
 	}
-	switch blamed := silence - 2*p.getSelfSuspicion(); {
+	switch blamed := silence - 2*t.getSelfSuspicion(); {
 	case silence >= max(linkTimeout, 2*unresponsiveTimeout) || (l.isUnverified && silence >= unresponsiveTimeout):
-		p.closeLink(l)
+		t.handler.HandleLinkEvent(l, EventTimedOut)
 	case blamed >= unresponsiveTimeout:
-		p.setHealth(l, healthUnresponsive)
+		t.setHealth(l, HealthUnresponsive)
 	default:
-		if l.checkAt = min(l.checkAt, p.now+unresponsiveTimeout-blamed); blamed >= timeout {
-			p.setHealth(l, max(l.health, healthSuspect))
+		if l.checkAt = min(l.checkAt, t.now+unresponsiveTimeout-blamed); blamed >= timeout {
+			t.setHealth(l, max(l.health, HealthSuspect))
 		}
 	}
 }
 
 // probeAfterSilence finds out whether l has fallen silent alone.
-func (p *Peer) probeAfterSilence(l *link) {
+func (t *Transport) probeAfterSilence(l *Link) {
 	silentCount, since := 0, l.waitingSince
-	for _, other := range p.links.all {
-		if other.isSilent && p.now-other.waitingSince < 3*other.getUnresponsiveTimeout() {
+	for _, other := range t.links {
+		if other.isSilent && t.now-other.waitingSince < 3*other.getUnresponsiveTimeout() {
 			silentCount, since = silentCount+1, min(since, other.waitingSince)
 		}
 	}
 	if silentCount >= sweepSilentCount {
-		p.probeQuietLinks(len(p.links.all), since)
+		t.probeQuietLinks(len(t.links), since)
 	} else {
-		p.probeQuietLinks(spotProbeCount, since)
+		t.probeQuietLinks(spotProbeCount, since)
 	}
 }
 
 // probeQuietLinks probes up to count links that have acknowledged nothing after since, the quietest first.
-func (p *Peer) probeQuietLinks(count int, since Time) {
+func (t *Transport) probeQuietLinks(count int, since wire.Time) {
 	for range count {
-		var quietest *link
-		for _, l := range p.links.all {
-			if l.state == linkReady && l.waitingSince == 0 && (l.ackedAt <= since || count == 1) && (quietest == nil || l.ackedAt < quietest.ackedAt) {
+		var quietest *Link
+		for _, l := range t.links {
+			if l.state == stateReady && l.waitingSince == 0 && (l.ackedAt <= since || count == 1) && (quietest == nil || l.ackedAt < quietest.ackedAt) {
 				quietest = l
 			}
 		}
 		if quietest == nil {
 			return
 		}
-		if p.probeLink(quietest); quietest.waitingSince == 0 {
+		if t.Probe(quietest); quietest.waitingSince == 0 {
 			return
 		}
 	}
 }
 
 // noteHeard takes in the arrival of a packet. A silent link that is heard again is probed at once.
-func (p *Peer) noteHeard(l *link, kind messageType) {
-	l.heardAt = p.now
-	if l.isSilent && kind != msgAck && p.now-l.probedAt > 2*l.getRetryTimeout() {
-		p.sendProbe(l, false)
+func (t *Transport) noteHeard(l *Link, kind wire.MessageType) {
+	l.heardAt = t.now
+	if l.isSilent && kind != wire.MsgAck && t.now-l.probedAt > 2*l.GetRetryTimeout() {
+		t.sendProbe(l, false)
 	}
 }
 
 // noteAcknowledged restores l, which has just acknowledged a packet.
-func (p *Peer) noteAcknowledged(l *link) {
-	l.ackedAt, l.waitingSince, l.timeoutCount = p.now, 0, 0
+func (t *Transport) noteAcknowledged(l *Link) {
+	l.ackedAt, l.waitingSince, l.timeoutCount = t.now, 0, 0
 	if l.inFlightBytes > 0 {
-		l.waitingSince = p.now
+		l.waitingSince = t.now
 	}
 	if l.checkAt != 0 {
 		l.checkAt = 0
-		p.updateCheckDeadline()
+		t.updateCheckDeadline()
 	}
 	if l.isSilent {
-		l.isSilent, l.resumedAt = false, p.now
-		p.resumeRetransmissions(l)
+		l.isSilent, l.resumedAt = false, t.now
+		t.resumeRetransmissions(l)
 	}
-	p.setHealth(l, healthGood)
+	t.setHealth(l, HealthGood)
+	t.handler.HandleLinkEvent(l, EventAcknowledged)
+}
+
+func (t *Transport) setHealth(l *Link, health Health) {
+	previous := l.health
+	if l.health = health; health > previous {
+		t.handler.HandleLinkEvent(l, EventDegraded)
+	} else if health < previous {
+		t.handler.HandleLinkEvent(l, EventRecovered)
+	}
+}
+
+func (t *Transport) setSlow(l *Link, isSlow bool) {
+	if l.isSlow != isSlow {
+		l.isSlow = isSlow
+		t.handler.HandleLinkEvent(l, EventSpeedChanged)
+	}
 }
 
 // gradeRoundTrip compares one round trip of l with those of the other links.
-func (p *Peer) gradeRoundTrip(l *link, sample time.Duration) {
-	typical := p.transport.typicalRoundTrip
+func (t *Transport) gradeRoundTrip(l *Link, sample time.Duration) {
+	typical := t.typicalRoundTrip
 	switch isLate := typical != 0 && sample > 2*typical+lateMargin; {
 	case !isLate:
 		l.lateSampleCount = 0
-		if p.now-l.lateAt >= slowHoldInterval {
-			p.setSlow(l, false)
+		if t.now-l.lateAt >= slowHoldInterval {
+			t.setSlow(l, false)
 		}
-	case l.isSlow || sample > 2*(typical+p.getSelfSuspicion())+lateMargin:
-		l.lateAt = p.now
+	case l.isSlow || sample > 2*(typical+t.getSelfSuspicion())+lateMargin:
+		l.lateAt = t.now
 		// Fragments wait in the link's own congestion window, which says nothing about the neighbor.
 		if l.bulkInFlight == 0 && len(l.assemblies) == 0 {
 			l.lateSampleCount = min(l.lateSampleCount+1, slowSampleCount)
 		}
-		if l.lateSampleCount == slowSampleCount || l.health == healthUnresponsive || !l.hasClock {
-			p.setSlow(l, true)
+		if l.lateSampleCount == slowSampleCount || l.health == HealthUnresponsive || !l.hasClock {
+			t.setSlow(l, true)
 		}
 	}
 }
 
 // reviewLinks updates the medians, and probes the links whose last round trip was late. It runs once per tick.
-func (p *Peer) reviewLinks() {
-	t := &p.transport
+func (t *Transport) reviewLinks() {
 	var roundTripBuffer, baseBuffer [80]time.Duration
 	roundTrips, baseRoundTrips, reportCount := roundTripBuffer[:0], baseBuffer[:0], 0
-	for _, l := range p.links.all {
+	for _, l := range t.links {
 		if !l.hasClock {
 			continue
 		}
@@ -277,14 +309,12 @@ func (p *Peer) reviewLinks() {
 			reportCount++
 		}
 		isDoubtful := l.isSlow || l.isReportedSlow || l.lateSampleCount > 0 || l.roundTrip > base+lateMargin
-		if isDoubtful && p.now-l.ackedAt >= max(maxProbeInterval/2, l.roundTrip) && p.hasSpareRepairTokens() {
-			p.probeLink(l)
+		if isDoubtful && t.now-l.ackedAt >= max(maxProbeInterval/2, l.roundTrip) && t.hasSpareRepairTokens() {
+			t.Probe(l)
 		}
 	}
 	t.typicalRoundTrip, t.typicalBaseRoundTrip = getLowerMedian(roundTrips), getLowerMedian(baseRoundTrips)
-	if isSlow := reportCount >= min(slowReportCount, len(roundTrips)/2+1); isSlow != t.isSlow {
-		t.isSlow, p.table.hasChanged = isSlow, true
-	}
+	t.isSlow = reportCount >= min(slowReportCount, len(roundTrips)/2+1)
 }
 
 // getLowerMedian sorts values and returns their median, or zero if there are none.

@@ -1,0 +1,158 @@
+package core
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	maxBodyBytes = transport.MaxBodyBytes
+	// relayHeaderBytes holds a type and the id of a relayed link's other end.
+	relayHeaderBytes = transport.MaxEnvelopeBytes
+)
+
+func toStamp(t Time) uint32 { return wire.ToStamp(t) }
+
+// fromStamp converts a stamp of a clock that is offset ahead of this peer's.
+func (p *Peer) fromStamp(stamp, offset uint32) Time {
+	return p.now.Truncate(time.Millisecond) + time.Duration(int32(stamp-offset-toStamp(p.now)))*time.Millisecond
+}
+
+func (m message) toTransport() transport.Message {
+	return transport.Message{Type: m.kind, Head: m.head, Body: m.record}
+}
+
+// send transmits m reliably, when the window allows.
+func (p *Peer) send(l *link, m message) { p.transport.Send(&l.Link, m.toTransport(), getClass(m.kind)) }
+
+// sendNow transmits a one-packet message reliably, whatever the window, and returns its sequence number.
+func (p *Peer) sendNow(l *link, m message) uint16 {
+	return p.transport.SendNow(&l.Link, m.toTransport())
+}
+
+func getClass(kind messageType) transport.Class {
+	switch kind {
+	case msgFind, msgFound, msgOffer, msgAnswer:
+		return transport.ClassOverlay
+	case msgGet, msgGot:
+		return transport.ClassInteractive
+	case msgCopy:
+		return transport.ClassBackground
+	}
+	return transport.ClassControl
+}
+
+func (p *Peer) probeLink(l *link) { p.transport.Probe(&l.Link) }
+
+func (p *Peer) isCongested() bool { return p.transport.IsCongested() }
+
+// takeRepairToken reports whether one repair subscription, repeated dial or retry
+// may be sent now. A caller that is refused tries again on a later timer.
+func (p *Peer) takeRepairToken() bool { return p.transport.TakeRepairTokens(1, false) }
+
+// HandlePacket processes a packet, which is valid only during the call.
+func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
+	if !p.beginCall(now) {
+		return
+	}
+	if l := p.links.getByID(id); l != nil && len(packet) <= MaxPacketBytes {
+		p.stats.ReceivedBytes += uint64(len(packet))
+		p.transport.NoteArrival()
+		if l.state == linkConnecting {
+			p.openLink(l)
+		}
+		if l.state >= linkOpen {
+			p.transport.Receive(&l.Link, packet)
+		}
+	}
+	p.finishCall()
+}
+
+// transportHandler is a Peer as its transport sees it.
+type transportHandler Peer
+
+func getOwner(l *transport.Link) *link { return l.Owner.(*link) }
+
+// SendPacket passes a packet to the driver, through the relay if the link has one.
+func (h *transportHandler) SendPacket(to *transport.Link, packet []byte) {
+	p, l, kind := (*Peer)(h), getOwner(to), packet[0]
+	if l.via != nil {
+		p.relayBuffer = binary.BigEndian.AppendUint64(append(p.relayBuffer[:0], byte(wire.MsgRelay)), uint64(l.peer))
+		p.relayBuffer = append(p.relayBuffer, packet...)
+		l, packet = l.via, p.relayBuffer
+	}
+	if l.state == linkClosed {
+		return
+	}
+	p.stats.SentBytes += uint64(len(packet))
+	p.stats.SentBytesByMessage[kind] += uint64(len(packet))
+	p.stats.SentPacketsByMessage[kind]++
+	p.host.Send(l.id, packet)
+}
+
+func (h *transportHandler) HandleMessage(from *transport.Link, kind messageType, body []byte) {
+	(*Peer)(h).dispatchMessage(getOwner(from), kind, body)
+}
+
+func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) {
+	p, l := (*Peer)(h), getOwner(from)
+	if kind := messageType(packet[0]); kind != wire.MsgBye {
+		p.handleRelay(l, kind, packet)
+		return
+	}
+	if l.via == nil {
+		p.host.CloseLink(l.id)
+	}
+	p.removeLink(l)
+}
+
+func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind messageType, a *transport.Assembly) {
+	if kind == msgUpdate {
+		(*Peer)(h).startStream(getOwner(from), a)
+	}
+}
+
+func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transport.Event) {
+	switch p, l := (*Peer)(h), getOwner(changed); event {
+	case transport.EventAcknowledged:
+		p.completeLink(l)
+	case transport.EventVerified:
+		p.rebuildRouters()
+		p.inheritMain(l)
+	case transport.EventDegraded, transport.EventRecovered:
+		p.handleHealthChange(l, event == transport.EventDegraded)
+	case transport.EventSpeedChanged:
+		p.handleSpeedChange(l)
+	case transport.EventTimedOut:
+		p.closeLink(l)
+	}
+}
+
+// handleRelay forwards a packet of a relayed link, or receives one.
+func (p *Peer) handleRelay(from *link, kind messageType, packet []byte) {
+	if len(packet) <= relayHeaderBytes || from.via != nil || from.state != linkReady {
+		return
+	}
+	peer, inner := PeerID(binary.BigEndian.Uint64(packet[1:])), packet[relayHeaderBytes:]
+	l := p.links.getByPeer(peer)
+	if kind == wire.MsgRelay {
+		// Relayed packets bypass the window, so a full uplink drops them and their sender slows down.
+		if l != nil && l.state == linkReady && l.via == nil && !p.transport.IsUplinkFull() {
+			p.transport.SendRaw(&l.Link, binary.BigEndian.AppendUint64([]byte{byte(wire.MsgRelayed)}, uint64(from.peer)), inner)
+		}
+		return
+	}
+	if messageType(inner[0]) == wire.MsgHello && (l == nil || l.state < linkOpen) {
+		if l != nil {
+			p.closeLink(l)
+		}
+		l = p.openRelayedLink(peer, from)
+	}
+	if l != nil && l.via != nil {
+		l.via = from
+		p.transport.Receive(&l.Link, inner)
+	}
+}

@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A packet is a type, an attempt, a 16-bit sequence number and a body.
+const (
+	attemptMask = 7
+	// Attempts count from zero to maxAttempt. The other values mark a probe, and a packet that is not acknowledged.
+	maxAttempt        = 5
+	attemptProbe      = 6
+	attemptUnreliable = 7
+	// slowFlag, in the attempt's byte, says that the sender finds the receiver slow.
+	slowFlag = 0x80
+
+	headerBytes = 4
+	// MaxEnvelopeBytes is what a handler may add to a packet.
+	MaxEnvelopeBytes = 9
+	// MaxBodyBytes is the size limit of a message that fits in one packet.
+	MaxBodyBytes = wire.MaxPacketBytes - headerBytes - MaxEnvelopeBytes
+	// packetOverheadBytes is what IP, UDP, DTLS and SCTP add to a packet.
+	packetOverheadBytes = 78
+
+	// InitialRoundTrip is assumed until a first link has been measured.
+	InitialRoundTrip = 250 * time.Millisecond
+	minRetryTimeout  = 60 * time.Millisecond
+	// maxRetryBackoff ends the exponential backoff of retransmissions.
+	maxRetryBackoff = 2 * time.Second
+	// packetLifetime is the age at which a packet is given up, unless it is a hello.
+	packetLifetime = 10 * time.Second
+	// byteTime is the assumed uplink: 1 Mbit/s. It only delays retransmissions.
+	byteTime       = 8 * time.Microsecond
+	maxUplinkDelay = 600 * time.Millisecond
+	// maxUnacknowledged bounds the retransmission queue; further packets are sent once.
+	maxUnacknowledged = 2048
+)
+
+func (l *Link) encodeAttempt(attempt uint8) byte {
+	if l.isSlow {
+		return attempt | slowFlag
+	}
+	return attempt
+}
+
+// unacknowledged is a reliable packet in flight.
+type unacknowledged struct {
+	link        *Link
+	sequence    uint16
+	attempt     uint8
+	isBulk      bool
+	isRerouted  bool
+	windowBytes uint16
+	retryAt     wire.Time
+	// firstSentAt and sentAt are when the first and the last attempt were passed to the driver.
+	firstSentAt, sentAt wire.Time
+	// uplinkDelay is the last attempt's modelled wait in the driver's queue.
+	uplinkDelay time.Duration
+	Message
+}
+
+// SendNow transmits a one-packet message, whatever the window, until it is acknowledged. It returns its sequence number.
+func (t *Transport) SendNow(l *Link, m Message) uint16 {
+	l.nextSequence++
+	packet := unacknowledged{link: l, sequence: l.nextSequence, firstSentAt: t.now, Message: m}
+	t.transmitAttempt(&packet)
+	if len(t.unacknowledged) < maxUnacknowledged {
+		packet.windowBytes = uint16(m.getWireBytes())
+		t.inFlightBytes += m.getWireBytes()
+		l.inFlightBytes += m.getWireBytes()
+		t.unacknowledged = append(t.unacknowledged, packet)
+		t.deadline = min(t.deadline, packet.retryAt)
+	}
+	return packet.sequence
+}
+
+// SendDuplicate transmits m once more with the sequence number that SendNow or SendUpdate returned, which hides one loss.
+func (t *Transport) SendDuplicate(l *Link, m Message, sequence uint16) {
+	header := [...]byte{byte(m.Type), l.encodeAttempt(attemptUnreliable), byte(sequence >> 8), byte(sequence)}
+	t.transmit(l, header[:], m.Head, m.Body)
+}
+
+// SendOnce transmits a one-packet message that is not acknowledged.
+func (t *Transport) SendOnce(l *Link, m Message) {
+	l.nextSequence++
+	t.SendDuplicate(l, m, l.nextSequence)
+}
+
+// SendRaw transmits a packet that has no header but its type: wire.MsgBye, wire.MsgRelay or wire.MsgRelayed.
+func (t *Transport) SendRaw(l *Link, head, body []byte) { t.transmit(l, head, body, nil) }
+
+// IsUplinkFull reports whether a packet would wait long in the driver's queue.
+func (t *Transport) IsUplinkFull() bool { return t.uplinkFreeAt-t.now >= congestionDelay }
+
+func (t *Transport) transmitAttempt(packet *unacknowledged) {
+	l := packet.link
+	header := [...]byte{byte(packet.Type), l.encodeAttempt(packet.attempt), byte(packet.sequence >> 8), byte(packet.sequence)}
+	t.transmit(l, header[:], packet.Head, packet.Body)
+	t.startWaiting(l)
+	timeout := l.GetRetryTimeout()
+	if t.now-l.heardAt < idleInterval {
+		timeout = max(timeout, l.clock.getBaseRoundTrip()+l.remoteDelay*3/2)
+	}
+	if packet.attempt > 1 {
+		timeout = max(timeout, min(timeout<<min(packet.attempt-1, 3), maxRetryBackoff))
+	}
+	packet.sentAt, packet.uplinkDelay = t.now, t.uplinkFreeAt-t.now
+	packet.retryAt = t.uplinkFreeAt + timeout
+}
+
+func (t *Transport) transmit(l *Link, header, head, body []byte) {
+	if l.state == stateClosed {
+		return
+	}
+	t.buffer = append(append(append(t.buffer[:0], header...), head...), body...)
+	t.chargeUplink(len(t.buffer) + int(l.envelopeBytes))
+	t.handler.SendPacket(l, t.buffer)
+}
+
+// chargeUplink adds one packet to the model of the driver's queue.
+func (t *Transport) chargeUplink(packetBytes int) {
+	cost := float64(packetBytes+packetOverheadBytes) * float64(byteTime) * (initialWindow / t.window)
+	t.uplinkFreeAt = min(max(t.uplinkFreeAt, t.now)+time.Duration(cost), t.now+maxUplinkDelay)
+}
+
+// NoteArrival is called for each packet from the driver, whose own protocol acknowledges it over the uplink.
+func (t *Transport) NoteArrival() { t.chargeUplink(0) }
+
+// Receive processes a packet, which is valid only during the call.
+func (t *Transport) Receive(l *Link, packet []byte) {
+	if len(packet) == 0 {
+		return
+	}
+	kind := wire.MessageType(packet[0])
+	t.noteHeard(l, kind)
+	switch {
+	case kind == wire.MsgBye || kind == wire.MsgRelay || kind == wire.MsgRelayed:
+		t.handler.HandleRawPacket(l, packet)
+	case len(packet) < headerBytes:
+	case kind == wire.MsgAck:
+		l.isReportedSlow = packet[1]&slowFlag != 0
+		t.handleAck(l, packet)
+	case kind == wire.MsgHello || l.state == stateReady:
+		l.isReportedSlow = packet[1]&slowFlag != 0
+		if packet[1]&attemptMask != attemptUnreliable {
+			t.sendAck(l, packet)
+		}
+		if kind != wire.MsgPing && l.markReceived(binary.BigEndian.Uint16(packet[2:])) {
+			t.deliver(l, kind, packet[headerBytes:])
+		}
+	}
+}
+
+func (t *Transport) deliver(l *Link, kind wire.MessageType, body []byte) {
+	switch kind {
+	case wire.MsgBundle:
+		forEachPart(body, func(kind wire.MessageType, part []byte) {
+			if l.state == stateReady {
+				t.handler.HandleMessage(l, kind, part)
+			}
+		})
+	case wire.MsgFragment:
+		t.handleFragment(l, &wire.Reader{Bytes: body})
+	default:
+		t.handler.HandleMessage(l, kind, body)
+	}
+}
+
+// Reclaim offers each one-packet message that l has not acknowledged to take, which reports
+// whether it will send the message another way. A packet that was taken is not offered again.
+func (t *Transport) Reclaim(l *Link, take func(kind wire.MessageType, body []byte) bool) {
+	for index := range t.unacknowledged {
+		packet := &t.unacknowledged[index]
+		if packet.link != l || packet.isRerouted || packet.isBulk {
+			continue
+		}
+		offer := func(kind wire.MessageType, body []byte) { packet.isRerouted = take(kind, body) || packet.isRerouted }
+		if body := slices.Concat(packet.Head, packet.Body); packet.Type == wire.MsgBundle {
+			forEachPart(body, offer)
+		} else {
+			offer(packet.Type, body)
+		}
+	}
+}
+
+// markReceived reports whether sequence is new. A number older than the window
+// counts as new, which is safe because all handlers are idempotent.
+func (l *Link) markReceived(sequence uint16) bool {
+	ahead := int16(sequence - l.newestSequence)
+	if ahead > 0 || l.received == 0 || ahead < -4096 {
+		l.received = l.received<<uint16(ahead) | 1
+		l.newestSequence = sequence
+		return true
+	}
+	bit := uint64(1) << uint16(-ahead)
+	isNew := l.received&bit == 0
+	l.received |= bit
+	return isNew
+}

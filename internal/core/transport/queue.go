@@ -1,0 +1,228 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// All reliable packets share one window of unacknowledged bytes, which follows
+// the queueing delay. What does not fit waits here and not in the driver, so
+// that acknowledgements and control messages go first, a newer update replaces
+// an older one, and an overloaded peer is slow without appearing to be gone.
+const (
+	// initialWindow fills 1 Mbit/s for 240 ms.
+	initialWindow = 30_000.0
+	minWindow     = 8_000.0
+	maxWindow     = 400_000.0
+	// targetQueueDelay is the queueing under which a full window grows; over four times that, it shrinks.
+	targetQueueDelay = 25 * time.Millisecond
+	windowInterval   = 160 * time.Millisecond
+	// maxWindowDuration is the time in which the measured throughput must deliver a window that grows.
+	maxWindowDuration = 400 * time.Millisecond
+	// backloggedLinkWindow is about the congestion window of a lossy link.
+	backloggedLinkWindow = 5_000
+	// A relay's congestion shows as loss and not as delay. A link that loses over congestedLossRate of its round trips
+	// is limited to lossyLinkWindow bytes. Random loss stays under that: 5% on each hop of a relayed link makes 19%.
+	lossyLinkWindow   = 16_000
+	congestedLossRate = 0.32
+	lossRateGain      = 1.0 / 64
+	// bulkShare is the part of the window up to which fragments are sent.
+	bulkShare = 0.8
+	// interactiveWindowFactor lets interactive packets exceed the window, which one slow link can fill for seconds.
+	interactiveWindowFactor = 1.5
+
+	partHeaderBytes   = 3
+	maxQueuedMessages = 1024
+	queueTimeout      = 4 * time.Second
+	// congestionDelay is the wait in the queue from which a peer declines optional work.
+	congestionDelay = 300 * time.Millisecond
+)
+
+// Class is the priority of a message that is not an update.
+type Class uint8
+
+// The classes; Flush gives their order.
+const (
+	ClassControl Class = iota
+	// ClassOverlay is for the messages that create links.
+	ClassOverlay
+	// ClassInteractive is for a request that a user waits for, and its reply.
+	ClassInteractive
+	// ClassBackground is sent as fragments, after everything else.
+	ClassBackground
+)
+
+type queuedMessage struct {
+	link     *Link
+	feed     wire.FeedID // Set for updates.
+	queuedAt wire.Time
+	Message
+}
+
+func (m Message) getWireBytes() int { return m.Size() + headerBytes + 2*packetOverheadBytes }
+
+// HasRoom reports whether the window admits another packet.
+func (t *Transport) HasRoom() bool { return float64(t.inFlightBytes) < t.window }
+
+// isBacklogged reports whether more packets would only wait in the send buffer of this one link, or be dropped on its path.
+func (l *Link) isBacklogged() bool {
+	return l.isSilent || (l.inFlightBytes > backloggedLinkWindow && (l.queueDelay > maxLinkQueueDelay || l.isSlow)) ||
+		(l.inFlightBytes > lossyLinkWindow && l.lossRate > congestedLossRate)
+}
+
+// sampleLoss takes in a packet that was acknowledged after lossCount lost attempts.
+func (l *Link) sampleLoss(lossCount uint8) {
+	for range lossCount {
+		l.lossRate += (1 - l.lossRate) * lossRateGain
+	}
+	l.lossRate -= l.lossRate * lossRateGain
+}
+
+// IsCongested reports whether messages have recently waited long for the window.
+func (t *Transport) IsCongested() bool {
+	return t.now-t.congestedAt < idleInterval
+}
+
+// Send transmits m reliably, when the window and its class allow.
+func (t *Transport) Send(l *Link, m Message, class Class) {
+	switch {
+	case m.Size() > MaxBodyBytes || class == ClassBackground:
+		t.queueTransfer(&bulkTransfer{link: l, class: class, byteCount: m.Size(), Message: m})
+	case class == ClassInteractive && float64(t.inFlightBytes) < interactiveWindowFactor*t.window:
+		t.SendNow(l, m)
+	case class == ClassControl:
+		t.enqueue(&t.control, l, m, 0)
+	default:
+		t.enqueue(&t.overlay, l, m, 0)
+	}
+}
+
+// SendUpdate is Send for an update of feed, which replaces a queued one. It
+// returns the sequence number if m was transmitted at once, and otherwise zero.
+func (t *Transport) SendUpdate(l *Link, m Message, feed wire.FeedID) uint16 {
+	switch {
+	case m.Size() > MaxBodyBytes:
+		t.queueTransfer(&bulkTransfer{link: l, feed: feed, byteCount: m.Size(), Message: m})
+		return 0
+	case t.HasRoom() && !l.isBacklogged():
+		return t.SendNow(l, m)
+	}
+	// A confirmation is smaller than the content that it confirms, and must not replace it.
+	if index := slices.IndexFunc(t.updates, func(q queuedMessage) bool {
+		return q.link == l && q.feed == feed && q.Size() <= m.Size()+16
+	}); index >= 0 {
+		t.updates[index].Message = m
+	} else {
+		t.enqueue(&t.updates, l, m, feed)
+	}
+	return 0
+}
+
+func (t *Transport) enqueue(queue *[]queuedMessage, l *Link, m Message, feed wire.FeedID) {
+	if len(*queue) < maxQueuedMessages {
+		*queue = append(*queue, queuedMessage{l, feed, t.now, m})
+	}
+}
+
+// Flush sends what waits, while the window allows. The overlay goes first,
+// because new links relieve an overload. Other control messages, updates and interactive
+// fragments alternate, so that none starves; other fragments get what is left.
+func (t *Transport) Flush() {
+	for hasSent := true; hasSent && t.HasRoom(); {
+		hasSent = t.sendBundle(&t.overlay)
+	}
+	for hasSent := true; hasSent && t.HasRoom(); {
+		hasSent = t.sendBundle(&t.control)
+		hasSent = t.sendBundle(&t.updates) || hasSent
+		hasSent = t.sendInteractiveFragment() || hasSent
+	}
+	t.pumpBulk()
+}
+
+// sendBundle sends the first message of queue whose link is not backlogged, in one packet with the
+// later ones for that link. The longer the queue, the less each message costs. It reports whether the queue shrank.
+func (t *Transport) sendBundle(queue *[]queuedMessage) bool {
+	index := slices.IndexFunc(*queue, func(q queuedMessage) bool { return !q.link.isBacklogged() || t.now-q.queuedAt > queueTimeout })
+	if index < 0 {
+		return false
+	}
+	first := (*queue)[index]
+	if l := first.link; t.now-max(first.queuedAt, l.resumedAt) > congestionDelay && l.queueDelay <= maxLinkQueueDelay && !l.isSilent && !l.isSlow {
+		t.congestedAt = t.now
+	}
+	var bundle wire.Writer
+	keptCount := index
+	for _, q := range (*queue)[index+1:] {
+		if q.link == first.link && len(bundle.Bytes)+first.Size()+q.Size()+2*partHeaderBytes <= MaxBodyBytes {
+			putPart(&bundle, q.Message)
+		} else {
+			(*queue)[keptCount] = q
+			keptCount++
+		}
+	}
+	clear((*queue)[keptCount:])
+	if *queue = (*queue)[:keptCount]; keptCount == 0 && cap(*queue) > 8 {
+		*queue = nil
+	}
+	if first.link.state == stateClosed || t.now-first.queuedAt > queueTimeout {
+		return true
+	}
+	if len(bundle.Bytes) > 0 {
+		var head wire.Writer
+		putPart(&head, first.Message)
+		first.Message = Message{Type: wire.MsgBundle, Head: head.Bytes, Body: bundle.Bytes}
+	}
+	t.SendNow(first.link, first.Message)
+	return true
+}
+
+func putPart(w *wire.Writer, m Message) {
+	w.PutByte(byte(m.Type))
+	w.PutUvarint(uint64(m.Size()))
+	w.PutRaw(m.Head)
+	w.PutRaw(m.Body)
+}
+
+// forEachPart calls visit for each message in a bundle.
+func forEachPart(body []byte, visit func(kind wire.MessageType, part []byte)) {
+	for r := (wire.Reader{Bytes: body}); len(r.Bytes) > 0; {
+		if kind, part := wire.MessageType(r.GetByte()), r.GetBytes(); !r.HasFailed && kind > wire.MsgBundle {
+			visit(kind, part)
+		}
+	}
+}
+
+// IsUpdatePending reports whether an update of feed is queued for l or in flight to it.
+func (t *Transport) IsUpdatePending(l *Link, feed wire.FeedID) bool {
+	return slices.ContainsFunc(t.updates, func(q queuedMessage) bool { return q.link == l && q.feed == feed }) ||
+		slices.ContainsFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l && b.feed == feed }) ||
+		(l.bulkInFlight > 0 && l.bulkFeed == feed)
+}
+
+// adaptWindow takes in one acknowledgement's queueing delay. While the window
+// limits the rate, it follows the lowest delay of each interval: a queue in the
+// uplink delays every packet, and one link's congestion window only some.
+func (t *Transport) adaptWindow(now wire.Time, packetBytes int, delay time.Duration) {
+	if len(t.overlay)+len(t.control)+len(t.updates) == 0 && (len(t.bulk) == 0 || float64(t.inFlightBytes+packetBytes) < bulkShare*t.window) {
+		return
+	}
+	t.intervalBytes += packetBytes
+	switch elapsed := now - t.intervalStart; {
+	case elapsed > 2*windowInterval:
+		// The first packets of a burst found an empty queue.
+		t.intervalStart, t.lowestDelay, t.intervalBytes = now, -1, 0
+	case elapsed > windowInterval:
+		if t.lowestDelay >= 0 && t.lowestDelay < targetQueueDelay {
+			// A link that opened behind a queue shows no delay, so growth also needs the throughput to justify it.
+			deliverable := float64(t.intervalBytes) * float64(maxWindowDuration) / float64(elapsed)
+			t.window = min(maxWindow, t.window*1.4, max(t.window, deliverable))
+		} else if t.lowestDelay > 4*targetQueueDelay {
+			t.window = max(minWindow, t.window*0.85)
+		}
+		t.intervalStart, t.lowestDelay, t.intervalBytes = now, max(delay, 0), 0
+	default:
+		t.lowestDelay = min(t.lowestDelay, max(delay, 0))
+	}
+}
