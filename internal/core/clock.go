@@ -5,21 +5,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
-	clockSampleCount = 9
-	// robustSampleCount sources are enough to disregard the two highest samples.
-	robustSampleCount = 7
-	// independentSourceCount neighbors must report a provider's clock before a new tab shows a value as live.
-	independentSourceCount = 3
-	// clockSettleTime ends that wait in a mesh with fewer sources.
+	// maxClockCount providers have a clock, and gossip carries the latest maxSharedClockCount.
+	maxClockCount       = 256
+	maxSharedClockCount = 16
+	// reportCount neighbors must report a provider's clock before a new tab shows a signed value as live.
+	reportCount = 3
+	// clockSettleTime ends that wait in a mesh with fewer neighbors.
 	clockSettleTime = 2 * time.Second
-	// retransmissionAllowance covers a lost packet in the response behind the only samples.
-	retransmissionAllowance = 400 * time.Millisecond
-	clockSampleMaxAge       = 5 * time.Minute
+	// timingSampleCount requests give the estimate that times the next one.
+	timingSampleCount = 7
+	// lagAgingPerHop keeps the errors of link offsets from renewing a report of lag that circles the mesh.
+	lagAgingPerHop = time.Second
 )
 
 // providerKey is a hash of Descriptor.Provider. The lowest bit marks the
@@ -27,10 +29,20 @@ const (
 type providerKey uint32
 
 func computeProviderKey(descriptor *Descriptor, isPrivate bool) providerKey {
+	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.PublicKey)
+}
+
+// computeClockKey separates the clocks of a provider's endpoints, so that a fixture or a local node moves
+// no other feed's clock, and those of its public keys, so that no unsigned feed moves a signed feed's.
+func computeClockKey(descriptor *Descriptor, isPrivate bool) providerKey {
+	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.PublicKey, descriptor.Endpoint[:])
+}
+
+func hashProviderKey(isPrivate bool, parts ...[]byte) providerKey {
 	hash := fnv.New32a()
-	_, _ = hash.Write([]byte(descriptor.Provider))
-	// A provider's key is part of its clock's name, so that no unsigned feed can move a signed feed's clock.
-	_, _ = hash.Write(descriptor.PublicKey)
+	for _, part := range parts {
+		_, _ = hash.Write(part)
+	}
 	key := providerKey(hash.Sum32() << 1)
 	if isPrivate {
 		key++
@@ -40,34 +52,27 @@ func computeProviderKey(descriptor *Descriptor, isPrivate bool) providerKey {
 
 func (k providerKey) isPrivate() bool { return k&1 != 0 }
 
-type clockSample struct {
-	source  PeerID // Zero for this peer's own request.
-	offset  time.Duration
-	takenAt Time
-	// reading is the provider's time, in Unix milliseconds.
-	reading int64
+// clockReport is a neighbor's lower bound on the offset of a provider's clock.
+type clockReport struct {
+	source PeerID
+	low    time.Duration
 }
 
-// corroborates reports whether two samples come from different responses and agree.
-func (s clockSample) corroborates(other clockSample) bool {
-	return s.reading != other.reading && (s.offset-other.offset).Abs() < leaseMargin
-}
-
-// providerClock estimates a provider's clock minus this peer's, from the latest
-// sample of each of several sources. A replayed or lagging response gives too
-// low a sample, and a higher offset ends leases earlier.
+// providerClock is what all feeds of one provider have shown of its clock and its replicas.
 type providerClock struct {
-	provider           providerKey
-	count, sourceCount int
-	// median times requests; safe bounds leases.
-	median, safe time.Duration
+	provider providerKey
+	// bounds ends leases.
+	bounds lease.Clock
+	// reports are those of the last distinct neighbors. They expose a relay that replays old records to a new tab.
+	reports      []clockReport
 	hasOwnSample bool
-	// isConfirmed means that the samples do not all come from a replica that lags.
-	isConfirmed bool
-	samples     [clockSampleCount]clockSample
+	// timingSamples are estimates of the offset from recent requests. They never affect a lease.
+	timingSamples []time.Duration
+	// lagSeenAt is when some feed last met a lagging replica that reports no time, or zero.
+	lagSeenAt Time
 }
 
-func (p *Peer) getClock(provider providerKey) *providerClock {
+func (p *Peer) findClock(provider providerKey) *providerClock {
 	for index := range p.clocks {
 		if p.clocks[index].provider == provider {
 			return &p.clocks[index]
@@ -76,115 +81,124 @@ func (p *Peer) getClock(provider providerKey) *providerClock {
 	return nil
 }
 
-// sampleRecordClock records that the provider's clock read record.AsOf at localTime. A replica that is
-// a version behind gives the time of the next version, so an earlier time needs no second sample.
-func (p *Peer) sampleRecordClock(f *feed, source PeerID, record *Record, localTime Time) {
-	isCurrent := computeLeaseStart(&f.descriptor.Contract, record) > record.AsOf+leaseMargin.Milliseconds()
-	p.addClockSample(f.provider, source, record.AsOf, localTime, isCurrent)
-}
-
-func (p *Peer) addClockSample(provider providerKey, source PeerID, providerTime int64, localTime Time, isConfirmed bool) {
-	c := p.getClock(provider)
+// changeClock applies change to a provider's clock, and evaluates the statuses again if their leases may have moved.
+func (p *Peer) changeClock(provider providerKey, change func(*providerClock)) {
+	c := p.findClock(provider)
 	if c == nil {
-		if len(p.clocks) == 4*maxProviders {
-			p.clocks = slices.Delete(p.clocks, 0, 1)
-		}
-		p.clocks = append(p.clocks, providerClock{provider: provider})
+		p.clocks = append(p.clocks[max(len(p.clocks)-maxClockCount+1, 0):], providerClock{provider: provider})
 		c = &p.clocks[len(p.clocks)-1]
 	}
-	if slices.ContainsFunc(c.samples[:c.count], func(s clockSample) bool {
-		return s.source == source && s.reading == providerTime && p.now-s.takenAt <= clockSampleMaxAge
-	}) {
-		// A replica that repeats its reading would displace the samples that show its lag.
-		return
-	}
-	wasTrusted, previousSafe := p.isClockTrusted(c), c.safe
-	samples := slices.DeleteFunc(c.samples[:c.count], func(s clockSample) bool { return p.now-s.takenAt > clockSampleMaxAge })
-	if len(samples) == clockSampleCount {
-		// The oldest sample of a source that has another one goes first, so that no source displaces the others.
-		index := slices.IndexFunc(samples, func(s clockSample) bool { return s.source == source || countSamples(samples, s.source) > 1 })
-		samples = slices.Delete(samples, max(index, 0), max(index, 0)+1)
-	}
-	sample := clockSample{source, time.Duration(providerTime)*time.Millisecond - localTime, p.now, providerTime}
-	c.isConfirmed = c.isConfirmed || isConfirmed || slices.ContainsFunc(samples, sample.corroborates)
-	samples = append(samples, sample)
-	c.count, c.sourceCount, c.hasOwnSample = len(samples), 0, c.hasOwnSample || source == 0
-	var offsets [clockSampleCount]time.Duration
-	for index, s := range samples {
-		offsets[index] = s.offset
-		if s.source == 0 || countSamples(samples[:index], s.source) == 0 {
-			c.sourceCount++
-		}
-	}
-	slices.Sort(offsets[:c.count])
-	switch c.median = offsets[c.count/2]; {
-	case c.sourceCount >= robustSampleCount:
-		c.safe = offsets[c.count*2/3]
-	case c.count >= robustSampleCount && offsets[c.count-1]-offsets[c.count-2] < leaseMargin:
-		c.safe = offsets[c.count-2]
-	case c.count > independentSourceCount:
-		c.safe = offsets[c.count-1]
-	default:
-		c.safe = offsets[c.count-1] + retransmissionAllowance
-	}
-	if highest := offsets[c.count-1]; c.count < robustSampleCount && highest-c.median > retransmissionAllowance {
-		// Most of a few samples can come from one lagging response.
-		c.median = highest
-	}
-	if p.isClockTrusted(c) && (!wasTrusted || c.safe-previousSafe > leaseMargin) {
+	previous, wasKnown := c.bounds.GetHigh(p.now)
+	wasTrusted := wasKnown && p.isClockTrusted(c)
+	change(c)
+	if high, isKnown := c.bounds.GetHigh(p.now); isKnown && p.isClockTrusted(c) && (!wasTrusted || (high-previous).Abs() > leaseMargin) {
 		p.updateAllStatuses()
 	}
 }
 
-func countSamples(samples []clockSample, source PeerID) (count int) {
-	for index := range samples {
-		if samples[index].source == source {
-			count++
-		}
-	}
-	return count
-}
-
+// isClockTrusted reports whether c does not rest on the word of a single relay.
 func (p *Peer) isClockTrusted(c *providerClock) bool {
-	if c == nil || !c.isConfirmed {
-		return false
+	return len(c.reports) >= reportCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
+}
+
+// getWallClock returns the device's calendar time in Unix milliseconds.
+func (p *Peer) getWallClock() int64 { return p.options.WallClock.Add(p.now - p.startedAt).UnixMilli() }
+
+// sampleUpdateClock takes a sample from a record that another peer fetched, no earlier than checkedAt.
+func (p *Peer) sampleUpdateClock(f *feed, received *Record, checkedAt Time) {
+	if order := received.Compare(f.record); received.AsOf == 0 || order < 0 || (order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf) {
+		return
 	}
-	return c.sourceCount >= independentSourceCount || c.hasOwnSample || (p.join.joinedAt != 0 && p.now-p.join.joinedAt >= clockSettleTime)
+	p.changeClock(f.clock, func(c *providerClock) {
+		c.bounds.Observe(&f.descriptor.Contract, f.proof, received, checkedAt, p.now, p.getWallClock())
+	})
 }
 
-func (c *providerClock) toLocal(providerTime int64) Time {
-	return time.Duration(providerTime)*time.Millisecond - c.median
+// addTimingSample notes that the provider's clock read asOf at about readAt, unless the bounds show that the response lagged.
+func (c *providerClock) addTimingSample(asOf int64, readAt, now Time) {
+	offset := time.Duration(asOf)*time.Millisecond - readAt
+	low, _ := c.bounds.GetSampledLow(now)
+	c.timingSamples = append(c.timingSamples[max(len(c.timingSamples)-timingSampleCount+1, 0):], offset)
+	high, isKnown := c.bounds.GetHigh(now)
+	c.timingSamples = slices.DeleteFunc(c.timingSamples, func(sample time.Duration) bool {
+		return sample < low-leaseMargin || (isKnown && sample > high+time.Second)
+	})
 }
 
-// encodeClocks writes this peer's reading of each provider's clock.
+// estimateClockOffset returns the most likely reading of a provider's clock minus the local time, for timing requests.
+func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool) {
+	c := p.findClock(f.clock)
+	if c == nil || len(c.timingSamples) == 0 {
+		return 0, false
+	}
+	var buffer [timingSampleCount]time.Duration
+	sorted := append(buffer[:0], c.timingSamples...)
+	slices.Sort(sorted)
+	low, _ := c.bounds.GetSampledLow(p.now)
+	return max(sorted[len(sorted)/2], low), true
+}
+
+func (c *providerClock) hasLag(now Time) bool {
+	return c.lagSeenAt != 0 && now-c.lagSeenAt < lease.LagMemory
+}
+
+// addReport replaces source's report, or else the oldest. The median counts, so that one false report changes nothing.
+func (c *providerClock) addReport(report clockReport) {
+	c.reports = slices.DeleteFunc(c.reports, func(other clockReport) bool { return other.source == report.source })
+	c.reports = append(c.reports[max(len(c.reports)-reportCount+1, 0):], report)
+	var lows [reportCount]time.Duration
+	for index, other := range c.reports {
+		lows[index] = other.low
+	}
+	slices.Sort(lows[:len(c.reports)])
+	c.bounds.SetReported(lows[len(c.reports)/2])
+}
+
+// encodeClocks writes, for each provider, a time that its clock has passed and the age of its last lag. That time rests
+// on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
 func (p *Peer) encodeClocks(w *wire.Writer) {
-	var shared []*providerClock
-	for index := range p.clocks {
+	var entries wire.Writer
+	var count byte
+	for index := len(p.clocks) - 1; index >= 0 && count < maxSharedClockCount; index-- {
 		c := &p.clocks[index]
-		if c.isConfirmed && !c.provider.isPrivate() && len(shared) < maxProviders && p.now-c.samples[c.count-1].takenAt < clockSampleMaxAge {
-			shared = append(shared, c)
+		low, isConfirmed := c.bounds.GetSampledLow(p.now)
+		if c.provider.isPrivate() || (!isConfirmed && !c.hasLag(p.now)) {
+			continue
+		}
+		count++
+		entries.PutUint32(uint32(c.provider))
+		if entries.PutFlags(isConfirmed, c.hasLag(p.now)); isConfirmed {
+			entries.PutUvarint(uint64(max(0, (p.now + low).Milliseconds())))
+		}
+		if c.hasLag(p.now) {
+			entries.PutDuration(p.now - c.lagSeenAt)
 		}
 	}
 	w.PutUint32(toStamp(p.now))
-	w.PutByte(byte(len(shared)))
-	for _, c := range shared {
-		w.PutUint32(uint32(c.provider))
-		w.PutUvarint(uint64(max(0, (p.now + c.median).Milliseconds())))
-	}
+	w.PutByte(count)
+	w.PutRaw(entries.Bytes)
 }
 
-// mergeClocks uses a neighbor's readings only while samples from requests are
-// few, so that errors do not accumulate from reading to reading.
 func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 	readAt := p.fromStamp(r.GetUint32(), l.GetClockOffset())
-	for range min(int(r.GetByte()), maxProviders) {
-		provider, reading := providerKey(r.GetUint32()), r.GetUvarint()
+	for range min(int(r.GetByte()), maxSharedClockCount) {
+		provider := providerKey(r.GetUint32())
+		var hasReading, hasLag bool
+		var reading uint64
+		var lagSeenAt Time
+		if r.GetFlags(&hasReading, &hasLag); hasReading {
+			reading = r.GetUvarint()
+		}
+		if hasLag {
+			lagSeenAt = min(readAt-r.GetDuration(), p.now) - lagAgingPerHop
+		}
 		if r.HasFailed || provider.isPrivate() || reading > record.MaxUnixMilliseconds {
 			return
 		}
-		c := p.getClock(provider)
-		if c == nil || (c.sourceCount < robustSampleCount && countSamples(c.samples[:c.count], l.peer) == 0) {
-			p.addClockSample(provider, l.peer, int64(reading), readAt, true)
-		}
+		p.changeClock(provider, func(c *providerClock) {
+			if c.lagSeenAt = max(c.lagSeenAt, lagSeenAt); hasReading {
+				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt})
+			}
+		})
 	}
 }

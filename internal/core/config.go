@@ -4,13 +4,15 @@ import (
 	"errors"
 	"strconv"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 )
 
 // HolderCount is the number of peers that must hold a version for it to be saved.
 const HolderCount = 3
 
 // FreshnessBound is the longest time for which a superseded version is shown as live.
-const FreshnessBound = 5 * time.Second
+const FreshnessBound = lease.FreshnessBound
 
 // Delivery selects how content travels down a feed's tree.
 type Delivery uint8
@@ -73,8 +75,8 @@ type Options struct {
 	// Device is the same for all tabs of one browser, so that they count as one
 	// holder. Zero means that the peer shares its device with no other.
 	Device uint32
-	// WallClock is the device's wall clock when NewPeer is called. It only
-	// numbers the versions of feeds whose provider has no versions.
+	// WallClock is the device's wall clock when NewPeer is called. It numbers the versions of feeds
+	// whose provider has none, and exposes provider times that are over a minute off. It never extends a lease.
 	WallClock time.Time
 	// IsMobile makes the peer a leaf as long as routers accept it.
 	IsMobile bool

@@ -1,84 +1,53 @@
 package core
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 const (
-	// leaseMargin ends every lease early, to cover the error of clock estimates.
+	// leaseMargin ends every lease early, to cover the errors of link offsets.
 	leaseMargin = 130 * time.Millisecond
 	// throttledTimerDelay is the latest that a throttled timer fires.
 	throttledTimerDelay = time.Second
+	// catchUpTimeout is how long a new subscription waits for the mesh before it shows an outdated value.
+	catchUpTimeout = FreshnessBound
+	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
+	floorReviewInterval = 2 * time.Second
 )
 
 // display is what the application has been told about a watched feed.
+// Invariant: (epoch, displayed.Version) never decreases, and starts at the restored value's.
 type display struct {
 	displayed *Record
+	epoch     uint64
 	status    Status
 	staleAt   Time // When the status must be evaluated again, or zero.
+	// catchUpUntil is nonzero until the application has its first value.
+	catchUpUntil Time
+	floor        *floor
 }
 
-// computeLeaseStart returns the earliest time, on the provider's clock, at which
-// a version after record can exist. It uses only signed fields.
-func computeLeaseStart(contract *Contract, current *Record) int64 {
-	start := current.AsOf
-	if current.PublishedAt != 0 {
-		interval := contract.MinInterval
-		if contract.Timing == record.TimingDeclared {
-			interval = contract.Period
-		}
-		start = max(start, current.PublishedAt+(interval-contract.Jitter).Milliseconds())
-	}
-	switch contract.Timing {
-	case record.TimingHint:
-		start = max(start, current.NextAt)
-	case record.TimingSampled:
-		start = max(start, current.AsOf+contract.Period.Milliseconds())
-	}
-	return start
+// floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
+type floor struct {
+	restoredAt, reviewedAt Time
+	history                record.History
 }
 
-// startDisplay shows the restored value, then the one that the peer already relays if that is not older.
-func (p *Peer) startDisplay(f *feed, restored []byte) {
-	if len(restored) > 0 {
-		if current, err := p.options.VerifyRecord(f.id, f.descriptor, restored); err == nil && current.HasContent {
-			f.displayed = current
-			p.stats.DisplayCount++
-			p.host.Display(Value{Feed: f.id, Record: current, Status: StatusUnconfirmed, Origin: OriginStorage})
-		}
+// startDisplay begins with the restored value. Its signature is not checked: an earlier release signed it for another feed id.
+func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
+	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, catchUpUntil: p.now + catchUpTimeout}
+	if restored, err := record.Decode(options.Restored); err == nil && restored.HasContent && sha256.Sum256(restored.Content) == restored.Hash {
+		f.displayed, f.floor = restored, &floor{restoredAt: p.now}
 	}
-	p.showRecord(f, OriginPeer)
+	p.updateDisplay(f, OriginPeer)
 }
 
-// showRecord displays f.record if it is newer than the displayed one, and otherwise updates the status.
-func (p *Peer) showRecord(f *feed, origin Origin) {
-	if !f.isWatched {
-		return
-	}
-	if f.record.Compare(f.displayed) <= 0 {
-		p.updateStatus(f)
-		return
-	}
-	f.displayed = f.record
-	f.status, f.staleAt = p.evaluateStatus(f)
-	p.stats.DisplayCount++
-	if origin == OriginPeer {
-		p.stats.SharedDisplayCount++
-	}
-	p.host.Display(Value{Feed: f.id, Record: f.record, Status: f.status, Origin: origin})
-}
-
-func (p *Peer) updateStatus(f *feed) {
-	if !f.isWatched {
-		return
-	}
-	previous := f.status
-	if f.status, f.staleAt = p.evaluateStatus(f); f.status != previous {
-		p.host.SetStatus(f.id, f.status)
-	}
-}
+func (p *Peer) updateStatus(f *feed) { p.updateDisplay(f, OriginPeer) }
 
 func (p *Peer) updateAllStatuses() {
 	for _, entry := range p.feeds.entries {
@@ -87,29 +56,136 @@ func (p *Peer) updateAllStatuses() {
 	}
 }
 
-// evaluateStatus returns f's status, and when it changes if nothing arrives.
-func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
-	status = StatusUnconfirmed
-	if f.proof != nil && f.displayed.Compare(f.record) == 0 {
-		leaseAt, isTrusted := f.notice.leaseAt, true
-		if f.proof.AsOf != 0 {
-			clock := p.getClock(f.provider)
-			if isTrusted = p.isClockTrusted(clock); isTrusted {
-				leaseAt = time.Duration(computeLeaseStart(&f.descriptor.Contract, f.proof))*time.Millisecond - clock.safe
-			}
+// updateDisplay shows f.record if it may replace the displayed one, and otherwise updates the status.
+func (p *Peer) updateDisplay(f *feed, origin Origin) {
+	if !f.isWatched {
+		return
+	}
+	previousStatus := f.status
+	status, changeAt := p.evaluateLease(f)
+	isLive, isShown := status == StatusLive, false
+	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
+		isShown = p.advanceDisplay(f, isLive)
+	}
+	if f.displayed.Compare(f.record) != 0 {
+		if status, changeAt = StatusUnconfirmed, 0; isLive {
+			changeAt = p.now + floorReviewInterval
 		}
-		staleAt := leaseAt + FreshnessBound - leaseMargin
-		if p.areTimersThrottled {
-			staleAt -= throttledTimerDelay
+	}
+	f.status, f.staleAt = p.explainStatus(f, status), changeAt
+	if !isShown && f.catchUpUntil != 0 {
+		isShown, origin = p.releaseRestored(f), OriginStorage
+	}
+	if !isShown {
+		if f.status != previousStatus {
+			p.host.SetStatus(f.id, f.status)
 		}
-		switch {
-		case !isTrusted:
-			changeAt = p.now + clockSettleTime/4
-		case p.now < staleAt:
-			return StatusLive, staleAt
-		default:
-			status = StatusExpired
+		return
+	}
+	f.catchUpUntil = 0
+	p.stats.DisplayCount++
+	if origin == OriginPeer {
+		p.stats.SharedDisplayCount++
+	}
+	p.host.Display(Value{Feed: f.id, Record: f.displayed, Epoch: f.epoch, Status: f.status, Origin: origin})
+}
+
+// isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.
+func (p *Peer) isOutdated(f *feed) bool {
+	return f.proof == nil || p.now > max(f.notice.leaseAt, f.notice.dueAt, f.notice.checkedAt)+FreshnessBound
+}
+
+// releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
+// has shown, so a value whose times show it to be old waits until the mesh has answered or is unreachable.
+func (p *Peer) releaseRestored(f *feed) bool {
+	isWaiting := p.now < f.catchUpUntil && f.status == StatusUnconfirmed && p.isOutdated(f)
+	if f.displayed != nil && (!isWaiting || !lease.IsExpiredAt(&f.descriptor.Contract, f.displayed, p.getWallClock())) {
+		return true
+	}
+	if p.now < f.catchUpUntil {
+		f.staleAt = min(cmp.Or(f.staleAt, never), f.catchUpUntil)
+	}
+	return false
+}
+
+// advanceDisplay makes f.record the displayed record if it may be, and reports whether it did.
+func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
+	next, previous := f.record, f.displayed
+	order := next.Compare(previous)
+	switch {
+	case next == nil:
+		return false
+	case order == 0:
+		f.floor = nil
+		if f.catchUpUntil == 0 {
+			return false
 		}
+	case previous == nil || (order > 0 && next.Version >= previous.Version):
+	case !isLive:
+		// A holder's old disk or a replay can have any epoch, but no lease.
+		return false
+	case order < 0 && f.floor != nil && !p.overrulesFloor(f):
+		return false
+	case next.Version < previous.Version:
+		f.epoch++
+	}
+	f.displayed, f.floor = next, nil
+	return true
+}
+
+// overrulesFloor reports whether the live f.record shows the restored record, which outranks it, to be wrong.
+// It is the test that fetchers apply to responses, so a lagging replica does not pass it.
+func (p *Peer) overrulesFloor(f *feed) bool {
+	contract, s := &f.descriptor.Contract, f.floor
+	switch {
+	case f.record.Version > f.displayed.Version:
+		return true
+	case f.notice.leaseAt <= s.restoredAt || p.now-s.reviewedAt < floorReviewInterval:
+		// The lease leaves room for a newer version that the mesh is about to deliver.
+		return false
+	case contract.IsUnversioned || f.record.Version == f.displayed.Version:
+		return f.proof.PublishedAt >= f.displayed.PublishedAt || f.displayed.PublishedAt > p.getWallClock()
+	}
+	s.reviewedAt = p.now
+	candidate := Record{Version: f.record.Version, Hash: f.record.Hash, PublishedAt: f.record.PublishedAt}
+	response := record.Response{ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
+	return s.history.Judge(contract, f.displayed, &candidate, &response) == record.VerdictNewEpoch
+}
+
+// evaluateLease returns whether f.record is live, expired or unconfirmed, and when that changes if nothing arrives.
+func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
+	if f.proof == nil {
+		return StatusUnconfirmed, 0
+	}
+	leaseAt := f.notice.leaseAt
+	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {
+		// A relay could attach a new notice to an old record.
+		c, limit, isKnown := p.findClock(f.clock), Time(0), false
+		if c != nil && p.isClockTrusted(c) {
+			limit, isKnown = c.bounds.GetSignedLimit(&f.descriptor.Contract, f.proof, p.now)
+		}
+		if !isKnown {
+			return StatusUnconfirmed, p.now + clockSettleTime/4
+		}
+		leaseAt = min(leaseAt, limit)
+	}
+	staleAt := leaseAt + FreshnessBound - leaseMargin
+	if p.areTimersThrottled {
+		staleAt -= throttledTimerDelay
+	}
+	switch {
+	case p.now < staleAt:
+		return StatusLive, staleAt
+	case p.now-leaseAt > record.MaxContractDuration:
+		return StatusUnconfirmed, 0
+	}
+	return StatusExpired, 0
+}
+
+// explainStatus replaces a stale status with its cause, if that is known.
+func (p *Peer) explainStatus(f *feed, status Status) Status {
+	if status == StatusLive {
+		return status
 	}
 	j := &p.join
 	isCutOff := !p.isBuyingAlone(f) && !j.isMain
@@ -124,7 +200,7 @@ func (p *Peer) evaluateStatus(f *feed) (status Status, changeAt Time) {
 		// No other tab has had an answer since this one's request failed.
 		status = f.cooldown.status
 	}
-	return status, changeAt
+	return status
 }
 
 // GetStaleTime returns when a live, watched feed turns stale if nothing more

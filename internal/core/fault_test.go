@@ -2,13 +2,11 @@ package core
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -254,10 +252,11 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 	})
 }
 
-func TestTrustPeersRejectsAVersionBeyondElapsedTime(t *testing.T) {
+func TestTrustPeersAbandonsAForgedVersionFarAhead(t *testing.T) {
 	n := newTestNetwork(t, 30)
 	descriptor := newTrustPeersDescriptor(n)
 	id := descriptor.ComputeID("test")
+	n.allowsNewEpochs = true
 	publishForgery(n.tabs[3], id, n.getVersion(descriptor)+1000)
 	n.run(6 * time.Second)
 	n.requireLive(n.tabs, descriptor)
@@ -266,7 +265,7 @@ func TestTrustPeersRejectsAVersionBeyondElapsedTime(t *testing.T) {
 	}
 }
 
-func TestTrustPeersReplacesAForgeryAndDropsItsSigner(t *testing.T) {
+func TestTrustPeersReplacesAForgeryWithinOnePeriod(t *testing.T) {
 	n := newTestNetwork(t, 30)
 	descriptor := newTrustPeersDescriptor(n)
 	id, forger, observer := descriptor.ComputeID("test"), n.tabs[3], n.tabs[20]
@@ -283,12 +282,6 @@ func TestTrustPeersReplacesAForgeryAndDropsItsSigner(t *testing.T) {
 	t.Logf("the forgery was displayed for %v", displayed)
 	if displayed == 0 || displayed > descriptor.Contract.Period {
 		t.Errorf("the forgery was displayed for %v, expected over 0s and at most one period", displayed)
-	}
-	if !observer.peer.isBanned(forger.peer.signingKey[ed25519.SeedSize:]) {
-		t.Error("the forger was not dropped")
-	}
-	if displayed := measureForgery(); displayed != 0 {
-		t.Errorf("a second forgery was displayed for %v", displayed)
 	}
 	n.requireLive(n.tabs, descriptor)
 }
@@ -366,18 +359,6 @@ func TestLaggingFirstResponseIsNotShownAsLive(t *testing.T) {
 	}
 	n.run(2 * time.Second)
 	n.requireLive(n.tabs, descriptor)
-}
-
-func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
-	contract := &Contract{Timing: record.TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}
-	first, second := &Record{Version: 1000}, &Record{Version: 1015}
-	s := requestPlan{checkedAt: clockBase, publishedAfter: clockBase - 300*time.Millisecond, publishedBefore: clockBase + 80*time.Millisecond}
-	expected := s.publishedAfter + contract.Period
-	o := &observation{sentAt: clockBase + 15*time.Millisecond, servedAt: clockBase + 95*time.Millisecond}
-	s.observeVersion(contract, first, second, o, nil)
-	if s.plan(contract, second, o); s.leaseAt != expected {
-		t.Errorf("the lease starts %v after the earliest next version", s.leaseAt-expected)
-	}
 }
 
 func TestShortlistOfWithholdingMembersIsReplaced(t *testing.T) {

@@ -15,11 +15,11 @@ const maxFeedCount = 8192
 
 // feed is what a peer knows about one feed that it watches, relays or holds.
 type feed struct {
-	id         FeedID
-	descriptor *Descriptor
-	provider   providerKey
-	isWatched  bool
-	isPrivate  bool
+	id              FeedID
+	descriptor      *Descriptor
+	provider, clock providerKey
+	isWatched       bool
+	isPrivate       bool
 	// record is the newest version with content; proof is its latest announcement.
 	record, proof *Record
 	notice        notice
@@ -89,7 +89,7 @@ func (s *feedSet) getDeadline() Time {
 
 func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
 	index, _ := p.feeds.search(id)
-	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate)}
+	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate), clock: computeClockKey(descriptor, isPrivate)}
 	f.status, f.deliveryDelay = StatusUnconfirmed, initialDeliveryDelay
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
 	p.feeds.hasIdle = true
@@ -219,7 +219,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return id, nil
 	}
 	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, StatusUnconfirmed
-	p.startDisplay(f, options.Restored)
+	p.startDisplay(f, &options)
 	p.reviewFeed(f)
 	return id, nil
 }
@@ -231,7 +231,7 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	}
 	if f := p.feeds.get(id); f != nil && f.isWatched {
 		p.resign(f)
-		f.isWatched, f.staleAt, f.displayed = false, 0, nil
+		f.isWatched, f.display = false, display{}
 		p.reviewFeed(f)
 	}
 	p.finishCall()

@@ -60,6 +60,8 @@ type testNetwork struct {
 	requestTimes  []Time
 	contentBytes  int
 	isTrackerDown bool
+	// allowsNewEpochs lets a displayed version go down, together with a rise of its epoch.
+	allowsNewEpochs bool
 }
 
 type testEnd struct {
@@ -306,8 +308,16 @@ func (tab *testTab) Fetch(request FetchRequest) {
 
 // Display checks the integrity promise in every test.
 func (tab *testTab) Display(value Value) {
-	if previous := tab.values[value.Feed].Record; value.Record.Compare(previous) < 0 {
-		tab.network.t.Errorf("tab %d displayed version %d after %d", tab.index, value.Record.Version, previous.Version)
+	if previous := tab.values[value.Feed]; previous.Record != nil {
+		expectedEpoch := previous.Epoch
+		if value.Record.Version < previous.Record.Version && tab.network.allowsNewEpochs {
+			expectedEpoch++
+		} else if value.Record.Compare(previous.Record) < 0 && !tab.network.allowsNewEpochs {
+			tab.network.t.Errorf("tab %d displayed version %d after %d", tab.index, value.Record.Version, previous.Record.Version)
+		}
+		if value.Epoch != expectedEpoch {
+			tab.network.t.Errorf("tab %d displayed version %d in epoch %d, expected epoch %d", tab.index, value.Record.Version, value.Epoch, expectedEpoch)
+		}
 	}
 	if sha256.Sum256(value.Record.Content) != value.Record.Hash {
 		tab.network.t.Errorf("tab %d displayed content that does not match its hash", tab.index)

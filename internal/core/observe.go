@@ -2,10 +2,10 @@ package core
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -18,8 +18,9 @@ type observation struct {
 	id, requestID uint32
 	outcome       Outcome
 	isHeartbeat   bool
-	// isLagging means that the response had an older version than the round.
-	isLagging bool
+	// verdict is set unless the request failed. evidence includes the response; it travels as part of the round.
+	verdict  record.Verdict
+	evidence lease.Evidence
 	// hasTimedOut means that the provider may have answered with a version.
 	hasTimedOut bool
 	// The provider answered between sentAt and servedAt, most likely at servedAt.
@@ -42,7 +43,8 @@ func (o *observation) encode(w *wire.Writer, stamp Time) {
 	w.PutUint32(o.id)
 	w.PutUint32(o.requestID)
 	w.PutByte(byte(o.outcome))
-	w.PutFlags(o.isHeartbeat, o.isLagging, o.hasTimedOut)
+	w.PutByte(byte(o.verdict))
+	w.PutFlags(o.isHeartbeat, o.hasTimedOut)
 	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, stamp - o.readAt, o.retryAfter, o.lead, o.responseTime, o.pollGap} {
 		w.PutDuration(duration)
 	}
@@ -53,7 +55,8 @@ func (o *observation) encode(w *wire.Writer, stamp Time) {
 
 func decodeObservation(r *wire.Reader, stamp Time) observation {
 	o := observation{id: r.GetUint32(), requestID: r.GetUint32(), outcome: Outcome(r.GetByte())}
-	r.GetFlags(&o.isHeartbeat, &o.isLagging, &o.hasTimedOut)
+	o.verdict = min(record.Verdict(r.GetByte()), record.VerdictHeld)
+	r.GetFlags(&o.isHeartbeat, &o.hasTimedOut)
 	for _, t := range [...]*Time{&o.sentAt, &o.servedAt, &o.readAt} {
 		*t = stamp - max(r.GetDuration(), 0)
 	}
@@ -71,10 +74,9 @@ func decodeObservation(r *wire.Reader, stamp Time) observation {
 // round is the state that travels with each result.
 type round struct {
 	// record is the latest announcement, or nil before the first version. It travels beside the rest.
-	record *Record
-	plan   requestPlan
-	// sampledAt is the fetcher's estimate of the local time of record.AsOf.
-	sampledAt Time
+	record   *Record
+	plan     requestPlan
+	evidence lease.Evidence
 	// answeredAt is when the provider answered the last request, or zero.
 	answeredAt Time
 	// responseTime is the usual duration of a request, or zero if unknown.
@@ -90,7 +92,7 @@ func (r *round) getFailure() Status { return r.plan.failure }
 
 func (r *round) encode(w *wire.Writer, stamp Time) {
 	r.plan.encode(w, stamp)
-	w.PutDuration(max(stamp-r.sampledAt, 0) % record.MaxContractDuration)
+	r.evidence.Encode(w, stamp)
 	w.PutDuration(stamp - r.answeredAt)
 	w.PutDuration(r.responseTime)
 	r.failures.Encode(w)
@@ -98,7 +100,8 @@ func (r *round) encode(w *wire.Writer, stamp Time) {
 
 func (r *round) decode(source *wire.Reader, stamp Time) {
 	r.plan.decode(source, stamp)
-	r.sampledAt, r.answeredAt = stamp-source.GetDuration(), stamp-max(source.GetDuration(), 0)
+	r.evidence.Decode(source, stamp)
+	r.answeredAt = stamp - max(source.GetDuration(), 0)
 	r.responseTime = min(max(source.GetDuration(), 0), requestTimeout)
 	r.failures.Decode(source)
 }
@@ -106,17 +109,13 @@ func (r *round) decode(source *wire.Reader, stamp Time) {
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
 func (r *round) buildNotice(contract *Contract) (notice, bool) {
 	s := &r.plan
-	n := notice{checkedAt: s.checkedAt, leaseAt: s.leaseAt, dueAt: s.dueAt, failure: s.failure}
+	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, dueAt: s.dueAt, failure: s.failure}
 	if r.record == nil || s.checkedAt == 0 {
 		return n, false
 	}
 	if contract.Timing == record.TimingLongPoll && !s.isPolling && s.failure == StatusLive {
 		// The next request is held until its first heartbeat.
 		n.dueAt += heartbeatInterval
-	}
-	if r.record.AsOf != 0 {
-		// The fetcher's own reading gives every watcher an independent clock sample.
-		n.checkedAt = r.sampledAt
 	}
 	return n, true
 }
@@ -125,6 +124,7 @@ func (r *round) buildNotice(contract *Contract) (notice, bool) {
 func (p *Peer) rebuildRound(f *feed) round {
 	rebuilt := f.election.round
 	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.now)
+	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.now)
 	rebuilt.plan = requestPlan{dueAt: f.notice.dueAt}
 	return rebuilt
 }
@@ -132,44 +132,31 @@ func (p *Peer) rebuildRound(f *feed) round {
 // getEarliestUsefulTime returns when the contract allows a newer version than the
 // round's, by this peer's own clock estimate. No due time from another peer overrides it.
 func (p *Peer) getEarliestUsefulTime(f *feed) Time {
-	current, clock := f.election.record, p.getClock(f.provider)
-	if current == nil || current.AsOf == 0 || clock == nil || !clock.isConfirmed || f.descriptor.Contract.Timing == record.TimingLongPoll {
+	current := f.election.record
+	offset, isKnown := p.estimateClockOffset(f)
+	if current == nil || current.AsOf == 0 || !isKnown || f.descriptor.Contract.Timing == record.TimingLongPoll {
 		return 0
 	}
-	return min(clock.toLocal(computeLeaseStart(&f.descriptor.Contract, current)), f.election.getDueTime()+FreshnessBound)
+	return min(lease.GetContractStart(&f.descriptor.Contract, current)-offset, f.election.getDueTime()+FreshnessBound)
 }
 
 // observeResponse turns a response into an observation and the record of the next round, which is nil before the first version.
 func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, current *Record) {
 	f := q.feed
-	o, current = p.buildObservation(q, result), f.election.record
-	fetched := p.buildRecord(f, result)
-	if fetched == nil {
+	o = p.buildObservation(q, result)
+	current, isValid := p.judgeResult(q, result, &o)
+	if !isValid {
 		if o.outcome <= OutcomeUnchanged || o.outcome > OutcomeRejected {
 			o.outcome = OutcomeFailed
 		}
 		return o, current
 	}
 	o.isHeartbeat = result.IsHeartbeat
-	if fetched.AsOf != 0 {
-		p.sampleRecordClock(f, 0, fetched, o.readAt)
-	}
-	order := fetched.Compare(current)
-	if o.isLagging = order < 0; order > 0 || (order == 0 && fetched.AsOf >= current.AsOf) {
-		current = fetched
-	}
 	if !o.isHeartbeat {
 		p.chargeRequest(f, float64(countUpdates(&f.descriptor.Contract, &f.election.round, current, &o)), f.election.plan.chargedGap)
 	}
 	o.pollGap = p.computePollGap(f)
 	return o, current
-}
-
-// sampleObservation takes the fetcher's reading of the provider's clock from another peer's result.
-func (p *Peer) sampleObservation(f *feed, fetcher PeerID, current *Record, o *observation) {
-	if !o.hasFailed() && !o.isLagging && current != nil && current.AsOf != 0 {
-		p.sampleRecordClock(f, fetcher, current, o.readAt)
-	}
 }
 
 // countUpdates returns the number of updates that a request found.
@@ -202,7 +189,7 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 		answer.Kind = schedule.AnswerFailed
 	case answer.UpdateCount > 0:
 		answer.Kind = schedule.AnswerNew
-	case o.isLagging || current.Compare(previous.record) < 0:
+	case !o.verdict.IsAccepted() || current.Compare(previous.record) < 0:
 		answer.Kind = schedule.AnswerOlder
 	}
 	f.election.ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
@@ -213,7 +200,7 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observation) round {
 	next, contract := *previous, &f.descriptor.Contract
 	s := &next.plan
-	next.record, next.answeredAt = current, o.servedAt
+	next.record, next.evidence, next.answeredAt = current, o.evidence, o.servedAt
 	if o.hasFailed() {
 		if next.failures.Add(o.failure) {
 			s.observeFailure(o, float64(o.id%1024)/1024)
@@ -232,18 +219,15 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 	} else if o.lead > 0 {
 		s.lead += (o.lead - s.lead) / 16
 	}
-	if o.isLagging || current == nil {
+	if !o.verdict.IsAccepted() || current == nil {
 		s.observeLag(o)
 		s.dueAt = max(s.dueAt, o.servedAt)
 		return next
 	}
 	checkedAt := o.sentAt
-	var clock *providerClock
-	if current.AsOf != 0 {
-		if clock = p.getClock(f.provider); clock != nil {
-			checkedAt = min(clock.toLocal(current.AsOf), p.now)
-		}
-		next.sampledAt = o.readAt
+	var clock *time.Duration
+	if offset, isKnown := p.estimateClockOffset(f); isKnown && current.AsOf != 0 {
+		clock, checkedAt = &offset, min(time.Duration(current.AsOf)*time.Millisecond-offset, p.now)
 	}
 	if current.Compare(previous.record) > 0 || s.checkedAt == 0 {
 		s.observeVersion(contract, previous.record, current, o, clock)
@@ -280,7 +264,7 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 		// A lost packet or a long download delays the response by an unknown time.
 		o.readAt = q.sentAt + oneWay
 	} else if len(result.Content) > 8*maxBodyBytes {
-		o.readAt = max(q.sentAt, o.servedAt-retransmissionAllowance)
+		o.readAt = max(q.sentAt, o.servedAt-2*oneWay)
 	}
 	if q.isLongPoll {
 		// A held request is answered when there is news; allow for one retransmission on the way.
@@ -289,50 +273,4 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 		o.responseTime = elapsed
 	}
 	return o
-}
-
-// buildRecord turns a response into a verified record with content, or returns nil.
-func (p *Peer) buildRecord(f *feed, result *FetchResult) *Record {
-	known := f.record
-	fetched := Record{
-		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
-		Signature: result.Signature, HasContent: true, Content: result.Content,
-	}
-	switch {
-	case result.Outcome == OutcomeContent && len(result.Content) <= record.MaxContentBytes:
-		fetched.Hash = sha256.Sum256(result.Content)
-	case result.Outcome == OutcomeUnchanged && known != nil && (result.Version == known.Version || f.descriptor.Contract.IsUnversioned):
-		fetched.Hash, fetched.Content = known.Hash, known.Content
-	default:
-		return nil
-	}
-	if !f.descriptor.IsSigned() {
-		p.orderRecord(f, &fetched)
-		p.signRecord(f, &fetched)
-	}
-	return p.verifyRecord(f, fetched.Encode(), p.id)
-}
-
-// orderRecord gives changed content a later position than the known content
-// where the provider's version does not: by the time at which it was fetched.
-func (p *Peer) orderRecord(f *feed, fetched *Record) {
-	known := f.record
-	for _, other := range [...]*Record{f.displayed, f.election.record} {
-		if other.Compare(known) > 0 {
-			known = other
-		}
-	}
-	wallClock := uint64(max(0, p.options.WallClock.Add(p.now-p.startedAt).UnixMilli()))
-	isUnversioned := f.descriptor.Contract.IsUnversioned
-	switch {
-	case known == nil && isUnversioned:
-		fetched.Version = wallClock
-	case known == nil || (!isUnversioned && fetched.Version != known.Version):
-	case fetched.Hash == known.Hash:
-		fetched.Version, fetched.Revision = known.Version, known.Revision
-	case isUnversioned:
-		fetched.Version = max(wallClock, known.Version+1)
-	default:
-		fetched.Revision = max(wallClock, known.Revision+1)
-	}
 }

@@ -66,7 +66,6 @@ type Peer struct {
 	relayBuffer        []byte
 	store              *store.Store
 	recentAnswers      []recentAnswer
-	bannedSigners      []bannedSigner
 	signingKey         ed25519.PrivateKey // Derived on first use.
 	startedAt          Time
 	options            Options

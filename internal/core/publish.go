@@ -94,6 +94,9 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 			return
 		}
 	}
+	if origin == OriginPeer {
+		p.sampleUpdateClock(f, announced, n.checkedAt)
+	}
 	p.acceptUpdate(f, announced, n, nil, origin)
 }
 

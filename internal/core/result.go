@@ -57,6 +57,7 @@ func decodeResult(r *wire.Reader, stamp Time) *result {
 	r.GetFlags(&received.isOvertaken)
 	received.deferral, received.contentBytes = min(r.GetDuration(), maxRetryAfter), r.GetCount(1<<20)
 	received.round.decode(r, stamp)
+	received.observation.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
 	received.ledger.Decode(r, stamp)
 	return received
@@ -263,7 +264,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		}
 		return
 	}
-	p.sampleObservation(f, m.origin.Peer, current, o)
+	p.sampleObservation(f, current, o)
 	if e.hasRound() {
 		computed := p.advanceRound(f, &e.round, current, o)
 		isConsecutive := order == 0 || o.servedAt-e.getDueTime() < FreshnessBound

@@ -234,7 +234,7 @@ func (p *Peer) handleGot(m *routed, _ *wire.Reader) {
 			return false
 		}
 		record, err := p.options.VerifyRecord(get.feed, get.descriptor, m.record)
-		isFound := err == nil && record.HasContent && record.Version == get.version && !p.isBanned(record.Signer)
+		isFound := err == nil && record.HasContent && record.Version == get.version
 		if isFound {
 			if own := p.feeds.get(get.feed).findVersion(get.version); own.Compare(record) > 0 {
 				record = own

@@ -118,7 +118,7 @@ func (s *requestPlan) observeLag(o *observation) {
 
 // observeVersion narrows down when record, which follows previous, was published.
 // clock is nil where the provider reports no time.
-func (s *requestPlan) observeVersion(contract *Contract, previous, current *Record, o *observation, clock *providerClock) {
+func (s *requestPlan) observeVersion(contract *Contract, previous, current *Record, o *observation, clock *time.Duration) {
 	hasPrevious := previous != nil && s.checkedAt != 0
 	if hasPrevious && (current.Version == previous.Version || (contract.IsUnversioned && current.Hash == previous.Hash)) {
 		// A reorg, or one content numbered by two fetchers, says nothing about when the next version is due.
@@ -134,7 +134,7 @@ func (s *requestPlan) observeVersion(contract *Contract, previous, current *Reco
 	}
 	switch {
 	case clock != nil && current.PublishedAt != 0:
-		after = min(clock.toLocal(current.PublishedAt), o.servedAt)
+		after = min(time.Duration(current.PublishedAt)*time.Millisecond-*clock, o.servedAt)
 		before = after
 	case interval != 0:
 		// The bounds carry over, widened by the drift of two clocks.

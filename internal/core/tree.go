@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -209,8 +210,7 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		w.PutUint64(uint64(bypassed))
 	}
 	if f.record != nil {
-		w.PutUvarint(f.record.Version)
-		w.PutUvarint(f.record.Revision)
+		f.record.GetPosition().Encode(&w)
 		w.PutUint32(toStamp(f.notice.checkedAt))
 	}
 	putDescriptor(&w, f.descriptor)
@@ -220,14 +220,14 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	id, weight := FeedID(r.GetUint64()), uint32(r.GetCount(maxWeight))
 	var hasRecord, hasProof, isBypass bool
-	var known Record
+	var known record.Position
 	var checkedAt Time
 	var bypassed PeerID
 	if r.GetFlags(&hasRecord, &hasProof, &isBypass); isBypass {
 		bypassed = PeerID(r.GetUint64())
 	}
 	if hasRecord {
-		known.Version, known.Revision = r.GetUvarint(), r.GetUvarint()
+		known = record.DecodePosition(r)
 		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
@@ -245,8 +245,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	}
 	f.children = slices.Insert(f.children, index, child{l, weight})
 	if f.proof != nil && !p.transport.IsUpdatePending(&l.Link, id) {
-		known.Hash = f.record.Hash
-		order := f.record.Compare(&known)
+		order := f.record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
 			p.sendUpdate(f, l, p.buildUpdate(f, true))
 		} else if order == 0 && (!hasProof || f.notice.checkedAt > checkedAt+confirmationSpacing) {

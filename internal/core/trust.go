@@ -1,81 +1,107 @@
 package core
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"slices"
-	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-const (
-	signerBanInterval = 10 * time.Minute
-	maxBannedSigners  = 32
-	// versionSlack is added to the elapsed time that bounds a version's growth.
-	versionSlack = 2 * time.Second
-)
-
-// bannedSigner signed content that a later fetch contradicted.
-type bannedSigner struct {
-	key   [ed25519.PublicKeySize]byte
-	until Time
-}
-
-// verifyRecord returns the record in encoded, or reports it and returns nil if
-// its hash, signature, signer or version is not acceptable for f.
+// verifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
 func (p *Peer) verifyRecord(f *feed, encoded []byte, sender PeerID) *Record {
 	received, err := p.options.VerifyRecord(f.id, f.descriptor, encoded)
-	if err == nil && (f.descriptor.IsSigned() || (!p.isBanned(received.Signer) && p.isPlausible(f, received))) {
-		p.banContradictedSigner(f, received)
-		return received
+	if err != nil {
+		p.host.ReportEvent(Event{Kind: EventRejected, Feed: f.id, Peer: sender})
+		return nil
 	}
-	p.host.ReportEvent(Event{Kind: EventRejected, Feed: f.id, Peer: sender})
-	return nil
+	return received
 }
 
-// isPlausible reports whether the time since f's version was current allows record's version.
-func (p *Peer) isPlausible(f *feed, received *Record) bool {
-	contract := &f.descriptor.Contract
-	rate := contract.MaxVersionsPerSecond
-	if contract.IsUnversioned || rate == 0 || f.proof == nil || received.Version <= f.record.Version {
-		return true
-	}
-	// A lagging replica can confirm a version that is already one interval old.
-	elapsed := p.now - f.notice.checkedAt + contract.MaxInterval + versionSlack
-	if f.proof.PublishedAt != 0 && received.PublishedAt > f.proof.PublishedAt && rate > 100 {
-		// Timestamp versions grow while a feed does not change.
-		elapsed = max(elapsed, min(time.Duration(received.PublishedAt-f.proof.PublishedAt)*time.Millisecond, record.MaxContractDuration))
-	}
-	return float64(received.Version-f.record.Version) <= float64(rate)*elapsed.Seconds()
-}
-
-// banContradictedSigner drops the signer of f's version when record replaces its
-// content, in a feed that has one content per version.
-func (p *Peer) banContradictedSigner(f *feed, received *Record) {
-	old, contract := f.record, &f.descriptor.Contract
-	if old == nil || len(old.Signer) == 0 || contract.HasReorgs || contract.IsUnversioned || !received.HasContent ||
-		received.Version != old.Version || received.Revision <= old.Revision || received.Hash == old.Hash ||
-		bytes.Equal(received.Signer, old.Signer) || p.isBanned(old.Signer) {
-		return
-	}
-	if len(p.bannedSigners) == maxBannedSigners {
-		p.bannedSigners = slices.Delete(p.bannedSigners, 0, 1)
-	}
-	p.bannedSigners = append(p.bannedSigners, bannedSigner{[ed25519.PublicKeySize]byte(old.Signer), p.now + signerBanInterval})
-}
-
-func (p *Peer) isBanned(signer []byte) bool {
-	return slices.ContainsFunc(p.bannedSigners, func(b bannedSigner) bool { return p.now < b.until && bytes.Equal(b.key[:], signer) })
-}
-
-// signRecord signs record as the fetcher, for a source that trusts peers.
-func (p *Peer) signRecord(f *feed, received *Record) {
+// signRecord signs unsigned as the fetcher, for a source that trusts peers.
+func (p *Peer) signRecord(f *feed, unsigned *Record) {
 	if p.signingKey == nil {
 		seed := sha256.Sum256(append([]byte("fetchmesh signer"), p.options.Seed[:]...))
 		p.signingKey = ed25519.NewKeyFromSeed(seed[:])
 	}
-	received.Signer = p.signingKey[ed25519.SeedSize:]
-	received.Signature = ed25519.Sign(p.signingKey, received.BuildPeerStatement(f.id))
+	unsigned.Signer = p.signingKey[ed25519.SeedSize:]
+	unsigned.Signature = ed25519.Sign(p.signingKey, unsigned.BuildPeerStatement(f.id))
+}
+
+// parseResult returns a response's record with its content, or nil. Only a provider's signature is set, and verified.
+func (p *Peer) parseResult(f *feed, result *FetchResult) *Record {
+	fetched := &Record{
+		Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
+		HasContent: true, Content: result.Content,
+	}
+	switch known := f.record; {
+	case min(result.PublishedAt, result.AsOf, result.NextAt) < 0 || max(result.PublishedAt, result.AsOf, result.NextAt) > record.MaxUnixMilliseconds:
+		return nil
+	case result.Outcome == OutcomeContent && len(result.Content) <= record.MaxContentBytes:
+		fetched.Hash = sha256.Sum256(result.Content)
+	case result.Outcome == OutcomeUnchanged && known != nil && (result.Version == known.Version || f.descriptor.Contract.IsUnversioned):
+		fetched.Hash, fetched.Content = known.Hash, known.Content
+	default:
+		return nil
+	}
+	if !f.descriptor.IsSigned() {
+		return fetched
+	}
+	fetched.Signature = result.Signature
+	return p.verifyRecord(f, fetched.Encode(), p.id)
+}
+
+// judgeResult sets o's verdict and evidence from a response, and returns the record of the next round.
+// It reports false if the response has no valid record.
+func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (current *Record, isValid bool) {
+	f, e := q.feed, q.feed.election
+	o.evidence = e.evidence
+	fetched := p.parseResult(f, result)
+	if fetched == nil {
+		return e.record, false
+	}
+	context := lease.Observation{
+		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(),
+	}
+	if e.shortlist.CountAvailable(p.now) > 1 {
+		context.Fetcher = p.id
+	}
+	p.changeClock(f.clock, func(c *providerClock) {
+		context.HasLaggingSibling = c.hasLag(p.now)
+		o.verdict = o.evidence.Observe(&f.descriptor.Contract, &c.bounds, e.record, fetched, &context)
+		c.hasOwnSample = c.hasOwnSample || fetched.AsOf != 0
+	})
+	current = e.record
+	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
+		if current = fetched; !f.descriptor.IsSigned() {
+			p.raiseAboveDisplayed(f, fetched, o.verdict)
+			p.signRecord(f, fetched)
+			current = p.verifyRecord(f, fetched.Encode(), p.id)
+		}
+	}
+	p.sampleObservation(f, current, o)
+	return current, true
+}
+
+// raiseAboveDisplayed numbers new unversioned content above the known versions, which a faster wall clock may have numbered.
+func (p *Peer) raiseAboveDisplayed(f *feed, fetched *Record, verdict record.Verdict) {
+	for _, known := range [...]*Record{f.record, f.displayed} {
+		if f.descriptor.Contract.IsUnversioned && verdict == record.VerdictNew && known != nil && known.Compare(f.election.record) > 0 {
+			if known.Hash == fetched.Hash {
+				fetched.Version = known.Version
+			} else {
+				fetched.Version = max(fetched.Version, known.Version+1)
+			}
+		}
+	}
+}
+
+// sampleObservation adds what a request, this peer's or another member's, shows about the provider.
+func (p *Peer) sampleObservation(f *feed, current *Record, o *observation) {
+	p.changeClock(f.clock, func(c *providerClock) {
+		c.lagSeenAt = max(c.lagSeenAt, min(o.evidence.LagSeenAt, p.now))
+		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 {
+			c.addTimingSample(current.AsOf, o.readAt, p.now)
+		}
+	})
 }

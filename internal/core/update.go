@@ -19,10 +19,10 @@ const (
 
 // notice is the unsigned part of an update, restated by each hop in its own clock.
 type notice struct {
-	// checkedAt is when the provider last showed the version to be current.
+	// checkedAt is the earliest time at which the provider can have generated its last response with the version.
 	checkedAt Time
 	// leaseAt is the earliest time at which a newer version can exist. A watcher
-	// uses it only where the provider reports no time.
+	// limits it by the provider's signed times, where there are any.
 	leaseAt Time
 	// dueAt is when the provider is expected to answer the next request, or zero if unknown.
 	dueAt Time
@@ -151,9 +151,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		p.scheduleFeed(f)
 		return
 	}
-	if order >= 0 && record.AsOf != 0 && (order > 0 || f.proof == nil || record.AsOf > f.proof.AsOf) {
-		p.sampleRecordClock(f, l.peer, record, n.checkedAt)
-	}
+	p.sampleUpdateClock(f, record, n.checkedAt)
 	p.acceptUpdate(f, record, n, l, OriginPeer)
 }
 
@@ -191,7 +189,7 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
 		p.forwardUpdate(f, source, order > 0)
 	}
-	p.showRecord(f, origin)
+	p.updateDisplay(f, origin)
 	p.scheduleRepair(f, previousDueAt)
 	p.considerVolunteering(f, n.callLevel)
 	p.adoptPendingResult(f)

@@ -54,3 +54,14 @@ func getMaxInterval(contract *record.Contract, current *record.Record) (interval
 	}
 	return 0, false
 }
+
+// IsExpiredAt reports whether stored has times, and they justify no lease at wallClock, in Unix milliseconds.
+func IsExpiredAt(contract *record.Contract, stored *record.Record, wallClock int64) bool {
+	start := max(getLeaseStart(contract, stored, 0, 0), toDuration(stored.PublishedAt))
+	return max(stored.AsOf, stored.PublishedAt) != 0 && start+FreshnessBound < toDuration(wallClock)
+}
+
+// GetContractStart returns the earliest provider time that the contract allows for the version after current, which has an AsOf.
+func GetContractStart(contract *record.Contract, current *record.Record) time.Duration {
+	return getLeaseStart(contract, current, contract.Jitter, 0)
+}

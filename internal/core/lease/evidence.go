@@ -83,21 +83,36 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 		return verdict
 	}
 	e.CheckedAt = response.GeneratedAfter
-	if o.ReceivedAt-e.earlySeenAt > earlinessMemory {
-		e.earliness = 0
-	}
-	switch {
-	case known == nil || e.confirmedAt == 0 || verdict == record.VerdictNewEpoch || fetched.PublishedAt < known.PublishedAt:
-		e.forgetPhase(contract, o)
-	case verdict == record.VerdictNew || (verdict == record.VerdictAmended && fetched.PublishedAt > known.PublishedAt):
-		e.observePublication(contract, known, fetched, o)
-	}
+	e.carryBounds(contract, known, fetched, verdict, o)
 	if fetched.AsOf == 0 {
 		e.extendByRequest(contract, fetched, o)
 	} else {
 		e.extendByClock(contract, clock, known, fetched, o)
 	}
 	return verdict
+}
+
+// Adopt moves e from known on to adopted, a later record that was fetched without e and has a lease from leaseAt.
+func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Record, checkedAt, leaseAt, now wire.Time) {
+	verdict := record.VerdictNew
+	if known != nil && adopted.Epoch != known.Epoch {
+		verdict = record.VerdictNewEpoch
+	}
+	e.carryBounds(contract, known, adopted, verdict, &Observation{ReceivedAt: now})
+	e.History, e.CheckedAt, e.LeaseAt = record.History{}, checkedAt, cmp.Or(leaseAt, e.LeaseAt)
+}
+
+// carryBounds makes the bounds on known's publication those on fetched's.
+func (e *Evidence) carryBounds(contract *record.Contract, known, fetched *record.Record, verdict record.Verdict, o *Observation) {
+	if o.ReceivedAt-e.earlySeenAt > earlinessMemory {
+		e.earliness = 0
+	}
+	switch {
+	case known == nil || e.confirmedAt == 0 || verdict == record.VerdictNewEpoch || fetched.PublishedAt < known.PublishedAt:
+		e.forgetPhase(contract, o)
+	case verdict == record.VerdictNew || fetched.PublishedAt > known.PublishedAt:
+		e.observePublication(contract, known, fetched, o)
+	}
 }
 
 func (e *Evidence) describeResponse(clock *Clock, known, fetched *record.Record, o *Observation) record.Response {
@@ -131,7 +146,7 @@ func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
 	e.minDelay, e.maxDelay, e.hasAdvanced = 0, contract.Jitter, false
 }
 
-// observePublication carries the bounds on known's publication over to fetched's.
+// observePublication shifts the bounds by the interval from known to fetched, and adds the requests on either side.
 func (e *Evidence) observePublication(contract *record.Contract, known, fetched *record.Record, o *Observation) {
 	unknown := o.ReceivedAt - unknownAge
 	interval, before := getMinInterval(contract, 0), o.ReceivedAt

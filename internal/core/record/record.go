@@ -2,10 +2,10 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -170,19 +170,37 @@ func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, 
 	return record, nil
 }
 
-// getSignedTime returns PublishedAt if the provider signed it, and otherwise zero.
-func (r *Record) getSignedTime() int64 {
-	if len(r.Signer) != 0 || len(r.Signature) == 0 {
-		return 0
+// Position is a record's rank in its feed. Where the provider signs, its publish time
+// takes the place of the epoch, so that no peer can start one.
+type Position [4]uint64
+
+// GetPosition returns r's epoch, signed publish time, version and revision.
+func (r *Record) GetPosition() Position {
+	var signedTime int64
+	if len(r.Signer) == 0 && len(r.Signature) != 0 {
+		signedTime = r.PublishedAt
 	}
-	return r.PublishedAt
+	return Position{r.Epoch, uint64(signedTime), r.Version, r.Revision}
 }
 
-// Compare orders one feed's records totally by epoch, version, revision and hash.
-// Where the provider signs, its publish time takes the place of the epoch, so that
-// no peer can start one. A later record can thus have a lower Version, and one
-// Version can occur in several epochs. A nil record precedes all others; equal
-// records have the same content.
+// Compare orders positions lexicographically.
+func (p Position) Compare(other Position) int { return slices.Compare(p[:], other[:]) }
+
+// Encode writes the wire form of p.
+func (p Position) Encode(w *wire.Writer) {
+	for _, value := range p {
+		w.PutUvarint(value)
+	}
+}
+
+// DecodePosition reads what Position.Encode wrote.
+func DecodePosition(r *wire.Reader) Position {
+	return Position{r.GetUvarint(), r.GetUvarint(), r.GetUvarint(), r.GetUvarint()}
+}
+
+// Compare orders one feed's records totally by position and hash. A later record can thus
+// have a lower Version, and one Version can occur in several epochs. A nil record precedes
+// all others; equal records have the same content.
 func (r *Record) Compare(other *Record) int {
 	switch {
 	case r == other:
@@ -191,14 +209,9 @@ func (r *Record) Compare(other *Record) int {
 		return -1
 	case other == nil:
 		return 1
-	case r.Epoch != other.Epoch:
-		return cmp.Compare(r.Epoch, other.Epoch)
-	case r.getSignedTime() != other.getSignedTime():
-		return cmp.Compare(r.getSignedTime(), other.getSignedTime())
-	case r.Version != other.Version:
-		return cmp.Compare(r.Version, other.Version)
-	case r.Revision != other.Revision:
-		return cmp.Compare(r.Revision, other.Revision)
+	}
+	if order := r.GetPosition().Compare(other.GetPosition()); order != 0 {
+		return order
 	}
 	return bytes.Compare(r.Hash[:], other.Hash[:])
 }
