@@ -187,13 +187,9 @@ func (p *Peer) explainStatus(f *feed, status Status) Status {
 	if status == StatusLive {
 		return status
 	}
-	j := &p.join
-	isCutOff := !p.isBuyingAlone(f) && !j.isMain
-	switch {
-	case isCutOff && j.failureCount > 0 && j.attemptCount == 0 && (j.failureCount > 1 || j.swarmSize == 0):
-		status = StatusTrackerUnreachable
-	case isCutOff && (j.failureCount > 0 || j.isolatedAt != 0 || j.aloneAt != 0):
-		status = StatusIsolated
+	switch joinStatus := p.getJoinStatus(); {
+	case joinStatus != StatusLive && !p.isBuyingAlone(f):
+		status = joinStatus
 	case f.notice.failure != StatusLive:
 		status = f.notice.failure
 	case f.cooldown.failedAt > f.notice.checkedAt:

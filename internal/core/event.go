@@ -38,8 +38,10 @@ type Event struct {
 
 // Stats is a snapshot of a peer's counters and gauges.
 type Stats struct {
-	// IsJoined means that the peer is connected to the mesh, and not to an island that does not pay.
+	// IsJoined means that the peer is in a component of the mesh that may pay.
 	IsJoined bool
+	// Share is the fraction of the request budget that the component may spend. It is 1 unless the mesh has split.
+	Share    float64
 	IsRouter bool
 	// LinkCount counts open connections.
 	LinkCount int

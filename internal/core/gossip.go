@@ -107,6 +107,7 @@ func blendGeometrically(current, sample, weight float64) float64 {
 func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	w := newWriter()
 	w.PutFlags(isRequest)
+	p.encodeShare(&w)
 	p.encodeEstimates(&w)
 	if p.role == roleRouter && l.role == roleRouter {
 		p.encodeBudgets(&w)
@@ -119,6 +120,7 @@ func (p *Peer) handleGossip(l *link, r *wire.Reader) {
 	if r.GetFlags(&isRequest); isRequest {
 		p.transport.SendOnce(&l.Link, p.buildGossip(l, false).toTransport())
 	}
+	p.mergeShare(l, decodeShareReport(r))
 	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
 }
 

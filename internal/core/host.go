@@ -75,7 +75,7 @@ type Signal struct {
 	Peer PeerID
 	// OfferID is chosen by the offering peer and repeated in the answer.
 	OfferID uint64
-	// Payload is one byte of flags followed by the driver's description.
+	// Payload is a header of the Peer followed by the driver's description.
 	Payload []byte
 }
 

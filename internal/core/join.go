@@ -3,10 +3,14 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 )
 
 const (
 	joinOfferCount = 4
+	// maxOfferCount applies where few members of the tracker answer, because the others sleep.
+	maxOfferCount = 10
 	// holderOfferCount applies to a peer that rejoins among many others, and may have the only copy of a version.
 	holderOfferCount = 12
 	joinInterval     = 2500 * time.Millisecond
@@ -18,21 +22,20 @@ const (
 	// lingerInterval keeps a new router on the tracker, so that the number of
 	// tabs that can answer grows with the number that arrive.
 	lingerInterval = 6 * time.Second
-	// greeterCount routers are expected to stay on the tracker, each for greeterTerm.
-	greeterCount = 24
-	greeterTerm  = 60 * time.Second
-	// mergeOfferInterval is the time between a greeter's offers, which join split meshes.
-	mergeOfferInterval  = 10 * time.Second
-	trackerTimeout      = 10 * time.Second
-	trackerRecoveryTime = 15 * time.Second
-	maxJoinBackoff      = 60 * time.Second
-	// mergeDuration is the time after which a new router's lookups should reach the main mesh.
-	mergeDuration = 25 * time.Second
+	// bootstrapPeerCount routers are expected to stay on the tracker, each for bootstrapTerm.
+	bootstrapPeerCount = 24
+	bootstrapTerm      = 60 * time.Second
+	// delegatePrefixBits splits the id space into regions, each of which has one delegate; see isDelegate.
+	delegatePrefixBits = 5
+	// mergeOfferInterval is the time between a bootstrap peer's offers, which join split meshes.
+	mergeOfferInterval = 10 * time.Second
+	trackerTimeout     = 10 * time.Second
+	// maxTrackerBackoff must be well under the duration of a claim, so that all components are back before one ends.
+	maxTrackerBackoff = 8 * time.Second
+	maxJoinBackoff    = 60 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 
-	// recountDelay is the time after which a founder asks for the tracker's count again, before it pays.
-	recountDelay = 700 * time.Millisecond
 	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
 	founderCount = 0.8
 
@@ -42,10 +45,6 @@ const (
 	// rushRouterCount routers carry all feeds with capacity to spare.
 	rushRouterCount = 3000
 	maxDeferral     = 25 * time.Second
-
-	// The first byte of a tracker signal's payload has these flags.
-	signalFromRouter      = 1
-	signalFromReceiveOnly = 2
 )
 
 type trackerState uint8
@@ -56,9 +55,11 @@ const (
 	trackerConnected
 )
 
-type heldOffer struct {
-	Signal
-	receivedAt Time
+// joinAttempts counts the signals since the peer connected to the tracker, or lost its mesh.
+type joinAttempts struct {
+	count, sentOfferCount, answerCount int
+	// candidateOfferCount counts the offers from tabs that are not receive-only.
+	candidateOfferCount int
 }
 
 // joinState is the state of first contact through the tracker.
@@ -67,26 +68,22 @@ type joinState struct {
 	isolatedAt Time
 	tracker    trackerState
 	// trackerAt is the connection timeout, or the earliest time of the next connection.
-	trackerAt      Time
-	failureCount   int // Consecutive failures to reach the tracker or to join through it.
-	swarmSize      int // The tracker's last count; zero if unknown.
-	swarmSizeAt    Time
-	aloneAt        Time // When the peer lost its last router, or was paused.
-	newcomerSeenAt Time // The last offer of a tab that was not a router.
+	trackerAt   Time
+	connectedAt Time
+	// These count the consecutive failures to reach the tracker, and to join through it.
+	trackerFailureCount, joinFailureCount int
+	swarmSize                             int // The tracker's last count; zero if unknown.
+	swarmSizeAt                           Time
+	newcomerSeenAt                        Time // The last offer of a tab that was not a router.
 	// recoveryEnd is when the mesh's own routers should be back on a tracker that was down.
-	recoveryEnd   Time
-	announceAt    Time
-	attemptCount  int
-	answerCount   int
-	offers        []Signal
-	heldOffers    []heldOffer
-	greeterUntil  Time
-	greeterAt     Time // The next draw.
-	greeterTicket float64
-	// receiveOnlyOfferCount of the receivedOfferCount offers since the peer was isolated came from tabs that cannot found a mesh.
-	receivedOfferCount, receiveOnlyOfferCount int
-	// isMain means that the peer is connected to the mesh that pays.
-	isMain bool
+	recoveryEnd     Time
+	announceAt      Time
+	attempts        joinAttempts
+	offers          []Signal
+	heldOffers      []trackerOffer
+	bootstrapUntil  Time
+	bootstrapDrawAt Time
+	bootstrapTicket float64
 	// isDeferring holds back this newcomer's own subscriptions; see reviewRush.
 	isDeferring bool
 	isFallback  bool
@@ -94,7 +91,6 @@ type joinState struct {
 
 func (p *Peer) runJoin() {
 	j := &p.join
-	p.reviewComponent()
 	if j.isDeferring {
 		p.reviewRush()
 	}
@@ -104,20 +100,12 @@ func (p *Peer) runJoin() {
 	if isFallback := p.options.HasDirectFallback && j.joinedAt == 0 && p.now-max(j.isolatedAt, p.startedAt) > fallbackDelay; isFallback != j.isFallback {
 		j.isFallback, p.table.hasChanged = isFallback, true
 	}
-	if p.role == roleRouter && p.now >= j.greeterAt {
-		j.greeterAt = p.now + p.addJitter(greeterTerm)
-		if j.greeterTicket = p.drawFraction(); j.greeterTicket*p.estimatePeerCount() < greeterCount {
-			j.greeterUntil = j.greeterAt + 2*tickInterval
-		}
-	}
-	// The tracker's count corrects a wrong estimate in both directions.
-	if isCounted := j.tracker == trackerConnected && p.role == roleRouter && p.now-j.swarmSizeAt < 2*mergeOfferInterval; isCounted && j.swarmSize <= greeterCount/2 {
-		j.greeterUntil = max(j.greeterUntil, p.now+2*tickInterval)
-	} else if isCounted && j.swarmSize > 2*greeterCount && j.greeterTicket*p.estimatePeerCount() > 2*greeterCount {
-		j.greeterUntil = 0
-	}
+	p.reviewBootstrapRole()
 	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
-	isNeeded := !j.isMain || p.isCutOff() || p.now < j.greeterUntil || (isLingering && j.tracker == trackerConnected)
+	isNeeded := len(p.table.routers) == 0 || p.hasLostMostRouters() || p.now < j.bootstrapUntil || (isLingering && j.tracker == trackerConnected)
+	if p.lacksWholeShare() {
+		j.announceAt = min(j.announceAt, p.now+joinInterval)
+	}
 	switch {
 	case !isNeeded:
 		p.disconnectTracker()
@@ -125,18 +113,65 @@ func (p *Peer) runJoin() {
 		j.tracker, j.trackerAt = trackerConnecting, p.now+trackerTimeout
 		p.host.ConnectTracker()
 	case j.tracker == trackerConnecting && p.now >= j.trackerAt:
-		p.backOffTracker()
+		p.noteTrackerFailure()
 	case j.tracker == trackerConnected && p.now >= j.announceAt:
 		p.announce()
 	}
 	p.flushOffers(true)
 }
 
-// isCutOff reports whether failed links left this router with few neighbors. The small side
+// reviewBootstrapRole decides whether this router stays on the tracker.
+func (p *Peer) reviewBootstrapRole() {
+	j := &p.join
+	if p.role != roleRouter {
+		return
+	}
+	if p.now >= j.bootstrapDrawAt {
+		j.bootstrapDrawAt = p.now + p.addJitter(bootstrapTerm)
+		if j.bootstrapTicket = p.drawFraction(); j.bootstrapTicket*p.estimatePeerCount() < bootstrapPeerCount {
+			j.bootstrapUntil = j.bootstrapDrawAt + 2*tickInterval
+		}
+	}
+	// The tracker's count corrects a wrong estimate in both directions.
+	switch isCounted := j.tracker == trackerConnected && p.now-j.swarmSizeAt < 2*mergeOfferInterval; {
+	case (p.lacksWholeShare() && p.isDelegate()) || (isCounted && j.swarmSize <= bootstrapPeerCount/2):
+		j.bootstrapUntil = max(j.bootstrapUntil, p.now+2*tickInterval)
+	case isCounted && j.swarmSize > 2*bootstrapPeerCount && j.bootstrapTicket*p.estimatePeerCount() > 2*bootstrapPeerCount:
+		j.bootstrapUntil = 0
+	}
+}
+
+// isDelegate reports whether no neighbor in this router's region has a lower id. Every component
+// has a delegate, whatever its estimates are, so a claim of another component cannot miss it.
+func (p *Peer) isDelegate() bool {
+	return !slices.ContainsFunc(p.table.routers, func(r router) bool {
+		return r.peer < p.id && !r.link.IsSilent() && isInRegion(r.peer, uint64(p.id), delegatePrefixBits)
+	})
+}
+
+// hasLostMostRouters reports whether failed links left this router with few neighbors. The small side
 // of a partition falls apart into such groups, and most of their offers go to the other side.
-func (p *Peer) isCutOff() bool {
+func (p *Peer) hasLostMostRouters() bool {
 	t := &p.table
-	return p.role == roleRouter && len(t.routers) < nearCount && p.now-t.lostAt[len(t.lostAt)-1] < greeterTerm
+	return p.role == roleRouter && len(t.routers) < nearCount && p.now-t.lostAt[len(t.lostAt)-1] < bootstrapTerm
+}
+
+// mayStayAlone reports whether a router without links remains a mesh of its own.
+func (p *Peer) mayStayAlone() bool {
+	mayClaim := p.join.tracker == trackerConnected && !p.share.account.HasContender(p.now)
+	return p.role == roleRouter && (p.isJoined() || mayClaim || p.now-p.table.promotedAt < 2*connectTimeout)
+}
+
+// getJoinStatus returns why the peer gets no updates from the mesh, or StatusLive if it knows no reason.
+func (p *Peer) getJoinStatus() Status {
+	switch j := &p.join; {
+	case p.share.isJoined:
+	case j.trackerFailureCount > 1 || (j.trackerFailureCount > 0 && j.swarmSize == 0):
+		return StatusTrackerUnreachable
+	case p.share.wasJoined || j.joinFailureCount > 0 || j.isolatedAt != 0:
+		return StatusIsolated
+	}
+	return StatusLive
 }
 
 func (p *Peer) hasRouterLink() bool {
@@ -147,9 +182,9 @@ func (p *Peer) hasRouterLink() bool {
 func (p *Peer) restartJoin() {
 	j := &p.join
 	wasJoined := j.joinedAt != 0
-	j.isMain, j.receivedOfferCount, j.receiveOnlyOfferCount = false, 0, 0
-	j.joinedAt, j.isolatedAt, j.attemptCount, j.answerCount, j.announceAt, j.greeterUntil = 0, p.now, 0, 0, 0, 0
+	j.joinedAt, j.isolatedAt, j.attempts, j.announceAt, j.bootstrapUntil = 0, p.now, joinAttempts{}, 0, 0
 	p.closeAllLinks()
+	p.forgetShare()
 	p.table.discovery = discovery{}
 	p.setRole(p.getInitialRole())
 	p.updateAllStatuses()
@@ -168,7 +203,7 @@ func (p *Peer) markJoined() {
 	j.isDeferring = true
 	p.reviewRush()
 	if len(p.table.routers) > 0 {
-		j.failureCount = 0
+		j.joinFailureCount = 0
 	}
 	p.resendInventories()
 	p.host.ReportEvent(Event{Kind: EventJoined})
@@ -177,24 +212,25 @@ func (p *Peer) markJoined() {
 
 // drawFounder reports whether this waiting tab founds a mesh, after attempts in which no router let it in.
 func (p *Peer) drawFounder() bool {
-	j := &p.join
-	if j.attemptCount == 0 || j.swarmSize == 0 || p.options.IsReceiveOnly || p.now < j.recoveryEnd {
+	j, a := &p.join, &p.join.attempts
+	if a.sentOfferCount == 0 || j.swarmSize == 0 || p.options.IsReceiveOnly || p.now < j.recoveryEnd {
 		return false
 	}
-	// The tracker also counts receive-only tabs. Their share of the received offers estimates how many.
-	receiveOnlyShare := float64(j.receiveOnlyOfferCount) / (float64(j.receivedOfferCount) + 0.5)
-	candidateCount := 1 + float64(j.swarmSize-1)*(1-receiveOnlyShare)
-	hasWaited := j.attemptCount > 2 || (j.answerCount == 0 && candidateCount <= HolderCount)
-	// The only candidate would otherwise lose a fifth of its draws.
-	return hasWaited && (p.drawFraction()*candidateCount < founderCount || (j.receiveOnlyOfferCount > 0 && candidateCount < 2))
+	// The tracker also counts sleeping and receive-only tabs. Every other member answers offers or sends as many as this one.
+	otherCount := float64(j.swarmSize - 1)
+	deliveredCount := min(float64(a.sentOfferCount), float64(a.count)*otherCount)
+	candidateCount := 1 + otherCount*min(1, float64(a.candidateOfferCount+a.answerCount)/max(deliveredCount, 1))
+	hasWaited := a.count > 2 || (a.answerCount == 0 && candidateCount <= HolderCount && deliveredCount >= otherCount)
+	return hasWaited && (candidateCount == 1 || p.drawFraction()*candidateCount < founderCount)
 }
 
-// foundMesh makes this peer the first router.
+// foundMesh makes this peer the first router of a component that has no share yet.
 func (p *Peer) foundMesh() {
 	p.markJoined()
 	p.table.hasFoundSelf = true
-	p.join.greeterAt, p.join.announceAt = p.now, p.now+recountDelay
+	p.join.bootstrapDrawAt, p.join.announceAt = p.now, p.now+share.RecountDelay
 	p.setRole(roleRouter)
+	p.reviewClaim()
 }
 
 func (p *Peer) disconnectTracker() {
@@ -205,51 +241,61 @@ func (p *Peer) disconnectTracker() {
 	}
 }
 
-func (p *Peer) backOffTracker() {
-	j := &p.join
+// backOffTracker disconnects for about delay.
+func (p *Peer) backOffTracker(delay time.Duration) {
 	p.disconnectTracker()
-	j.trackerAt = p.now + p.addJitter(min(time.Second<<min(j.failureCount, 6), maxJoinBackoff))
-	j.failureCount++
+	p.join.trackerAt = p.now + p.addJitter(delay)
 	p.updateAllStatuses()
 }
 
-// announce sends a greeter's merge offer, or makes the next attempt to join.
+func (p *Peer) noteTrackerFailure() {
+	j := &p.join
+	j.trackerFailureCount++
+	p.backOffTracker(min(time.Second<<min(j.trackerFailureCount-1, 6), maxTrackerBackoff))
+}
+
+// announce sends the offers that merge components, or makes the next attempt to join.
 // When no router answers, one expected waiting tab founds the mesh.
 func (p *Peer) announce() {
-	j := &p.join
+	j, a := &p.join, &p.join.attempts
 	offerCount := joinOfferCount
 	j.announceAt = p.now + joinInterval
-	switch {
-	case p.isCutOff(): // It sends as many offers as a newcomer.
-	case j.isMain && p.now >= j.greeterUntil:
-		return
-	case j.joinedAt != 0:
-		if len(p.table.routers) > 0 {
-			offerCount = 1
-		}
-		if j.isMain && (len(p.table.routers) > 0 || j.swarmSize <= 1) {
+	switch isAlone := len(p.table.routers) == 0; {
+	case j.joinedAt != 0 && j.swarmSize == 1 && j.swarmSizeAt >= j.connectedAt:
+		if offerCount = 0; p.getShare() == 1 {
 			j.announceAt = p.now + p.addJitter(mergeOfferInterval)
 		}
-		if j.swarmSize == 1 && j.swarmSizeAt > j.aloneAt {
-			offerCount = 0
+	case p.lacksWholeShare():
+		size := p.getComponentSize()
+		if size > bootstrapPeerCount && !p.hasLostMostRouters() {
+			offerCount = 1
 		}
+		offerCount = min(max(offerCount, int(float64(j.swarmSize)/size/2)), maxOfferCount)
+	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
+	case j.joinedAt != 0 && p.now >= j.bootstrapUntil:
+		return
+	case j.joinedAt != 0:
+		offerCount, j.announceAt = 1, p.now+p.addJitter(mergeOfferInterval)
 	case p.drawFounder():
 		p.foundMesh()
 		return
-	case j.attemptCount >= 10 || (j.attemptCount >= 3 && j.answerCount >= 4):
-		j.failureCount += 3
-		p.backOffTracker()
+	case a.count >= 10 || (a.count >= 3 && a.answerCount >= 4):
+		j.joinFailureCount++
+		p.backOffTracker(min(time.Second<<min(3*j.joinFailureCount, 6), maxJoinBackoff))
 		return
 	case !p.store.IsEmpty() && j.swarmSize > minRushSize:
 		offerCount = holderOfferCount
+	case a.count > 0 && a.answerCount+a.candidateOfferCount == 0 && j.swarmSize > maxOfferCount:
+		offerCount = maxOfferCount
 	}
-	j.attemptCount++
 	createdCount := 0
 	for ; createdCount < offerCount && p.hasLinkCapacity(reserveTracker); createdCount++ {
 		l := p.addLink(0, nil)
 		l.isOfferer, l.isFromTracker, l.setup.offerID = true, true, uint64(l.id)
 		p.host.CreateOffer(l.id)
 	}
+	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+createdCount
+	p.share.account.NoteOffers(createdCount)
 	if createdCount == 0 {
 		p.host.AnnounceToTracker(nil)
 	}
@@ -261,13 +307,12 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 		return
 	}
 	if j := &p.join; j.tracker == trackerConnecting {
-		if j.failureCount > 1 && j.attemptCount == 0 {
-			j.recoveryEnd = p.now + trackerRecoveryTime
+		if j.trackerFailureCount > 1 {
+			j.recoveryEnd = p.now + maxTrackerBackoff*3/2
+			p.share.account.NoteDisruption(p.now)
 		}
-		j.tracker, j.attemptCount, j.answerCount = trackerConnected, 0, 0
-		if len(p.table.routers) > 0 {
-			j.failureCount = 0
-		}
+		j.tracker, j.connectedAt, j.trackerFailureCount, j.attempts = trackerConnected, p.now, 0, joinAttempts{}
+		p.updateAllStatuses()
 		p.announce()
 	}
 	p.finishCall()
@@ -280,9 +325,7 @@ func (p *Peer) HandleTrackerClosed(now Time) {
 	}
 	if j := &p.join; j.tracker != trackerDisconnected {
 		j.tracker, j.heldOffers, j.offers = trackerDisconnected, nil, nil
-		j.failureCount = min(j.failureCount, 3)
-		j.attemptCount = 0
-		p.backOffTracker()
+		p.noteTrackerFailure()
 	}
 	p.finishCall()
 }
@@ -296,6 +339,6 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 	if peerCount <= 1 && p.join.joinedAt == 0 && p.now >= p.join.recoveryEnd && !p.options.IsReceiveOnly {
 		p.foundMesh()
 	}
-	p.reviewComponent()
+	p.reviewClaim()
 	p.finishCall()
 }

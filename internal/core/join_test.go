@@ -30,25 +30,6 @@ func TestOneTabFoundsTheMeshAmongWaitingReceiveOnlyTabs(t *testing.T) {
 	}
 }
 
-func TestSmallGroupDoesNotPayWhileManyTabsAreAtTheTracker(t *testing.T) {
-	n := newTestNetwork(t, 4)
-	descriptor := newTestDescriptor("eth")
-	n.subscribeAll(descriptor)
-	n.run(10 * time.Second)
-	n.isTrackerDown = true
-	n.run(time.Second)
-	for _, tab := range n.tabs {
-		tab.call(func(now Time) { tab.peer.HandleTrackerCount(now, 10*minRushSize) })
-	}
-	n.run(2 * descriptor.Contract.Period)
-	if count := n.countRequests(20 * time.Second); count != 0 {
-		t.Errorf("the group sent %d requests, expected none", count)
-	}
-	n.isTrackerDown = false
-	n.run(20 * time.Second)
-	n.requireLive(n.tabs, descriptor)
-}
-
 func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testing.T) {
 	const feedCount, waitingCount = 40, 400
 	n := newTestNetwork(t, 200)

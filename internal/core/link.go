@@ -44,18 +44,16 @@ type link struct {
 	peer     PeerID // Zero until a tracker offer or an open dial is answered.
 	via      *link  // The common neighbor of a relayed link.
 	transport.Link
+	linkShare
 	helloCount, remoteHelloCount uint32
 	greeting                     []byte // The estimates in the hello, until the clock offset is known.
 
 	device        uint32
 	isEstablished bool
-	isMain        bool
-	// isInRushAfterOutage is the neighbor's Peer.isInRushAfterOutage at its last hello.
-	isInRushAfterOutage bool
-	isFull              bool
-	isMobile            bool
-	isOfferer           bool
-	isFromTracker       bool
+	isFull        bool
+	isMobile      bool
+	isOfferer     bool
+	isFromTracker bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
 	isSpare, isRemoteSpare bool
 	// pinnedUntil keeps a shortlist member's link to a holder.
@@ -217,6 +215,8 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 	}
 	if l := p.links.getByID(id); l != nil {
 		p.noteFailedDial(l)
+		l.hasFailed = true
+		p.noteSilentLink(l)
 		p.removeLink(l)
 	}
 	p.finishCall()
@@ -238,7 +238,8 @@ func (p *Peer) sendHello(l *link) {
 	w.PutUint32(p.options.Device)
 	l.helloCount++
 	w.PutUvarint(uint64(l.helloCount))
-	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.join.isMain, p.table.isFull, p.options.IsMobile, p.isInRushAfterOutage())
+	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.table.isFull, p.options.IsMobile)
+	p.encodeShare(&w)
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
 	}
@@ -248,31 +249,33 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *wire.Reader) {
 	version, peer, remoteRole, device := r.GetByte(), PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
 	count := uint32(r.GetUvarint())
-	var isSpare, isEstablished, isMain, isFull, isMobile, isInRushAfterOutage bool
-	r.GetFlags(&isSpare, &isEstablished, &isMain, &isFull, &isMobile, &isInRushAfterOutage)
+	var isSpare, isEstablished, isFull, isMobile bool
+	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile)
 	if r.HasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
 	}
+	shareReport := decodeShareReport(r)
 	if len(r.Bytes) > 0 && l.hasHello && l.via != nil && count == 1 && l.remoteHelloCount > 0 && l.state == linkReady {
 		// The other side of a relayed link started over and needs this side's hello again.
-		l.remoteHelloCount = 0
+		l.remoteHelloCount, l.linkShare = 0, linkShare{loss: l.loss}
 		p.sendHello(l)
 	}
 	if count > l.remoteHelloCount {
-		wasRouter, wasMain := l.hasHello && l.role == roleRouter, l.isMain
+		wasRouter := l.hasHello && l.role == roleRouter
 		l.remoteHelloCount, l.hasHello = count, true
 		l.declaredRole, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
 		l.updateRole()
-		l.isMain, l.isFull, l.isMobile, l.isInRushAfterOutage = isMain, isFull, isMobile, isInRushAfterOutage
+		l.isFull, l.isMobile = isFull, isMobile
+		p.mergeShare(l, shareReport)
 		if l.state == linkReady {
 			p.invalidateTable()
 			if wasRouter != (l.role == roleRouter) {
 				p.rebuildRouters()
 			}
-			p.inheritMain(l)
-			if wasMain && !isMain && p.join.isMain {
-				p.sendHello(l)
+			if remoteRole != roleRouter && p.role == roleRouter {
+				// The neighbor may have forgotten the share in a pause.
+				p.sendShare(l, shareNotice, 0)
 			}
 			if !wasRouter && l.role == roleRouter {
 				p.introduceRouter(l)
@@ -299,17 +302,10 @@ func (p *Peer) completeLink(l *link) {
 	if l.role == roleRouter {
 		p.rebuildRouters()
 		p.markJoined()
-		p.inheritMain(l)
 		p.introduceRouter(l)
 		if l.isFromTracker {
 			p.findSelf(l)
 		}
-	}
-}
-
-func (p *Peer) inheritMain(l *link) {
-	if l.isMain && l.role == roleRouter && !l.IsUnverified() {
-		p.markMain()
 	}
 }
 
@@ -376,8 +372,6 @@ func (p *Peer) handleHealthChange(l *link, isWorse bool) {
 	p.table.hasChanged = true
 	if isWorse {
 		p.rerouteUnacknowledged(l)
-	} else {
-		p.inheritMain(l)
 	}
 }
 

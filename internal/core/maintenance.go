@@ -166,4 +166,5 @@ func (p *Peer) setRole(value role) {
 		p.table.findSelfAt, p.table.nearChangedAt, p.table.searches = p.now+transport.InitialRoundTrip, p.now, nil
 		p.answerHeldOffers()
 	}
+	p.announceShare()
 }

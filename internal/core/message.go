@@ -10,6 +10,7 @@ type messageType = wire.MessageType
 // Messages before msgFind travel over one link; the others are routed.
 const (
 	msgGossip = wire.MsgBundle + 1 + iota
+	msgShare
 	msgSubscribe
 	msgUnsubscribe
 	msgUpdate
@@ -39,7 +40,7 @@ const (
 // MessageNames returns the name of each message type, for Stats.
 func MessageNames() []string {
 	return []string{
-		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "subscribe", "unsubscribe",
+		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "inventory", "want", "copy", "get", "got", "shortcut",
 	}
@@ -66,6 +67,8 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 		p.handleHello(from, r)
 	case msgGossip:
 		p.handleGossip(from, r)
+	case msgShare:
+		p.handleShare(from, r)
 	case msgSubscribe:
 		p.handleSubscribe(from, r)
 	case msgUnsubscribe:

@@ -119,9 +119,11 @@ func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transp
 	switch p, l := (*Peer)(h), getOwner(changed); event {
 	case transport.EventAcknowledged:
 		p.completeLink(l)
+		p.restoreLostLink(l)
 	case transport.EventVerified:
 		p.rebuildRouters()
-		p.inheritMain(l)
+	case transport.EventSilent:
+		p.noteSilentLink(l)
 	case transport.EventDegraded, transport.EventRecovered:
 		p.handleHealthChange(l, event == transport.EventDegraded)
 	case transport.EventSpeedChanged:

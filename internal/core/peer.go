@@ -57,6 +57,7 @@ type Peer struct {
 	table              table
 	join               joinState
 	gossip             gossipState
+	share              shareState
 	fetcher            fetcherState
 	steps              stepState
 	caps               requestCaps
@@ -167,7 +168,7 @@ func (p *Peer) Close(now Time) {
 // GetStats returns a snapshot of the counters.
 func (p *Peer) GetStats() Stats {
 	stats := p.stats
-	stats.IsJoined = p.join.isMain
+	stats.IsJoined, stats.Share = p.isJoined(), p.getShare()
 	stats.IsRouter = p.role == roleRouter
 	stats.PeerCountEstimate = p.estimatePeerCount()
 	for _, l := range p.links.all {
@@ -211,10 +212,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
 	p.transport.DiscardQueued()
-	// After a longer pause the only links left may lead to peers that were paused too.
-	wasMain := p.join.isMain && len(p.table.routers) > 0 && gap < longPause
-	p.noteAlone()
-	p.join.isMain = wasMain
+	p.recoverShareFromPause(gap)
 	if gap > 3*longPause {
 		// The neighbors have closed their links.
 		p.restartJoin()
@@ -231,7 +229,6 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	}
 	for _, l := range p.links.all {
 		if l.state == linkReady {
-			l.isMain = l.isMain && wasMain
 			if gap >= longPause {
 				l.RequireVerification()
 			}
@@ -252,6 +249,7 @@ func (p *Peer) finishCall() {
 	if p.now >= p.getAt {
 		p.retryGets()
 	}
+	p.runShare()
 	if p.now >= p.table.maintainAt {
 		p.maintainTable()
 	}
@@ -274,7 +272,7 @@ func (p *Peer) finishCall() {
 	}
 	p.transport.Flush()
 	p.startDueWrite()
-	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
+	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
 }
 
 func (p *Peer) runTick() {
@@ -284,6 +282,7 @@ func (p *Peer) runTick() {
 		p.table.hasChanged = true
 	}
 	p.runJoin()
+	p.tickShare()
 	p.runGossip()
 	p.seekShortcut()
 	p.expireFetches()

@@ -57,9 +57,6 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 // mayHaveCompetingRoot reports whether a root of a merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
-	if !f.election.hasRound() && p.mayBeMerging() {
-		return true
-	}
 	key := uint64(f.id)
 	return p.isFrugal() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key

@@ -1,9 +1,289 @@
 package core
 
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// A router whose share or label has changed exchanges it with shareExchangeCount random routers, one at a time.
+	shareExchangeCount    = 5
+	shareExchangeInterval = 100 * time.Millisecond
+	// shareStep is the least change that is passed on to the neighbors that are no routers.
+	shareStep = 1.0 / 16
+)
+
+// linkShare is what a link holds for the share.
+type linkShare struct {
+	// share is the neighbor's share, if hasShare, as of its shareState.sendCount of shareSendCount.
+	share          float64
+	hasShare       bool
+	shareSendCount uint64
+	// loss is the recorded loss that counts this link, until the link answers.
+	loss *share.Loss
+	// hasFailed means that the driver closed the link.
+	hasFailed bool
+}
+
+// shareState is the peer's part in estimating its component's share.
+type shareState struct {
+	account share.Account
+	// exchangeCount exchanges remain, the next at exchangeAt.
+	exchangeCount int
+	exchangeAt    Time
+	// announced is the share last sent to the neighbors that are no routers.
+	announced float64
+	// sendCount orders the states that this peer sends.
+	sendCount uint64
+	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
+	isJoined, wasJoined bool
+	sample              linkSample
+}
+
 // getShare returns the fraction of the deployment's request budget that this peer's component may spend.
 func (p *Peer) getShare() float64 {
-	if !p.mayPay() || p.isIsland() {
+	if p.role != roleRouter {
+		return p.getNeighborShare()
+	}
+	return share.Round(p.share.account.GetLevel(p.now) * p.share.sample.getSurvivingFraction())
+}
+
+// getNeighborShare returns the lowest share of the neighboring routers. One on
+// the other side of a split still shows the share from before it.
+func (p *Peer) getNeighborShare() float64 {
+	lowest := math.Inf(1)
+	for _, r := range p.table.routers {
+		if r.link.hasShare {
+			lowest = min(lowest, r.link.share)
+		}
+	}
+	if lowest > 1 {
 		return 0
 	}
-	return 1
+	return lowest
+}
+
+// isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
+func (p *Peer) isJoined() bool {
+	if p.role != roleRouter {
+		return p.getNeighborShare() > 0
+	}
+	return share.Round(p.share.account.GetLevel(p.now)) > 0
+}
+
+// lacksWholeShare reports whether this router's component may be one of several.
+func (p *Peer) lacksWholeShare() bool {
+	return p.role == roleRouter && share.Round(p.share.account.GetLevel(p.now)) < 1
+}
+
+// forgetShare is for a peer whose neighbors have had time to claim its share.
+func (p *Peer) forgetShare() {
+	p.share.account.Inherit(p.now, share.State{}, share.Limit{})
+	p.share.sample = linkSample{}
+	for _, l := range p.links.all {
+		l.hasShare = false
+	}
+}
+
+// recoverShareFromPause tests all links after a short pause, in which the mesh may have split.
+func (p *Peer) recoverShareFromPause(gap time.Duration) {
+	p.join.announceAt, p.join.connectedAt = p.now, p.now
+	if gap >= longPause {
+		p.forgetShare()
+		return
+	}
+	p.share.sample = linkSample{}
+	p.openSample()
+	p.share.sample.isComplete = p.share.sample.isOpen()
+}
+
+// runShare samples links and exchanges the share when either is due.
+func (p *Peer) runShare() {
+	s := &p.share
+	if s.sample.isOpen() && p.now >= s.sample.reviewAt {
+		p.reviewSample()
+	}
+	if s.exchangeCount > 0 && p.now >= s.exchangeAt {
+		p.exchangeShare()
+	}
+}
+
+func (s *shareState) getDeadline() Time {
+	deadline := never
+	if s.sample.isOpen() {
+		deadline = s.sample.reviewAt
+	}
+	if s.exchangeCount > 0 {
+		deadline = min(deadline, s.exchangeAt)
+	}
+	return deadline
+}
+
+// spreadShare follows a change of the account.
+func (p *Peer) spreadShare() {
+	p.share.exchangeCount = shareExchangeCount
+	p.announceShare()
+}
+
+// announceShare passes a changed share to the feeds, and to the neighbors that are no routers.
+func (p *Peer) announceShare() {
+	s := &p.share
+	if isJoined := p.isJoined(); isJoined != s.isJoined {
+		s.isJoined, s.wasJoined, p.table.hasChanged = isJoined, true, true
+		p.updateAllStatuses()
+	}
+	current := p.getShare()
+	isExtreme := current == 0 || current == 1 || s.announced == 0
+	if p.role != roleRouter || current == s.announced || (!isExtreme && math.Abs(current-s.announced) < shareStep) {
+		return
+	}
+	s.announced = current
+	for _, l := range p.links.all {
+		if l.state >= linkOpen && (!l.hasHello || l.declaredRole != roleRouter) {
+			p.sendShare(l, shareNotice, 0)
+		}
+	}
+}
+
+// exchangeShare waits for the reply before the next exchange: averages with an outdated value overshoot.
+func (p *Peer) exchangeShare() {
+	s := &p.share
+	if s.exchangeCount--; p.role != roleRouter || len(p.table.routers) == 0 {
+		s.exchangeCount = 0
+		return
+	}
+	for offset, index := p.drawIndex(len(p.table.routers)), 0; index < len(p.table.routers); index++ {
+		if l := p.table.routers[(offset+index)%len(p.table.routers)].link; !l.IsSilent() {
+			s.exchangeAt = p.now + 3*l.GetRetryTimeout()
+			p.sendShare(l, shareRequest, 0)
+			return
+		}
+	}
+	s.exchangeAt = p.now + tickInterval
+}
+
+// shareKind is the first byte of a msgShare.
+type shareKind uint8
+
+const (
+	shareNotice shareKind = iota
+	// shareRequest asks for an average.
+	shareRequest
+	// shareReply completes the average.
+	shareReply
+)
+
+func (p *Peer) sendShare(l *link, kind shareKind, transfer float64) {
+	w := newWriter()
+	w.PutByte(byte(kind))
+	w.PutFlags(p.share.account.HasRecentLoss(p.now))
+	share.EncodeDeficit(&w, transfer)
+	p.encodeShare(&w)
+	p.sendNow(l, message{kind: msgShare, head: w.Bytes})
+}
+
+func (p *Peer) handleShare(l *link, r *wire.Reader) {
+	s, kind := &p.share, shareKind(r.GetByte())
+	var hasRecentLoss bool
+	r.GetFlags(&hasRecentLoss)
+	transfer, report := share.DecodeDeficit(r), decodeShareReport(r)
+	if p.mergeShare(l, report); r.HasFailed || p.role != roleRouter || l.declaredRole != roleRouter {
+		return
+	}
+	switch kind {
+	case shareRequest:
+		p.sendShare(l, shareReply, s.account.Average(report.state))
+	case shareReply:
+		s.account.AddTransfer(report.state.Grant, transfer)
+		s.exchangeAt = min(s.exchangeAt, p.now+shareExchangeInterval)
+	}
+	if math.Abs(transfer) > share.Tolerance {
+		s.exchangeCount = shareExchangeCount
+	}
+	if hasRecentLoss {
+		p.checkNeighborLoss()
+	}
+	p.announceShare()
+}
+
+// encodeShare appends the state that hellos and gossip messages carry too.
+func (p *Peer) encodeShare(w *wire.Writer) {
+	p.share.sendCount++
+	w.PutUvarint(p.share.sendCount)
+	p.share.account.GetState().Encode(w)
+	share.EncodeShare(w, p.getShare())
+	w.PutDuration(max(p.share.account.GetLimit().Until-p.now, 0))
+}
+
+// shareReport is what encodeShare wrote. It is zero if that was malformed.
+type shareReport struct {
+	sendCount uint64
+	state     share.State
+	share     float64
+	// limitTime is what remains of the sender's share.Limit.
+	limitTime time.Duration
+}
+
+func decodeShareReport(r *wire.Reader) shareReport {
+	if report := (shareReport{r.GetUvarint(), share.DecodeState(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime)}); !r.HasFailed {
+		return report
+	}
+	return shareReport{}
+}
+
+// mergeShare takes in a router's report, unless a later one has overtaken it or it may have waited through a pause.
+func (p *Peer) mergeShare(l *link, report shareReport) {
+	if report.sendCount <= l.shareSendCount || l.declaredRole != roleRouter || l.IsUnverified() {
+		return
+	}
+	account, other := &p.share.account, report.state
+	l.shareSendCount, l.share, l.hasShare = report.sendCount, report.share, true
+	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
+	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
+	if p.role != roleRouter || isRejoining {
+		account.Inherit(p.now, other, share.Limit{Level: report.share, Until: p.now + report.limitTime})
+		p.share.sample = linkSample{}
+	} else if account.Merge(p.now, other, p.getComponentSize()) {
+		p.share.exchangeCount = shareExchangeCount
+	}
+	p.announceShare()
+}
+
+func (p *Peer) hasWorkingRouterBesides(excluded *link) bool {
+	return slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link != excluded && !r.link.IsSilent() })
+}
+
+// getComponentSize estimates the number of tabs in this peer's component, for comparisons with other components.
+func (p *Peer) getComponentSize() float64 {
+	size := float64(p.countUsableLinks() + 1)
+	if len(p.table.routers) < nearCount {
+		return size
+	}
+	return max(size, p.estimatePeerCount())
+}
+
+// tickShare runs once per tick.
+func (p *Peer) tickShare() {
+	s := &p.share
+	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker == trackerConnected {
+		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
+		s.exchangeCount = max(s.exchangeCount, 1)
+	}
+	p.reviewClaim()
+	p.announceShare()
+}
+
+func (p *Peer) reviewClaim() {
+	j := &p.join
+	if p.role != roleRouter || j.tracker != trackerConnected || j.swarmSizeAt < max(j.connectedAt, p.now-2*joinInterval) || p.share.sample.isComplete {
+		return
+	}
+	census := share.Census{ConnectedAt: j.connectedAt, MemberCount: j.swarmSize, CountedAt: j.swarmSizeAt, Size: p.getComponentSize()}
+	if p.share.account.ReviewClaim(p.now, census, uint32(p.random.Uint64())) {
+		p.spreadShare()
+	}
 }

@@ -90,7 +90,10 @@ func (p *Peer) rebuildRouters() {
 		t.nearDistance = p.distanceTo(t.routers[nearCount-1].peer)
 	}
 	if hadRouters && len(t.routers) == 0 {
-		p.noteAlone()
+		p.join.announceAt = p.now
+	}
+	if p.role != roleRouter {
+		p.announceShare()
 	}
 	t.hasChanged = true
 	p.invalidateTable()

@@ -3,16 +3,56 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-func (p *Peer) sendTrackerDescription(l *link, description []byte) {
-	var flags byte
-	if p.role == roleRouter {
-		flags = signalFromRouter
-	} else if p.options.IsReceiveOnly {
-		flags = signalFromReceiveOnly
+// signalHeader precedes the description in the payload of a tracker signal.
+type signalHeader struct {
+	isFromRouter, isFromReceiveOnly bool
+	// component is present in the signals of routers.
+	component share.Advertisement
+}
+
+type trackerOffer struct {
+	peer PeerID
+	id   uint64
+	signalHeader
+	description []byte
+	receivedAt  Time
+}
+
+func (p *Peer) encodeSignal(description []byte) []byte {
+	w := newWriter()
+	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly); p.role == roleRouter {
+		p.share.account.Advertise(p.getComponentSize()).Encode(&w)
 	}
-	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: append([]byte{flags}, description...)}
+	w.PutRaw(description)
+	return w.Bytes
+}
+
+// decodeSignal returns a nil description if the signal is invalid.
+func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
+	r := &wire.Reader{Bytes: signal.Payload}
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
+		header.component = share.DecodeAdvertisement(r)
+	}
+	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes {
+		return signalHeader{}, nil
+	}
+	return header, r.Bytes
+}
+
+func (p *Peer) observeComponent(component share.Advertisement) {
+	previous := p.share.account.GetState()
+	if p.share.account.Observe(p.now, component, p.getComponentSize()); p.share.account.GetState() != previous {
+		p.spreadShare()
+	}
+}
+
+func (p *Peer) sendTrackerDescription(l *link, description []byte) {
+	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(description)}
 	switch {
 	case p.join.tracker != trackerConnected:
 		p.closeLink(l)
@@ -42,50 +82,45 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 	if !p.beginCall(now) {
 		return
 	}
-	if p.isValidSignal(offer) {
-		p.acceptTrackerOffer(offer)
+	if header, description := p.decodeSignal(offer); description != nil {
+		p.observeComponent(header.component)
+		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
 	}
 	p.finishCall()
 }
 
-// acceptTrackerOffer answers a valid offer, or holds it until this peer is a router.
-func (p *Peer) acceptTrackerOffer(offer Signal) {
-	j, isFromRouter := &p.join, offer.Payload[0]&signalFromRouter != 0
-	j.receivedOfferCount++
-	if offer.Payload[0]&signalFromReceiveOnly != 0 {
-		j.receiveOnlyOfferCount++
+// acceptTrackerOffer answers an offer, or holds it until this peer is a router.
+func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
+	j := &p.join
+	if !offer.isFromReceiveOnly {
+		j.attempts.candidateOfferCount++
 	}
-	if !isFromRouter {
+	if !offer.isFromRouter {
 		j.newcomerSeenAt = p.now
 	}
-	if p.role == roleRouter || (isFromRouter && j.joinedAt == 0) {
+	if p.role == roleRouter || (offer.isFromRouter && len(p.table.routers) == 0) {
 		p.answerTrackerOffer(offer)
 		return
 	}
-	offer.Payload = slices.Clone(offer.Payload)
-	j.heldOffers = appendBounded(j.heldOffers, heldOffer{offer, p.now}, maxHeldOffers)
+	offer.description = slices.Clone(offer.description)
+	j.heldOffers = appendBounded(j.heldOffers, offer, maxHeldOffers)
 }
 
-func (p *Peer) isValidSignal(signal Signal) bool {
-	return p.join.tracker == trackerConnected && signal.Peer != 0 && signal.Peer != p.id &&
-		len(signal.Payload) > 1 && len(signal.Payload) <= MaxDescriptionBytes+1
-}
-
-func (p *Peer) answerTrackerOffer(offer Signal) {
-	existing := p.links.getByPeer(offer.Peer)
-	isLinked := existing != nil && (existing.state < linkReady || offer.Payload[0]&signalFromRouter != 0)
-	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.mayAdmitNewcomer() || !p.resolveGlare(offer.Peer) {
+func (p *Peer) answerTrackerOffer(offer trackerOffer) {
+	existing := p.links.getByPeer(offer.peer)
+	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
+	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.mayAdmitNewcomer() || !p.resolveGlare(offer.peer) {
 		return
 	}
-	l := p.addLink(offer.Peer, nil)
-	l.isFromTracker, l.setup.offerID = true, offer.OfferID
-	p.host.AcceptOffer(l.id, offer.Payload[1:])
+	l := p.addLink(offer.peer, nil)
+	l.isFromTracker, l.setup.offerID = true, offer.id
+	p.host.AcceptOffer(l.id, offer.description)
 }
 
 func (p *Peer) answerHeldOffers() {
 	for _, held := range p.join.heldOffers {
 		if p.now-held.receivedAt < heldOfferTimeout {
-			p.answerTrackerOffer(held.Signal)
+			p.answerTrackerOffer(held)
 		}
 	}
 	p.join.heldOffers = nil
@@ -97,10 +132,12 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 		return
 	}
 	l := p.links.getByID(LinkID(answer.OfferID))
-	if p.isValidSignal(answer) && l != nil && l.isFromTracker && l.peer == 0 && l.state == linkAwaitingAnswer {
-		p.join.answerCount++
+	header, description := p.decodeSignal(answer)
+	p.observeComponent(header.component)
+	if description != nil && l != nil && l.isFromTracker && l.peer == 0 && l.state == linkAwaitingAnswer {
+		p.join.attempts.answerCount++
 		if p.assignPeer(l, answer.Peer) {
-			p.acceptAnswer(l, answer.Payload[1:])
+			p.acceptAnswer(l, description)
 		}
 	}
 	p.finishCall()

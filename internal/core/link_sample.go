@@ -1,0 +1,141 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+)
+
+const (
+	// A sample probes spotCheckCount links at first, and all once completeSampleCount are silent.
+	spotCheckCount      = 4
+	completeSampleCount = 2
+	sampleReviewDelay   = 100 * time.Millisecond
+	// sampleTimeoutCount retry timeouts after its start, a sample takes unanswered probes for losses.
+	sampleTimeoutCount = 6
+	// lossWindow is the time within which links count as having fallen silent together.
+	lossWindow = 5 * time.Second
+)
+
+// linkSample measures which fraction of a router's links to other routers survived a failure.
+// Ids are random, so these links are a random sample of the mesh.
+type linkSample struct {
+	links       []*link
+	routerCount float64
+	// isComplete means that all links are probed, and count as lost until they answer.
+	isComplete                 bool
+	startedAt, reviewAt, endAt Time
+}
+
+func (s *linkSample) isOpen() bool { return len(s.links) > 0 }
+
+// isLost reports whether l has failed, or has not answered a probe yet.
+func (s *linkSample) isLost(l *link) bool {
+	return l.hasFailed || l.IsSilent() || (l.state == linkReady && l.GetWaitStart() != 0 && l.GetAckTime() <= s.startedAt)
+}
+
+// countLoss leaves out the links that the repair budget has not allowed to probe.
+func (s *linkSample) countLoss() share.Loss {
+	loss := share.Loss{RouterCount: s.routerCount}
+	for _, l := range s.links {
+		if s.isLost(l) {
+			loss.LostCount++
+		} else if l.GetAckTime() <= s.startedAt {
+			continue
+		}
+		loss.LinkCount++
+	}
+	return loss
+}
+
+func (s *linkSample) getSurvivingFraction() float64 {
+	if !s.isComplete {
+		return 1
+	}
+	loss := s.countLoss()
+	return loss.GetSurvivingFraction()
+}
+
+// noteSilentLink is called when l falls silent or fails.
+func (p *Peer) noteSilentLink(l *link) {
+	if isSampled(l) {
+		p.openSample()
+	}
+}
+
+// checkNeighborLoss makes a router with idle links take part in the estimate.
+func (p *Peer) checkNeighborLoss() {
+	if p.now-p.share.sample.startedAt > lossWindow {
+		p.openSample()
+	}
+}
+
+func isSampled(l *link) bool {
+	return l.state == linkReady && l.via == nil && l.declaredRole == roleRouter && l.loss == nil
+}
+
+func (p *Peer) openSample() {
+	s := &p.share.sample
+	if s.reviewAt = p.now; s.isOpen() || p.role != roleRouter {
+		return
+	}
+	*s = linkSample{routerCount: p.estimatePeerCount(), startedAt: p.now, reviewAt: p.now, endAt: p.now + p.getSampleTimeout()}
+	for _, l := range p.links.all {
+		if isSampled(l) && (!l.IsSilent() || p.now-l.GetWaitStart() < lossWindow) {
+			s.links = append(s.links, l)
+			last, other := len(s.links)-1, p.drawIndex(len(s.links))
+			s.links[last], s.links[other] = s.links[other], s.links[last]
+		}
+	}
+}
+
+func (p *Peer) getSampleTimeout() time.Duration {
+	return sampleTimeoutCount * max(p.transport.GetTypicalRoundTrip()*4/3, 2*sampleReviewDelay)
+}
+
+// reviewSample sends the sample's probes, and records its loss once they have timed out.
+func (p *Peer) reviewSample() {
+	s := &p.share.sample
+	s.reviewAt = p.now + sampleReviewDelay
+	silent := share.Loss{LinkCount: len(s.links)}
+	for _, l := range s.links {
+		if l.IsSilent() || l.hasFailed {
+			silent.LostCount++
+		}
+	}
+	if !s.isComplete && (silent.LostCount >= completeSampleCount || silent.IsSignificant()) {
+		s.isComplete, s.endAt = true, p.now+p.getSampleTimeout()
+	}
+	if p.now < s.endAt {
+		// A probe sent later could not be answered before the end.
+		for index, l := range s.links {
+			if (s.isComplete || index < spotCheckCount) && l.GetAckTime() <= s.startedAt && s.endAt-p.now > p.getSampleTimeout()/2 {
+				p.transport.Probe(&l.Link)
+			}
+		}
+		p.announceShare()
+		return
+	}
+	if loss := s.countLoss(); s.isComplete && loss.IsSignificant() && p.role == roleRouter {
+		for _, l := range s.links {
+			if s.isLost(l) {
+				l.loss = &loss
+			}
+		}
+		p.share.account.RecordLoss(p.now, &loss)
+		p.share.exchangeCount = shareExchangeCount
+	}
+	s.links, s.isComplete = nil, false
+	p.announceShare()
+}
+
+// restoreLostLink is called when l acknowledges a packet.
+func (p *Peer) restoreLostLink(l *link) {
+	if l.loss != nil {
+		p.share.account.RestoreLink(l.loss)
+		l.loss = nil
+		// The other links of the loss are likely to follow, and the neighbors need only the result.
+		p.share.exchangeAt = max(p.share.exchangeAt, p.now+2*l.GetRetryTimeout())
+		p.spreadShare()
+	}
+}

@@ -1,0 +1,185 @@
+package share
+
+import (
+	"math"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// The routers of a component that are on the tracker advertise it in their
+// offers and answers. While its share is under 1, each of them watches the
+// current attempt. One that sees a contender starts the next attempt, which
+// aborts this one everywhere. One that sees none for claimTime grants the share.
+const (
+	// claimTime covers spreadTime and the time in which another component returns to a tracker and sends an offer.
+	claimTime = 16 * time.Second
+	// newMeshClaimTime applies to Label.IsNewMesh, and covers one offer and its answer.
+	newMeshClaimTime = 2 * time.Second
+	// RecountDelay separates the two counts that show a new mesh to be alone.
+	// The first tab at a tracker that has just restarted is not alone for long.
+	RecountDelay = 700 * time.Millisecond
+	// offersPerMember is how many offers a component sends in an attempt, per member that the tracker counts.
+	// Sleeping members answer none, so the number of offers and not the time decides whether a contender is found.
+	offersPerMember = 3
+	// yieldDelay is the time for which two components try to merge before the lower ranked gives up its share.
+	yieldDelay = 6 * time.Second
+	// A component outranks another with rankFactor times fewer other members, whatever their labels.
+	rankFactor = 3
+	// maxShareSum is the sum of two shares that sampling errors cannot explain.
+	maxShareSum = 1.25
+)
+
+// Advertisement describes a component to the other members of the tracker.
+type Advertisement struct {
+	Component uint32
+	Share     float64
+	// Size estimates the number of tabs, and is at least 1.
+	Size float64
+}
+
+// sizeSteps is the number of encoded sizes per doubling.
+const sizeSteps = 8
+
+// Encode appends d to w.
+func (d Advertisement) Encode(w *wire.Writer) {
+	w.PutUint32(d.Component)
+	EncodeShare(w, d.Share)
+	w.PutByte(byte(min(math.Round(sizeSteps*math.Log2(d.Size)), math.MaxUint8)))
+}
+
+// DecodeAdvertisement reads what Advertisement.Encode wrote.
+func DecodeAdvertisement(r *wire.Reader) Advertisement {
+	return Advertisement{r.GetUint32(), DecodeShare(r), math.Exp2(float64(r.GetByte()) / sizeSteps)}
+}
+
+const shareUnit = 1.0 / 248
+
+// EncodeShare appends a share to w, rounded down.
+func EncodeShare(w *wire.Writer, share float64) { w.PutByte(byte(share/shareUnit + 1e-9)) }
+
+// DecodeShare reads what EncodeShare wrote. The result is at most 1.
+func DecodeShare(r *wire.Reader) float64 { return Round(float64(r.GetByte())*shareUnit + 1e-12) }
+
+func (d Advertisement) isMuchLargerThan(other Advertisement) bool {
+	return d.Size > 1 && d.Size-1 >= rankFactor*(other.Size-1)-0.5 && d.Size > other.Size
+}
+
+func (d Advertisement) outranks(other Advertisement) bool {
+	return d.isMuchLargerThan(other) || (!other.isMuchLargerThan(d) && d.Component > other.Component)
+}
+
+// claim is one peer's view of the current attempt.
+type claim struct {
+	labelAt wire.Time
+	// splitComponent is the component at the last loss. The other side may still use that name.
+	splitComponent uint32
+	isContested    bool
+	// offerCount leaves out the lastOfferCount offers whose answers may be on their way.
+	offerCount, lastOfferCount int
+	// These are the last times of a loss or tracker outage, of a foreign share, and of any contender.
+	disruptedAt, shareSeenAt, contenderSeenAt wire.Time
+	// superior is a component to which this one must yield, unless they merge.
+	superior                      uint32
+	superiorSince, superiorSeenAt wire.Time
+}
+
+func (a *Account) setLabel(now wire.Time, label Label) {
+	if c := &a.claim; label != a.state.Label {
+		a.state.Label = label
+		c.labelAt, c.isContested, c.offerCount, c.lastOfferCount = now, false, 0, 0
+	}
+}
+
+// Advertise returns the advertisement of this peer's component, which has about size tabs.
+func (a *Account) Advertise(size float64) Advertisement {
+	return Advertisement{a.state.Component, a.state.GetShare(), size}
+}
+
+// NoteDisruption records that other components may exist without being on the tracker yet.
+func (a *Account) NoteDisruption(now wire.Time) { a.claim.disruptedAt = now }
+
+// NoteOffers counts the offers of one announce.
+func (a *Account) NoteOffers(count int) {
+	c := &a.claim
+	c.offerCount, c.lastOfferCount = c.offerCount+c.lastOfferCount, count
+}
+
+// HasContender reports whether a component that may claim before this one was seen lately.
+func (a *Account) HasContender(now wire.Time) bool { return isRecent(now, a.claim.contenderSeenAt) }
+
+func isRecent(now, eventAt wire.Time) bool { return eventAt != 0 && now-eventAt < claimTime }
+
+// Observe takes in an advertisement from the tracker. size is as for Advertise.
+func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
+	c, own := &a.claim, a.Advertise(size)
+	if other.Component == 0 || other.Component == own.Component {
+		return
+	}
+	if other.Share > 0 {
+		c.shareSeenAt = now
+	}
+	if other.Share > 0 || other.outranks(own) {
+		c.contenderSeenAt = now
+		// Until a label has spread, the component's own members advertise the previous one.
+		c.isContested = c.isContested || a.state.IsNewMesh || now-c.labelAt >= spreadTime
+	}
+	isDisproportionate := other.isMuchLargerThan(own) && own.Share > rankFactor*(own.Size-1)/(own.Size+other.Size-2)
+	if own.Share > 0 && other.outranks(own) && (isDisproportionate || own.Share+other.Share > maxShareSum) {
+		a.considerYielding(now, other.Component)
+	}
+}
+
+// considerYielding gives up the share to a component that stays separate. Otherwise
+// the first tab of a deployment, if nobody can link to it, would keep the share from all others.
+func (a *Account) considerYielding(now wire.Time, superior uint32) {
+	c := &a.claim
+	if !isRecent(now, c.superiorSeenAt) {
+		c.superior, c.superiorSince = superior, now
+	}
+	if superior == c.superior {
+		if c.superiorSeenAt = now; now-c.superiorSince >= yieldDelay {
+			a.addDeficit(-math.Log(Min / 2))
+		}
+	}
+}
+
+// Census is what a router on the tracker knows.
+type Census struct {
+	ConnectedAt wire.Time
+	// MemberCount is the tracker's count at CountedAt, this router included.
+	MemberCount int
+	CountedAt   wire.Time
+	// Size is as for Advertise.
+	Size float64
+}
+
+// ReviewClaim starts, aborts or completes an attempt, and reports whether the
+// state changed. It is called by routers on the tracker. entropy is a random number.
+func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (hasChanged bool) {
+	c, s := &a.claim, a.state
+	if s.GetShare() == 1 {
+		return false
+	}
+	isNewMesh := s.Grant == 0 && !isRecent(now, c.disruptedAt) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
+	duration := claimTime
+	if s.IsNewMesh {
+		duration = newMeshClaimTime
+		if census.MemberCount == 1 {
+			duration = RecountDelay
+		}
+	}
+	watchedSince := max(c.labelAt, census.ConnectedAt)
+	switch {
+	case s.Component == 0 || s.Component == c.splitComponent:
+		a.setLabel(now, Label{max(entropy, 1), s.Attempt + 1, isNewMesh})
+	case c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh):
+		a.setLabel(now, Label{s.Component, s.Attempt + 1, isNewMesh})
+	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay &&
+		float64(c.offerCount)*census.Size >= offersPerMember*(float64(census.MemberCount)-min(census.Size, float64(census.MemberCount))):
+		a.setGrant(now, s.getGrant(), 0)
+	default:
+		return false
+	}
+	return true
+}
