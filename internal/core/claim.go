@@ -15,9 +15,12 @@ const maxTransitSteps = 4
 type claimKind uint8
 
 const (
+	// claimRegister asks the holders to list a volunteer.
 	claimRegister claimKind = iota
 	// claimRead asks a holder for its round.
 	claimRead
+	// claimJoin says that the holders have listed the member. It is repeated while the member sends nothing else.
+	claimJoin
 	// claimRequest announces a request, before it is sent and again while it is open.
 	claimRequest
 	// claimDefer says that the member cannot pay for some time.
@@ -30,8 +33,9 @@ type claim struct {
 	// needsContent asks for the content of the round's version.
 	needsContent bool
 	// hasRound says that the sender could answer a read.
-	hasRound  bool
-	requestID uint32
+	hasRound   bool
+	needsReply bool
+	requestID  uint32
 	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
 	duration, elapsed time.Duration
 }
@@ -39,7 +43,7 @@ type claim struct {
 func (c claim) encode() []byte {
 	w := newWriter()
 	w.PutByte(byte(c.kind))
-	w.PutFlags(c.needsContent, c.hasRound)
+	w.PutFlags(c.needsContent, c.hasRound, c.needsReply)
 	w.PutUvarint(uint64(c.requestID))
 	w.PutDuration(c.duration)
 	w.PutDuration(c.elapsed)
@@ -48,7 +52,7 @@ func (c claim) encode() []byte {
 
 func decodeClaim(r *wire.Reader) claim {
 	c := claim{kind: claimKind(r.GetByte())}
-	r.GetFlags(&c.needsContent, &c.hasRound)
+	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	return c
 }
@@ -91,58 +95,65 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	isRelayed := func(peer PeerID) bool { return p.links.getUsable(peer) != nil }
 	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
 	switch c.kind {
 	case claimRegister:
-		isMember := p.register(f, m, header.isForHolder)
-		if header.isForHolder {
-			p.sendRound(f, m.origin, roundReply{hasState: isMember}, false)
-		}
-		if !isMember {
+		if !header.isForHolder {
 			return
 		}
-		isRelayed = func(PeerID) bool { return true }
+		isMember := p.register(f, m)
+		if p.sendRound(f, m.origin, roundReply{hasState: isMember}, false); !isMember {
+			return
+		}
 	case claimRead:
 		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
 			p.sendRound(f, m.origin, roundReply{hasState: true}, c.needsContent)
 		}
-		isRelayed = func(PeerID) bool { return false }
+	case claimJoin:
+		if p.hearMember(f, m); isFirstHolder && c.needsReply {
+			p.sendRound(f, m.origin, roundReply{hasState: true}, false)
+		}
 	case claimRequest:
 		if sender != p.id {
 			p.hearMember(f, m)
 			p.noteRequest(f, sender, &c, m.stamp)
 		}
-		isRelayed = func(PeerID) bool { return false }
 	case claimDefer:
 		e.shortlist.Defer(sender, m.stamp+min(c.duration, maxRetryAfter), p.now)
 	case claimResign:
 		if sender != p.id {
+			if c.requestID != 0 {
+				// The resignation can overtake the announcement of the request that it abandons.
+				p.noteRequest(f, sender, &c, m.stamp)
+			}
 			e.shortlist.Remove(sender, m.stamp, p.now)
 		}
 	}
-	if isFirstHolder {
-		reached := header.holders[min(1, len(header.holders)):]
-		if c.kind <= claimRead {
-			reached = nil
-		}
-		p.relayToHolders(f, m, body, reached)
-		p.relayToMembers(f, m, body, isRelayed)
+	switch {
+	case !isFirstHolder:
+	case c.kind <= claimRead:
+		p.relayToHolders(f, m, body, nil)
+	default:
+		// The sender may not know the newest members. A tab that closes sends its resignation only once.
+		p.relayToMembers(f, m, body, func(peer PeerID) bool {
+			return !e.shortlist.IsRanked(peer) || (c.kind >= claimDefer && p.links.getUsable(peer) != nil)
+		})
+		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 	}
 }
 
 // register adds a volunteer to the shortlist, and reports whether it is on it. A holder stores no more than a full list.
-func (p *Peer) register(f *feed, m *routed, isHolder bool) bool {
+func (p *Peer) register(f *feed, m *routed) bool {
 	e := f.election
 	if !e.shortlist.Contains(m.origin.Peer) {
-		if isHolder && f.membership == nil {
+		if f.membership == nil {
 			p.removeFailedMembers(f)
 		}
 		// An excluded watcher is better than none, once calls have found no other.
 		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.now) > 0)
-		isFull := isHolder && e.shortlist.CountAvailable(p.now) >= election.ShortlistSize
+		isFull := e.shortlist.CountAvailable(p.now) >= election.ShortlistSize
 		if (isExcluded && f.root != nil || isFull) && !p.faults.IsOverspending {
 			return false
 		}
@@ -154,7 +165,8 @@ func (p *Peer) register(f *feed, m *routed, isHolder bool) bool {
 // hearMember notes a message from a member. A slow peer keeps no place that another could fill.
 func (p *Peer) hearMember(f *feed, m *routed) bool {
 	list := &f.election.shortlist
-	if p.now-m.stamp > maxTransitSteps*p.getStep() && !list.Contains(m.origin.Peer) && list.CountAvailable(p.now) > 0 {
+	if p.now-m.stamp > maxTransitSteps*p.getStep() && list.CountAvailable(p.now) > compareBools(list.Contains(m.origin.Peer), false) {
+		list.Remove(m.origin.Peer, m.stamp, p.now)
 		return false
 	}
 	return list.Hear(m.origin, m.stamp, p.now)
@@ -246,6 +258,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	}
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership
+	e.repliedAt = p.now
 	if len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer {
 		e.holderView = reply.holderView
 	}
@@ -264,7 +277,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 // mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
 func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	e := f.election
-	e.shortlist.MergeReply(reply.members, p.id, p.now)
+	e.shortlist.MergeReply(reply.members, p.id, f.isConfirmedMember(), p.now)
 	if reply.confirmedID != 0 {
 		return
 	}

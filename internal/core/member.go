@@ -42,6 +42,8 @@ type membership struct {
 	outbox *outgoingResult
 }
 
+func (f *feed) isConfirmedMember() bool { return f.membership != nil && f.membership.isConfirmed }
+
 // reviewMembership starts or ends the membership of a feed that the peer buys alone.
 func (p *Peer) reviewMembership(f *feed) {
 	isAlone := f.isWatched && p.isBuyingAlone(f)
@@ -63,7 +65,11 @@ func (p *Peer) resign(f *feed) {
 		return
 	}
 	if !f.membership.isAlone && f.election.askedAt != 0 {
-		p.broadcastClaim(f, claim{kind: claimResign})
+		c := claim{kind: claimResign}
+		if q := f.membership.request; q != nil {
+			c.requestID, c.elapsed = q.ledgerID, p.now-q.sentAt
+		}
+		p.broadcastClaim(f, c)
 	}
 	p.endMembership(f)
 }
@@ -104,8 +110,8 @@ func (p *Peer) runMember(f *feed) {
 		p.resign(f)
 	default:
 		if p.now >= own.renewAt {
-			own.renewAt = p.now + election.RenewalInterval
-			p.askHolders(f, claimRegister, 0)
+			f.election.askedAt = p.now
+			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.election.hasRound(), needsReply: true})
 		}
 		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
 	}
@@ -173,6 +179,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 // isBehind reports whether there are signs of a later round than the member's.
 func (p *Peer) isBehind(f *feed) bool {
 	e, step := f.election, p.getStep()
+	if !e.shortlist.IsRanked(p.id) && p.now-e.repliedAt > 2*step {
+		// The fetchers may not know of this member.
+		return true
+	}
 	return e.pending != nil || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
 }
 

@@ -21,7 +21,7 @@ func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Short
 	}
 	forged, list := e.round, &election.Shortlist{}
 	forged.forgeDueTime(p.now)
-	list.Merge([]election.Member{{Address: recipient, IsRanked: true}}, p.now)
+	list.Merge([]election.Member{{Address: recipient, IsRanked: true}}, false, p.now)
 	return &forged, list, &schedule.Ledger{}
 }
 

@@ -258,8 +258,14 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	isAnnounced := e.announcedIDs.contains(o.requestID)
 	// A long poll is answered whenever the provider chooses.
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
-	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature)) {
+	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
+	if (isEntitled && order >= 0) || f.membership == nil {
+		// The new members are ranked after the fetcher's place in the old ranking has been judged.
+		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.now)
+	}
+	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature || o.servedAt < e.answeredAt)) {
 		if isAnnounced {
+			p.hearMember(f, m)
 			p.releaseRequest(f, m.origin.Peer, received, current)
 		}
 		return
@@ -278,14 +284,13 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	}
 	p.hearMember(f, m)
 	p.completeRound(f, m.origin.Peer, received)
-	e.shortlist.Merge(received.members, p.now)
 	e.ledger.Merge(&received.ledger, p.now)
-	if f.root != nil && e.shortlist.CountAvailable(p.now) < election.ShortlistSize {
+	if f.root != nil && max(e.shortlist.CountAvailable(p.now), len(received.members)) < election.ShortlistSize {
 		e.unansweredCallCount++
 	}
-	if own != nil && own.isConfirmed {
+	if f.isConfirmedMember() {
 		p.prepareToFetch(f)
-		if !isListed(received.members, p.id) && m.stamp-e.askedAt > maxTransitSteps*step && own.request == nil {
+		if !isListed(received.members, p.id) && (e.shortlist.IsRanked(p.id) || m.stamp-own.confirmedAt > maxTransitSteps*step) {
 			p.suspendMembership(f)
 		}
 	}

@@ -43,9 +43,9 @@ type electionState struct {
 	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
 	blockedUntil        Time
 	unansweredCallCount int
-	// askedAt is when this peer last sent something that holders reply to.
-	askedAt         Time
-	activeAt, actAt Time
+	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
+	askedAt, repliedAt Time
+	activeAt, actAt    Time
 }
 
 type recentIDs [8]uint32

@@ -22,6 +22,7 @@ const (
 // registration is a volunteer's progress toward a place on the shortlist.
 type registration struct {
 	isConfirmed bool
+	confirmedAt Time
 	askAt       Time
 	askCount    int
 	// listedBy and unlistedBy are the holders whose replies did and did not have this peer on the shortlist.
@@ -97,7 +98,8 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 
 func (p *Peer) confirmRegistration(f *feed) {
 	own := f.membership
-	own.isConfirmed, own.actAt, own.renewAt = true, p.now, p.now+election.RenewalInterval
+	own.isConfirmed, own.confirmedAt, own.actAt = true, p.now, p.now
+	p.broadcastClaim(f, claim{kind: claimJoin})
 	p.prepareToFetch(f)
 }
 

@@ -9,6 +9,10 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+// unrankedStepCount is the least wait of a member that no fetcher has listed. It may not
+// know the other members, and leaves them time to deliver the version to it as a watcher.
+const unrankedStepCount = 2
+
 // Timing is a peer's own view of when a round's attempts start.
 type Timing struct {
 	// StartAt is when the first member sends its request.
@@ -57,7 +61,11 @@ func (s *Shortlist) StartRound(seed Seed, dueAt, now wire.Time) {
 func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 	startAt, aheadCount, isAhead := timing.StartAt, 0, true
 	for index := range s.members {
-		switch m := &s.members[index]; {
+		m := &s.members[index]
+		if isAhead && !m.IsRanked && s.dueAt != 0 {
+			startAt = max(startAt, timing.StartAt+time.Duration(unrankedStepCount-aheadCount)*timing.Step)
+		}
+		switch {
 		case m.Peer == peer:
 			isAhead = false
 		case m.state == attemptAnnounced:

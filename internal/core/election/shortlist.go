@@ -40,9 +40,12 @@ type Member struct {
 
 	// isHeard means that the member itself sent a message, so it is not only a name in another peer's list.
 	isHeard bool
-	state   attemptState
-	ticket  float64
-	heardAt wire.Time
+	// isHearsay marks a name that only another member has given. It is not ranked, so that
+	// names invented for one recipient cannot shift that recipient into another's step.
+	isHearsay bool
+	state     attemptState
+	ticket    float64
+	heardAt   wire.Time
 	// requestDeadline is when the announced request should have a result.
 	requestDeadline wire.Time
 	// deferredUntil is the time before which the member cannot pay, or is too slow to go first.
@@ -51,8 +54,10 @@ type Member struct {
 
 // removal keeps the lists of other peers from adding a member again.
 type removal struct {
-	peer       wire.PeerID
-	at         wire.Time
+	peer wire.PeerID
+	at   wire.Time
+	// resignedAt is when the member sent its resignation, or zero. Its earlier messages do not add it again.
+	resignedAt wire.Time
 	isExcluded bool
 }
 
@@ -76,6 +81,15 @@ func (s *Shortlist) find(peer wire.PeerID) int {
 
 // Contains reports whether peer is a member.
 func (s *Shortlist) Contains(peer wire.PeerID) bool { return s.find(peer) >= 0 }
+
+// IsRanked reports whether a fetcher has listed peer.
+func (s *Shortlist) IsRanked(peer wire.PeerID) bool {
+	index := s.find(peer)
+	return index >= 0 && s.members[index].IsRanked
+}
+
+// IsFirst reports whether peer has the first attempt.
+func (s *Shortlist) IsFirst(peer wire.PeerID) bool { return s.find(peer) == 0 }
 
 // CountAvailable returns the number of members that can pay when the round is due.
 func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
@@ -107,7 +121,7 @@ func (s *Shortlist) IsExcluded(peer wire.PeerID, now wire.Time) bool {
 func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 	index := s.find(address.Peer)
 	if index < 0 {
-		if r := s.findRemoval(address.Peer, now); (r != nil && sentAt <= r.at) || len(s.members) >= MaxMemberCount {
+		if r := s.findRemoval(address.Peer, now); (r != nil && sentAt <= r.resignedAt) || len(s.members) >= MaxMemberCount {
 			return false
 		}
 		s.removals = slices.DeleteFunc(s.removals, func(r removal) bool { return r.peer == address.Peer })
@@ -118,18 +132,22 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 		s.members = append(s.members, Member{ticket: s.seed.DrawTicket(address.Peer)})
 	}
 	m := &s.members[index]
-	m.Address, m.isHeard, m.heardAt = address, true, now
+	m.Address, m.isHeard, m.isHearsay, m.heardAt = address, true, false, now
 	s.sortMembers()
 	return true
 }
 
 // Merge adds the members of another peer's list. It never removes one, so a list that omits members has no effect.
-func (s *Shortlist) Merge(listed []Member, now wire.Time) {
+// isHearsay is false for a peer that has no better source of names: a holder, or a volunteer.
+func (s *Shortlist) Merge(listed []Member, isHearsay bool, now wire.Time) {
 	for _, other := range listed {
-		if index := s.find(other.Peer); index >= 0 {
-			s.members[index].IsRanked = s.members[index].IsRanked || other.IsRanked
-		} else if s.findRemoval(other.Peer, now) == nil && len(s.members) < MaxMemberCount {
-			s.members = append(s.members, Member{Address: other.Address, IsRanked: other.IsRanked, ticket: s.seed.DrawTicket(other.Peer), heardAt: now})
+		index := s.find(other.Peer)
+		if index < 0 && s.findRemoval(other.Peer, now) == nil && len(s.members) < MaxMemberCount {
+			index = len(s.members)
+			s.members = append(s.members, Member{Address: other.Address, isHearsay: isHearsay, ticket: s.seed.DrawTicket(other.Peer), heardAt: now})
+		}
+		if index >= 0 && other.IsRanked && !s.members[index].isHearsay {
+			s.members[index].IsRanked = true
 		}
 	}
 	s.sortMembers()
@@ -137,13 +155,13 @@ func (s *Shortlist) Merge(listed []Member, now wire.Time) {
 
 // MergeReply is Merge for a holder's list. Only a result ranks self, and among the new
 // members it takes the latest position that any holder gives it.
-func (s *Shortlist) MergeReply(listed []Member, self wire.PeerID, now wire.Time) {
+func (s *Shortlist) MergeReply(listed []Member, self wire.PeerID, isHearsay bool, now wire.Time) {
 	position := slices.IndexFunc(listed, func(m Member) bool { return m.Peer == self })
 	if position < 0 {
-		s.Merge(listed, now)
+		s.Merge(listed, isHearsay, now)
 		return
 	}
-	s.Merge(listed[:position], now)
+	s.Merge(listed[:position], isHearsay, now)
 	own := Member{Address: listed[position].Address, ticket: s.seed.DrawTicket(self), heardAt: now}
 	index, lastAhead := s.find(self), -1
 	for _, ahead := range listed[:position] {
@@ -155,13 +173,13 @@ func (s *Shortlist) MergeReply(listed []Member, self wire.PeerID, now wire.Time)
 	} else if index < 0 && len(s.members) < MaxMemberCount {
 		s.members = append(s.members, own)
 	}
-	s.Merge(listed[position+1:], now)
+	s.Merge(listed[position+1:], isHearsay, now)
 }
 
 // RankAll ends the wait of new members. A fetcher calls it before it lists them with its result.
 func (s *Shortlist) RankAll() {
 	for index := range s.members {
-		s.members[index].IsRanked = true
+		s.members[index].IsRanked = !s.members[index].isHearsay
 	}
 	s.sortMembers()
 }
@@ -169,7 +187,7 @@ func (s *Shortlist) RankAll() {
 // Remove takes in a member's resignation, sent at sentAt.
 func (s *Shortlist) Remove(peer wire.PeerID, sentAt, now wire.Time) {
 	s.noteVacancy(peer, now)
-	s.addRemoval(removal{peer: peer, at: sentAt})
+	s.addRemoval(removal{peer: peer, at: now, resignedAt: sentAt})
 	s.members = slices.DeleteFunc(s.members, func(m Member) bool { return m.Peer == peer })
 }
 
