@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
@@ -23,7 +22,10 @@ var scenarioText []byte
 
 const (
 	backgroundGroup = "background"
-	maxLogLength    = 5
+	maxLogLength    = 50
+	maxReportBytes  = 1024
+	// tabTimeout is the time without a report after which a tab counts as closed.
+	tabTimeout = 5 * time.Second
 	// maxPurchaseCount is enough to include the newest version of the slowest feed.
 	maxPurchaseCount = 128
 )
@@ -37,6 +39,7 @@ type demo struct {
 	cliPath, configDirectory string
 	namespace                string
 	providerURL, trackerURL  string
+	model                    *mockprovider.Model
 	provider                 *mockprovider.Server
 	catalog                  mockprovider.Catalog
 	// dashboardFeeds precede backgroundFeeds in the catalog.
@@ -44,36 +47,23 @@ type demo struct {
 	// tasks counts the peer processes and the failures in progress.
 	tasks sync.WaitGroup
 
-	mutex          sync.Mutex
-	state          state
-	nextPeerNumber int
+	mutex sync.Mutex
+	state state
+	// peers has the native peers that watch the dashboard's feeds.
+	peers []*participant
+	// crashedAt has, by feed, when its winner was killed, until another peer has bought the feed.
+	crashedAt map[int]time.Time
 	// crashes is not nil while the next native peer that fetches is to be killed.
-	crashes chan<- crash
+	crashes chan<- *participant
 }
 
-// crash is a winner that was killed after it paid for feed.
-type crash struct {
-	winner *peer
-	feed   int
-}
-
-// state is the body of GET /demo/state. The counts cover the dashboard's feeds.
+// state is the body of POST /demo/tabs/{name}. It is the same for every tab.
 type state struct {
-	Peers []*peer `json:"peers"`
-	// PaidRequestCounts is keyed by the name of the peer or tab.
-	PaidRequestCounts map[string]int  `json:"paidRequestCounts"`
-	Purchases         []purchase      `json:"purchases"`
-	DisplayCount      int             `json:"displayCount"`
-	ActiveFailures    map[string]bool `json:"activeFailures"`
-	Log               []logEntry      `json:"log"`
-}
-
-// purchase is a request that was answered with a version.
-type purchase struct {
-	Feed    int    `json:"feed"`
-	Version uint64 `json:"version"`
-	Peer    string `json:"peer"`
-	Time    int64  `json:"time"`
+	// Participants has everyone who has joined, so that their counts add up to the provider's.
+	Participants   []*participant  `json:"participants"`
+	Purchases      []purchase      `json:"purchases"`
+	ActiveFailures map[string]bool `json:"activeFailures"`
+	Log            []logEntry      `json:"log"`
 }
 
 type logEntry struct {
@@ -90,10 +80,11 @@ func newDemo(ctx context.Context, cliPath, providerURL, trackerURL string) (*dem
 		ctx: ctx, cliPath: cliPath, providerURL: providerURL, trackerURL: trackerURL,
 		// Versions restart with the provider, so a browser must not restore those of an earlier run.
 		namespace: "demo-" + rand.Text(),
-		state:     state{Peers: []*peer{}, PaidRequestCounts: map[string]int{}, Purchases: []purchase{}, ActiveFailures: map[string]bool{}, Log: []logEntry{}},
+		state:     state{Purchases: []purchase{}, ActiveFailures: map[string]bool{}, Log: []logEntry{}},
+		crashedAt: map[int]time.Time{},
 	}
-	model := mockprovider.NewModel(workload.New(world), mockprovider.Options{Epoch: time.Now(), HasReadableContent: true})
-	d.provider = mockprovider.NewServer(model, mockprovider.ServerOptions{ObserveRequest: d.observeRequest})
+	d.model = mockprovider.NewModel(workload.New(world), mockprovider.Options{Epoch: time.Now(), HasReadableContent: true})
+	d.provider = mockprovider.NewServer(d.model, mockprovider.ServerOptions{ObserveArrival: d.countRequest, ObserveRequest: d.observeRequest})
 	d.catalog = d.provider.GetCatalog()
 	for _, feed := range d.catalog.Feeds {
 		if feed.Group == backgroundGroup {
@@ -120,30 +111,13 @@ func (d *demo) buildSource(feed mockprovider.CatalogFeed, peerName string) objec
 	}
 }
 
-// observeRequest runs after the provider has billed a request and before it sends the response.
-func (d *demo) observeRequest(record mockprovider.RequestRecord) {
-	if record.Feed >= len(d.dashboardFeeds) {
-		return
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.state.PaidRequestCounts[record.Tab]++
-	if record.Version == 0 {
-		return
-	}
-	if winner := d.findRunningPeer(record.Tab); winner != nil && d.crashes != nil {
-		winner.kill()
-		d.crashes <- crash{winner, record.Feed}
-		d.crashes = nil
-		return
-	}
-	bought := purchase{Feed: record.Feed, Version: record.Version, Peer: record.Tab, Time: time.Now().UnixMilli()}
-	d.state.Purchases = appendBounded(d.state.Purchases, bought, maxPurchaseCount)
-}
-
 func (d *demo) writeLog(format string, arguments ...any) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.writeLogLocked(format, arguments...)
+}
+
+func (d *demo) writeLogLocked(format string, arguments ...any) {
 	d.state.Log = appendBounded(d.state.Log, logEntry{time.Now().UnixMilli(), fmt.Sprintf(format, arguments...)}, maxLogLength)
 }
 
@@ -156,32 +130,46 @@ func (d *demo) buildHandler(pageDirectory string) http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /", http.FileServer(http.Dir(pageDirectory)))
 	routes.HandleFunc("GET /demo/config", d.serveConfig)
-	routes.HandleFunc("GET /demo/state", d.serveState)
+	routes.HandleFunc("POST /demo/tabs/{name}", d.serveTabReport)
 	routes.HandleFunc("POST /demo/failures/{name}", d.serveFailure)
 	return http.NewCrossOriginProtection().Handler(routes)
 }
 
 // serveConfig returns what a deployed page would have in its bundle, and a new name for the tab.
 func (d *demo) serveConfig(writer http.ResponseWriter, _ *http.Request) {
-	tabName := d.allocateName("tab")
+	tabName := d.addParticipant("tab").Name
 	var feeds []object
 	for index, feed := range d.dashboardFeeds {
 		feeds = append(feeds, object{"index": index, "kind": feed.Kind, "label": getLabel(feed), "source": d.buildSource(feed, tabName)})
 	}
-	writeJSON(writer, object{"namespace": d.namespace, "trackers": []string{d.trackerURL}, "tabName": tabName, "feeds": feeds})
+	writeJSON(writer, object{"namespace": d.namespace, "trackers": []string{d.trackerURL}, "providerUrl": d.providerURL, "tabName": tabName, "feeds": feeds})
 }
 
-func (d *demo) serveState(writer http.ResponseWriter, _ *http.Request) {
+// serveTabReport records a tab's count of displays and returns the state. A tab of an earlier run gets status 410.
+func (d *demo) serveTabReport(writer http.ResponseWriter, request *http.Request) {
+	var report struct {
+		Namespace    string
+		DisplayCount uint32
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxReportBytes)).Decode(&report); err != nil {
+		http.Error(writer, "body: "+err.Error(), http.StatusBadRequest)
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	tab := d.findParticipant(request.PathValue("name"))
+	if report.Namespace != d.namespace || tab == nil || tab.process != nil {
+		http.Error(writer, "the tab is not part of this run of the demo", http.StatusGone)
+		return
+	}
+	now := time.Now()
+	tab.DisplayCount, tab.reportedAt, tab.StoppedAt = max(tab.DisplayCount, int(report.DisplayCount)), now, 0
+	for _, other := range d.state.Participants {
+		if other.process == nil && now.Sub(other.reportedAt) > tabTimeout {
+			other.markStopped()
+		}
+	}
 	writeJSON(writer, d.state)
-}
-
-func (d *demo) allocateName(prefix string) string {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.nextPeerNumber++
-	return prefix + "-" + strconv.Itoa(d.nextPeerNumber)
 }
 
 func getLabel(feed mockprovider.CatalogFeed) string {

@@ -65,36 +65,35 @@ func (d *demo) sleep(duration time.Duration) {
 
 func (d *demo) injectDeparture() error {
 	d.mutex.Lock()
-	candidates := slices.Clone(d.state.Peers)
+	candidates := slices.Clone(d.peers)
 	d.mutex.Unlock()
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	departureCount := int(math.Ceil(departureFraction * float64(len(candidates))))
-	var killed []*peer
+	d.writeLog("Killing %d of %d native peers, one a second.", departureCount, len(candidates))
+	var killed []*participant
 	for _, candidate := range candidates[:departureCount] {
 		d.mutex.Lock()
-		if candidate.IsRunning {
+		if candidate.StoppedAt == 0 {
 			candidate.kill()
+			d.writeLogLocked("Killed %s without notice.", candidate.Name)
 			killed = append(killed, candidate)
 		}
 		d.mutex.Unlock()
 		d.sleep(departureInterval)
 	}
-	d.writeLog("Killed %d of %d native peers without notice.", len(killed), len(candidates))
 	d.sleep(replacementDelay)
-	d.writeLog("Started %d new peers.", len(killed))
 	return d.replacePeers(killed...)
 }
 
 func (d *demo) injectWinnerCrash() error {
-	crashes := make(chan crash, 1)
+	crashes := make(chan *participant, 1)
 	d.mutex.Lock()
 	d.crashes = crashes
 	d.mutex.Unlock()
 	select {
-	case crashed := <-crashes:
-		d.writeLog("Killed %s after it paid for %s and before it announced.", crashed.winner.Name, getLabel(d.dashboardFeeds[crashed.feed]))
+	case winner := <-crashes:
 		d.sleep(replacementDelay / 2)
-		return d.replacePeers(crashed.winner)
+		return d.replacePeers(winner)
 	case <-time.After(winnerTimeout):
 	case <-d.ctx.Done():
 	}
@@ -112,7 +111,7 @@ func (d *demo) injectTraffic() error {
 		updatesPerSecond += 1000 / float64(feed.PeriodMs)
 	}
 	for feeds := range slices.Chunk(d.backgroundFeeds, feedsPerBackgroundPeer) {
-		if _, err := d.startPeer(ctx, feeds, func(int) {}); err != nil {
+		if _, err := d.startPeer(ctx, feeds); err != nil {
 			return err
 		}
 	}

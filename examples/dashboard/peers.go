@@ -14,57 +14,39 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 )
 
-// peer is one `fetchmesh peer` process. demo.mutex guards IsRunning.
-type peer struct {
-	Name      string `json:"name"`
-	IsRunning bool   `json:"isRunning"`
-	process   *os.Process
-}
-
-// kill ends the process with SIGKILL, so its neighbors get no notice. The caller holds demo.mutex.
-func (p *peer) kill() {
-	p.IsRunning = false
+// kill ends a native peer with SIGKILL, so its neighbors get no notice. The caller holds demo.mutex.
+func (p *participant) kill() {
+	p.markStopped()
 	_ = p.process.Kill() // It fails only if the process has ended.
-}
-
-// findRunningPeer returns nil for a tab. The caller holds d.mutex.
-func (d *demo) findRunningPeer(name string) *peer {
-	index := slices.IndexFunc(d.state.Peers, func(p *peer) bool { return p.Name == name && p.IsRunning })
-	if index < 0 {
-		return nil
-	}
-	return d.state.Peers[index]
 }
 
 // startDashboardPeers starts count peers that watch the same feeds as the page.
 func (d *demo) startDashboardPeers(count int) error {
 	for range count {
-		started, err := d.startPeer(d.ctx, d.dashboardFeeds, func(displayCount int) {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			d.state.DisplayCount += displayCount
-		})
+		started, err := d.startPeer(d.ctx, d.dashboardFeeds)
 		if err != nil {
 			return err
 		}
 		d.mutex.Lock()
-		d.state.Peers = append(d.state.Peers, started)
+		d.peers = append(d.peers, started)
 		d.mutex.Unlock()
 	}
 	return nil
 }
 
 // replacePeers starts one new peer for each of stopped.
-func (d *demo) replacePeers(stopped ...*peer) error {
+func (d *demo) replacePeers(stopped ...*participant) error {
 	d.mutex.Lock()
-	d.state.Peers = slices.DeleteFunc(d.state.Peers, func(p *peer) bool { return slices.Contains(stopped, p) })
+	d.peers = slices.DeleteFunc(d.peers, func(p *participant) bool { return slices.Contains(stopped, p) })
+	d.writeLogLocked("Replacing the killed peers: %d.", len(stopped))
 	d.mutex.Unlock()
 	return d.startDashboardPeers(len(stopped))
 }
 
-// startPeer starts a process that leaves the mesh when ctx ends. addDisplays receives each increase of its display count.
-func (d *demo) startPeer(ctx context.Context, feeds []mockprovider.CatalogFeed, addDisplays func(int)) (*peer, error) {
-	name := d.allocateName("peer")
+// startPeer starts a process that leaves the mesh when ctx ends.
+func (d *demo) startPeer(ctx context.Context, feeds []mockprovider.CatalogFeed) (*participant, error) {
+	started := d.addParticipant("peer")
+	name := started.Name
 	var sources []object
 	for _, feed := range feeds {
 		source := d.buildSource(feed, name)
@@ -90,21 +72,26 @@ func (d *demo) startPeer(ctx context.Context, feeds []mockprovider.CatalogFeed, 
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
-	started := &peer{Name: name, IsRunning: true, process: command.Process}
+	d.mutex.Lock()
+	started.process, started.StoppedAt = command.Process, 0
+	d.mutex.Unlock()
 	d.tasks.Go(func() {
+		// Only stats lines have the key, and the others leave it unchanged.
 		var line struct{ DisplayCount int }
-		for decoder, previousCount := json.NewDecoder(output), 0; decoder.Decode(&line) == nil; previousCount = line.DisplayCount {
-			addDisplays(line.DisplayCount - previousCount)
+		for decoder := json.NewDecoder(output); decoder.Decode(&line) == nil; {
+			d.mutex.Lock()
+			started.DisplayCount = line.DisplayCount
+			d.mutex.Unlock()
 		}
 		err := command.Wait()
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		// Ctrl-C reaches the whole process group, and ends a starting peer before it cancels ctx.
 		status, _ := command.ProcessState.Sys().(syscall.WaitStatus)
-		if started.IsRunning && ctx.Err() == nil && err != nil && status.Signal() != syscall.SIGINT {
+		if started.StoppedAt == 0 && ctx.Err() == nil && err != nil && status.Signal() != syscall.SIGINT {
 			fmt.Fprintf(os.Stderr, "%s ended: %v\n%s", name, err, &diagnostics)
 		}
-		started.IsRunning = false
+		started.markStopped()
 	})
 	return started, nil
 }

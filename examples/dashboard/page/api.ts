@@ -30,22 +30,41 @@ export interface FeedConfig {
 export interface DemoConfig {
   namespace: string;
   trackers: string[];
+  providerUrl: string;
   tabName: string;
   feeds: FeedConfig[];
 }
 
-export interface DemoState {
-  peers: { name: string; isRunning: boolean }[];
-  paidRequestCounts: Record<string, number>;
-  purchases: { feed: number; version: number; peer: string; time: number }[];
-  /** Versions displayed by the native peers. */
+/** A native peer or a tab. Times are Unix milliseconds, or zero. */
+export interface Participant {
+  name: string;
+  paidCount: number;
   displayCount: number;
+  paidAt: number;
+  stoppedAt: number;
+}
+
+export interface DemoState {
+  participants: Participant[];
+  purchases: { feed: number; version: number; peer: string }[];
   activeFailures: Record<string, boolean>;
   log: { time: number; text: string }[];
 }
 
-export async function requestJson<T>(path: string): Promise<T> {
-  const response = await fetch(path);
-  if (!response.ok) throw new Error(`GET ${path} returned ${response.status}`);
+const STATUS_GONE = 410;
+
+async function readJson<T>(response: Response): Promise<T> {
+  if (!response.ok) throw new Error(`${response.url} returned ${response.status}`);
   return (await response.json()) as T;
+}
+
+export async function fetchConfig(): Promise<DemoConfig> {
+  return readJson(await fetch('demo/config'));
+}
+
+/** Reports this tab's displays and returns the state. If the demo has restarted, it reloads the page, so that two runs never mix. */
+export async function exchangeState({ namespace, tabName }: DemoConfig, displayCount: number): Promise<DemoState> {
+  const response = await fetch(`demo/tabs/${tabName}`, { method: 'POST', body: JSON.stringify({ namespace, displayCount }) });
+  if (response.status === STATUS_GONE) location.reload();
+  return readJson(response);
 }

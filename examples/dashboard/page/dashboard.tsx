@@ -1,7 +1,8 @@
 import type { Mesh } from 'fetchmesh';
 import type { ReactElement } from 'react';
+import type { DemoConfig } from './api.ts';
 import { FeedCard, type WatchedFeed } from './feed-card.tsx';
-import { useDemoState, useLatencies, useTabStats } from './hooks.ts';
+import { useDemoState, useDisplays, useTabStats } from './hooks.ts';
 import { MeshPanel } from './mesh-panel.tsx';
 
 const SECTION_TITLES = { price: 'Prices', balance: 'Balances', block: 'Blocks' };
@@ -16,19 +17,19 @@ const FAILURES = [
 interface DashboardProps {
   mesh: Mesh;
   feeds: WatchedFeed[];
-  tabName: string;
+  config: DemoConfig;
 }
 
-export function Dashboard({ mesh, feeds, tabName }: DashboardProps): ReactElement {
-  const demo = useDemoState();
+export function Dashboard({ mesh, feeds, config }: DashboardProps): ReactElement {
+  const { displayCount, latencies } = useDisplays(mesh, feeds);
+  const demo = useDemoState(config, displayCount);
   const stats = useTabStats(mesh);
-  const latencies = useLatencies(mesh, feeds);
   const isLinked = stats.linkCount > 0;
   return (
     <>
       <header>
         <h1>Leona Markets</h1>
-        <p>A fetchmesh demo with mock data. Peers take turns paying for each update and share it over WebRTC.</p>
+        <p>A fetchmesh demo with mock data. One peer pays for each update and shares it over WebRTC.</p>
         <span className={isLinked ? 'connection joined' : 'connection'}>{isLinked ? 'In the mesh' : 'No link to the mesh'}</span>
       </header>
       {!demo.isReachable && <p role="alert">The demo process is not reachable. Run make demo again and open the URL that it prints.</p>}
@@ -56,7 +57,7 @@ export function Dashboard({ mesh, feeds, tabName }: DashboardProps): ReactElemen
             </div>
           </section>
         </main>
-        <MeshPanel demo={demo} stats={stats} latencies={latencies} tabName={tabName} />
+        <MeshPanel demo={demo} stats={stats} latencies={latencies} config={config} />
       </div>
     </>
   );

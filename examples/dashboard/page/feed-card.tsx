@@ -1,9 +1,22 @@
-import type { Feed, Mesh } from 'fetchmesh';
+import type { Feed, Mesh, StaleReason } from 'fetchmesh';
 import { useFeed } from 'fetchmesh/react';
 import { useEffect, useState, type ReactElement } from 'react';
 import type { DemoState, FeedConfig, FeedData } from './api.ts';
 
 const HISTORY_LENGTH = 40;
+
+const STALE_EXPLANATIONS: Partial<Record<StaleReason, string>> = {
+  unconfirmed: 'waiting for confirmation',
+  expired: 'the next update is overdue',
+  tracker_unreachable: 'cannot reach the tracker',
+  isolated: 'no link to other peers',
+  provider_throttled: 'the provider is throttling',
+  provider_failed: 'the provider is failing',
+  invalid_content: 'a peer sent invalid content',
+  offline: 'this device is offline',
+  suspended: 'this page was suspended',
+  worker_unresponsive: 'the Worker does not respond',
+};
 
 export type WatchedFeed = FeedConfig & { feed: Feed<FeedData> };
 
@@ -14,9 +27,11 @@ interface FeedCardProps {
 }
 
 export function FeedCard({ mesh, watched: { feed, index, kind, label }, purchases }: FeedCardProps): ReactElement {
-  const { data, status, staleReason, error, origin, version } = useFeed(mesh, feed);
+  const { data, status, staleReason, error, origin, version, publishedAt } = useFeed(mesh, feed);
   const fetcher = origin === 'provider' ? 'this tab' : purchases.find((bought) => bought.feed === index && bought.version === Number(version))?.peer;
-  const note = status === 'live' ? `fetched by ${fetcher ?? 'a peer'}` : (error?.message ?? staleReason?.replaceAll('_', ' ') ?? 'connecting');
+  const explanation = staleReason ? (STALE_EXPLANATIONS[staleReason] ?? 'no update has arrived') : 'connecting';
+  const note = status === 'live' ? `fetched by ${fetcher ?? 'a peer'}` : (error?.message ?? explanation);
+  const age = status !== 'live' && publishedAt !== undefined && `${formatAge(Date.now() - publishedAt)} old`;
   return (
     <li className="feed" data-status={status} data-version={version?.toString()}>
       <div className="feed-heading">
@@ -28,10 +43,15 @@ export function FeedCard({ mesh, watched: { feed, index, kind, label }, purchase
       {data?.kind === 'block' && <small className="feed-detail">{`${data.transaction_count} transactions · ${data.hash}`}</small>}
       <div className="feed-footer">
         <span>{note}</span>
-        <span>{version !== undefined && `version ${version}`}</span>
+        <span>{age || (version !== undefined && `version ${version}`)}</span>
       </div>
     </li>
   );
+}
+
+function formatAge(milliseconds: number): string {
+  const seconds = Math.max(0, Math.round(milliseconds / 1000));
+  return seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
 }
 
 function formatValue(data: FeedData): string {

@@ -1,22 +1,23 @@
 import type { Feed, Mesh, MeshStats } from 'fetchmesh';
-import { useEffect, useState } from 'react';
-import { requestJson, type DemoState } from './api.ts';
+import { useEffect, useEffectEvent, useState } from 'react';
+import { exchangeState, type DemoConfig, type DemoState } from './api.ts';
 
 const POLL_INTERVAL_MS = 400;
 const UPLOAD_WINDOW_MS = 4000;
 const LATENCY_SAMPLE_COUNT = 200;
 
-const EMPTY_STATE: DemoState = { peers: [], paidRequestCounts: {}, purchases: [], displayCount: 0, activeFailures: {}, log: [] };
+const EMPTY_STATE: DemoState = { participants: [], purchases: [], activeFailures: {}, log: [] };
 
-export function useDemoState(): DemoState & { isReachable: boolean } {
+export function useDemoState(config: DemoConfig, displayCount: number): DemoState & { isReachable: boolean } {
   const [state, setState] = useState({ ...EMPTY_STATE, isReachable: true });
+  const poll = useEffectEvent((): void => {
+    exchangeState(config, displayCount).then(
+      (next) => setState({ ...next, isReachable: true }),
+      () => setState((previous) => ({ ...previous, isReachable: false })),
+    );
+  });
   useEffect(() => {
-    const timer = setInterval(() => {
-      requestJson<DemoState>('demo/state').then(
-        (next) => setState({ ...next, isReachable: true }),
-        () => setState((previous) => ({ ...previous, isReachable: false })),
-      );
-    }, POLL_INTERVAL_MS);
+    const timer = setInterval(poll, POLL_INTERVAL_MS);
     return () => clearInterval(timer);
   }, []);
   return state;
@@ -31,7 +32,8 @@ export function useTabStats(mesh: Mesh): TabStats {
     const timer = setInterval(() => {
       const next = mesh.getStats();
       const time = performance.now();
-      samples = samples.filter((sample) => time - sample.time <= UPLOAD_WINDOW_MS);
+      // The counter restarts with the Worker, after a suspension.
+      samples = samples.filter((sample) => time - sample.time <= UPLOAD_WINDOW_MS && sample.sentBytes <= next.sentBytes);
       const [oldest] = samples;
       samples.push({ time, sentBytes: next.sentBytes });
       setStats({ ...next, uploadKbps: oldest ? (8 * (next.sentBytes - oldest.sentBytes)) / (time - oldest.time) : 0 });
@@ -41,22 +43,30 @@ export function useTabStats(mesh: Mesh): TabStats {
   return stats;
 }
 
-/** Returns recent times from publication to display, in milliseconds. The provider runs on this machine's clock. */
-export function useLatencies(mesh: Mesh, feeds: { feed: Feed<unknown> }[]): number[] {
-  const [latencies, setLatencies] = useState<number[]>([]);
+export interface Displays {
+  /** The versions that this page has received. */
+  displayCount: number;
+  /** Recent times from publication to display, in milliseconds. The provider runs on this machine's clock. */
+  latencies: number[];
+}
+
+export function useDisplays(mesh: Mesh, feeds: { feed: Feed<unknown> }[]): Displays {
+  const [displays, setDisplays] = useState<Displays>({ displayCount: 0, latencies: [] });
   useEffect(() => {
     const unsubscribers = feeds.map(({ feed }) => {
-      let previous = mesh.getState(feed);
-      return mesh.subscribe(feed, (state) => {
-        // The first value of a feed was published before the tab subscribed.
-        const isUpdate = previous.version !== undefined && previous.origin !== 'storage' && state.version !== previous.version;
-        previous = state;
-        if (!isUpdate || !state.publishedAt) return;
-        const latencyMs = Date.now() - state.publishedAt;
-        setLatencies((earlier) => [...earlier, latencyMs].slice(-LATENCY_SAMPLE_COUNT));
+      let previousVersion = mesh.getState(feed).version;
+      // Until the feed is live after the page opens or resumes, a version may have been published while the page was away.
+      let isCurrent = false;
+      return mesh.subscribe(feed, ({ status, staleReason, version, origin, publishedAt }) => {
+        if (version !== previousVersion && origin !== 'storage') {
+          const added = isCurrent && publishedAt ? [Date.now() - publishedAt] : [];
+          setDisplays(({ displayCount, latencies }) => ({ displayCount: displayCount + 1, latencies: [...latencies, ...added].slice(-LATENCY_SAMPLE_COUNT) }));
+        }
+        previousVersion = version;
+        isCurrent = status === 'live' || (isCurrent && staleReason !== 'suspended' && staleReason !== 'offline');
       });
     });
     return () => unsubscribers.forEach((unsubscribe) => unsubscribe());
   }, [mesh, feeds]);
-  return latencies;
+  return displays;
 }

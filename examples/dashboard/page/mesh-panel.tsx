@@ -1,21 +1,24 @@
 import type { ReactElement } from 'react';
-import type { DemoState } from './api.ts';
+import type { DemoConfig, DemoState, Participant } from './api.ts';
 import type { TabStats } from './hooks.ts';
 
 const HIGHLIGHT_MS = 700;
+/** How long a peer that has stopped keeps its own entry. */
+const STOPPED_DISPLAY_MS = 12_000;
 
 interface MeshPanelProps {
   demo: DemoState;
   stats: TabStats;
   latencies: number[];
-  tabName: string;
+  config: DemoConfig;
 }
 
-export function MeshPanel({ demo, stats, latencies, tabName }: MeshPanelProps): ReactElement {
-  const paidCount = Object.values(demo.paidRequestCounts).reduce((sum, count) => sum + count, 0);
-  const savedCount = Math.max(0, demo.displayCount + stats.displayCount - paidCount);
+export function MeshPanel({ demo, stats, latencies, config: { tabName, providerUrl } }: MeshPanelProps): ReactElement {
+  const paidCount = sumCounts(demo.participants, 'paidCount');
+  const savedCount = Math.max(0, sumCounts(demo.participants, 'displayCount') - paidCount);
   const paidPercent = (100 * paidCount) / Math.max(1, paidCount + savedCount);
-  const fetchers = new Set(demo.purchases.filter(({ time }) => Date.now() - time < HIGHLIGHT_MS).map(({ peer }) => peer));
+  const departed = demo.participants.filter(({ stoppedAt }) => stoppedAt > 0 && Date.now() - stoppedAt > STOPPED_DISPLAY_MS);
+  const listed = demo.participants.filter((participant) => !departed.includes(participant));
   const metrics = {
     Links: stats.linkCount,
     'Latency p50': formatPercentile(latencies, 0.5),
@@ -27,13 +30,13 @@ export function MeshPanel({ demo, stats, latencies, tabName }: MeshPanelProps): 
   return (
     <aside>
       <section className="panel">
-        <h2>Provider bill, all peers</h2>
+        <h2>Provider bill, all peers and feeds</h2>
         <div className="bill">
           <p><strong id="paid-count">{paidCount}</strong>requests paid</p>
           <p className="saved"><strong id="saved-count">{savedCount}</strong>requests saved</p>
         </div>
         <div className="bill-bar"><div style={{ width: `${paidPercent}%` }} /></div>
-        <small>Saved against one request per peer and update, the best that polling can do.</small>
+        <small>Saved against one request per peer and update, the best that polling can do. <a href={`${providerUrl}/stats`}>The provider’s count</a></small>
       </section>
       <section className="panel">
         <h2>This tab</h2>
@@ -46,12 +49,13 @@ export function MeshPanel({ demo, stats, latencies, tabName }: MeshPanelProps): 
       <section className="panel">
         <h2>Who fetched</h2>
         <ul className="peers">
-          {[{ name: tabName, isRunning: true }, ...demo.peers].map(({ name, isRunning }) => (
-            <li key={name} className={[name === tabName && 'own', fetchers.has(name) && 'fetching', !isRunning && 'stopped'].filter(Boolean).join(' ')}>
+          {listed.map(({ name, paidCount: count, paidAt, stoppedAt }) => (
+            <li key={name} className={[name === tabName && 'own', Date.now() - paidAt < HIGHLIGHT_MS && 'fetching', stoppedAt > 0 && 'stopped'].filter(Boolean).join(' ')}>
               <span>{name === tabName ? 'this tab' : name}</span>
-              <b>{demo.paidRequestCounts[name] ?? 0}</b>
+              <b>{count}</b>
             </li>
           ))}
+          {departed.length > 0 && <li className="muted"><span>{departed.length} left</span><b>{sumCounts(departed, 'paidCount')}</b></li>}
         </ul>
       </section>
       <section className="panel">
@@ -65,6 +69,10 @@ export function MeshPanel({ demo, stats, latencies, tabName }: MeshPanelProps): 
       </section>
     </aside>
   );
+}
+
+function sumCounts(participants: Participant[], key: 'paidCount' | 'displayCount'): number {
+  return participants.reduce((sum, participant) => sum + participant[key], 0);
 }
 
 function formatPercentile(latencies: number[], fraction: number): string {

@@ -62,7 +62,7 @@ func BuildTimelines(report *check.Report) []Chart {
 	return []Chart{
 		{Title: "Latency over time", XLabel: timeLabel, YLabel: LatencyLabel, Series: []Series{median, tail}},
 		{Title: "Cost over time", XLabel: timeLabel, YLabel: CostLabel, Series: []Series{cost}},
-		{Title: "Stale marks over time", XLabel: timeLabel, YLabel: StaleLabel, Series: []Series{stale}},
+		{Title: "Stale marks over time", XLabel: timeLabel, YLabel: "watched time (%)", Series: []Series{stale}},
 	}
 }
 

@@ -32,6 +32,9 @@ type ServerOptions struct {
 	// HasOpaqueThrottle omits the CORS headers of a 429, as gateways in front of a
 	// provider do, so that a page sees only a network error. Turn it on to test that case.
 	HasOpaqueThrottle bool
+	// ObserveArrival is called with the tab query parameter of each request that Stats.RequestCount
+	// has just counted, invalid ones too. It is called concurrently and may be nil.
+	ObserveArrival func(tab string)
 	// ObserveRequest is called once for each paid request, when it ends. It is
 	// called concurrently and may be nil.
 	ObserveRequest func(RequestRecord)
@@ -138,6 +141,9 @@ func (s *Server) getTime() time.Duration { return max(time.Since(s.epoch), 0) }
 func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request) {
 	request := Request{ArrivedAt: s.getTime(), Key: s.counters.countArrival()}
 	tab := httpRequest.URL.Query().Get("tab")
+	if s.options.ObserveArrival != nil {
+		s.options.ObserveArrival(tab)
+	}
 	if status, err := s.parseRequest(httpRequest, &request); err != nil {
 		s.counters.countStatus(status)
 		http.Error(writer, err.Error(), status)
