@@ -37,3 +37,16 @@ export function checkVerdict(name: string, verdict: unknown): void {
   if (verdict === false) throw new Error(`${name} rejected the content`);
   if (verdict !== true) throw new TypeError(`${name} returned a value of the type ${typeof verdict}, expected true or false`);
 }
+
+/** Returns the result of `promise`, or rejects if `name` has not settled it within `timeoutMs`. */
+export async function withTimeout<T>(name: string, timeoutMs: number, promise: Promise<T>): Promise<T> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const timeout = new Promise<never>((_, reject) => {
+    timer = setTimeout(() => reject(new Error(`${name} timed out after ${timeoutMs} ms`)), timeoutMs);
+  });
+  try {
+    return await Promise.race([promise, timeout]);
+  } finally {
+    clearTimeout(timer);
+  }
+}

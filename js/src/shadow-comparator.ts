@@ -4,11 +4,12 @@ import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { MeshEvent } from './types.ts';
 import type { Entry } from './value-store.ts';
 
-const MAX_REMEMBERED_ENTRY_COUNT = 8;
+const MAX_REMEMBERED_ENTRY_COUNT = 32;
 
 /** Compares each changed result of a feed's polling with what the mesh delivers for it. */
 export class ShadowComparator {
-  private readonly meshEntries: Entry[] = [];
+  /** The latest entries of the mesh's current epoch, with their times by `performance.now`. */
+  private meshEntries: (Entry & { receivedAt: number })[] = [];
   private readonly pending = new Map<Entry, ReturnType<typeof setTimeout> | undefined>();
   private lastPolled: Entry | undefined;
   /** When the content of `lastPolled` first arrived. */
@@ -24,7 +25,8 @@ export class ShadowComparator {
   }
 
   addMeshEntry(entry: Entry): void {
-    if (this.meshEntries.push(entry) > MAX_REMEMBERED_ENTRY_COUNT) this.meshEntries.shift();
+    const sameEpoch = this.meshEntries.filter(({ epoch }) => epoch === entry.epoch);
+    this.meshEntries = [...sameEpoch, { ...entry, receivedAt: performance.now() }].slice(-MAX_REMEMBERED_ENTRY_COUNT);
     for (const polled of this.pending.keys()) if (this.isEqual(entry, polled)) this.report(polled, 'match');
   }
 
@@ -37,6 +39,9 @@ export class ShadowComparator {
       this.lastPolled = polled;
       this.changedAt = performance.now();
       if (this.meshEntries.some((entry) => this.isEqual(entry, polled))) return this.report(polled, 'match');
+      // The provider still lacks a version that the mesh delivered long before the request.
+      const isMeshAhead = this.meshEntries.some(({ version, receivedAt }) => version > polled.version && sentAt - receivedAt > FRESHNESS_BOUND_MS);
+      if (isMeshAhead && this.feed.isVersioned) return this.report(polled, 'mismatch');
       this.pending.set(polled, this.feed.isVersioned ? setTimeout(() => this.handleTimeout(polled), this.getTimeoutMs()) : undefined);
     } else if (!this.feed.isVersioned && this.pending.has(previous) && sentAt - this.changedAt > this.getTimeoutMs()) {
       // The provider has kept this content for longer than the mesh may take to show it.

@@ -1,4 +1,4 @@
-import { toError } from './errors.ts';
+import { toError, withTimeout } from './errors.ts';
 
 /** One version of a feed, as it is displayed and stored. */
 export interface Entry {
@@ -93,13 +93,9 @@ export class ValueStore {
   }
 
   private async run<T>(operation: (database: IDBDatabase) => Promise<T>): Promise<T | undefined> {
-    let timer: ReturnType<typeof setTimeout> | undefined;
     try {
       this.database ??= this.open();
-      const timeout = new Promise<never>((_, reject) => {
-        timer = setTimeout(() => reject(new Error(`timeout after ${TIMEOUT_MS} ms`)), TIMEOUT_MS);
-      });
-      return await Promise.race([this.database.then(operation), timeout]);
+      return await withTimeout('the operation', TIMEOUT_MS, this.database.then(operation));
     } catch (error) {
       this.close();
       if (!this.hasReportedError) {
@@ -107,8 +103,6 @@ export class ValueStore {
         this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
       }
       return undefined;
-    } finally {
-      clearTimeout(timer);
     }
   }
 

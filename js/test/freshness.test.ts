@@ -117,6 +117,13 @@ test.for<[string, object, boolean]>([
   expect([polled.at(-1), shared.at(-1)]).toEqual(isShown ? ['live v1 100', 'live v1 100'] : ['loading provider_failed', 'loading invalid_content']);
 });
 
+test('a validate that never settles fails one poll, and polling goes on', async () => {
+  const validate = vi.fn(() => Promise.resolve(true)).mockReturnValueOnce(new Promise(() => undefined));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ validate }));
+  await advance(22_000);
+  expect(states).toEqual(['loading', 'loading provider_failed', 'live v1 100']);
+});
+
 test('invalid content that this tab fetched is not passed to the core', async () => {
   await watchFeed(openMesh(), declarePrices({ validate: (price) => price > 0 }));
   const worker = getWorker();

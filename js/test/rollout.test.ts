@@ -231,6 +231,15 @@ test('shadow mode reports matches, mismatches and misses', async () => {
   ]);
 });
 
+test('shadow mode reports a mesh that is ahead of the provider', async () => {
+  await watchFeed(openMesh({ mode: 'shadow' }), prices);
+  await getWorker().display(900, 1);
+  await advance(6000);
+  server.version = 2;
+  await advance(2000);
+  expect(events.filter(({ type }) => type === 'shadow_compared')).toMatchObject([{ version: 2n, result: 'mismatch' }]);
+});
+
 test('without versions, shadow mode reports a mismatch only for content that the provider keeps', async () => {
   const listResults = (): string[] => events.flatMap((event) => (event.type === 'shadow_compared' ? event.result : []));
   await watchFeed(openMesh({ mode: 'shadow' }), declarePrices({ response: { content: 'price' }, pollIntervalMs: 2000 }));

@@ -1,4 +1,4 @@
-import { checkVerdict } from '../errors.ts';
+import { checkVerdict, withTimeout } from '../errors.ts';
 import { buildContract, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
 import { openDocument } from './check-document.ts';
@@ -71,6 +71,7 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly document: string;
   readonly isVersioned: boolean;
   readonly contract: Contract;
+  /** Set if the source has `trust.verify` or `validate`. */
   readonly hasVerifier: boolean;
   readonly pollIntervalMs: number;
   readonly format: DirectFormat;
@@ -95,6 +96,8 @@ export interface FeedDeclaration<T> {
   parse(content: Uint8Array): T | Promise<T>;
 }
 
+/** An asynchronous function of the application that never settles would stop its feed in every mode. */
+const DECODE_TIMEOUT_MS = 15_000;
 /** Polling at this interval leaves a second of the 5 s freshness bound for the request. */
 const MAX_DEFAULT_POLL_INTERVAL_MS = 4000;
 
@@ -137,6 +140,10 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
   const verify = getVerifier(options.trust);
   const sortedParameters = Object.keys(parameters).sort().map((name) => [name, String(parameters[name])]);
   const label = [key, sortedParameters, options.scope, verify ? 'verify' : options.trust];
+  const decode = async (content: Uint8Array): Promise<T> => {
+    if (verify) checkVerdict('trust.verify', await verify(content, parameters));
+    return declaration.parse(content);
+  };
   return {
     id: JSON.stringify([...label, declaration.identity, declaration.endpoint]),
     format1Id: JSON.stringify([...label, declaration.format1Identity]),
@@ -146,13 +153,10 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     document: JSON.stringify(declaration.document),
     isVersioned,
     contract: buildContract(options.timing, isVersioned, options.maxVersionsPerSecond),
-    hasVerifier: verify !== undefined,
+    hasVerifier: verify !== undefined || ('validate' in options && options.validate !== undefined),
     pollIntervalMs: getPollIntervalMs(options),
     format,
-    async decode(content) {
-      if (verify) checkVerdict('trust.verify', await verify(content, parameters));
-      return declaration.parse(content);
-    },
+    decode: (content) => withTimeout('checking the content', DECODE_TIMEOUT_MS, decode(content)),
   };
 }
 
