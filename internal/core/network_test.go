@@ -75,6 +75,7 @@ type testTab struct {
 	peer        *Peer
 	origin      Time // The network's time when this tab's clock read zero.
 	wakeAt      Time
+	sendDelay   time.Duration // Added to the latency of this tab's packets.
 	isStopped   bool
 	isOnTracker bool
 	remotes     map[LinkID]testEnd
@@ -227,7 +228,7 @@ func (tab *testTab) Send(link LinkID, packet []byte) {
 	if n.onPacket != nil {
 		n.onPacket(tab, remote.tab, packet)
 	}
-	delay := testLatency + n.extraDelay + time.Duration(n.random.Int64N(20)-10)*time.Millisecond
+	delay := max(0, testLatency+n.extraDelay+tab.sendDelay+time.Duration(n.random.Int64N(20)-10)*time.Millisecond)
 	remote.tab.callAfter(delay, func(now Time) { remote.tab.peer.HandlePacket(now, remote.link, packet) })
 }
 
@@ -254,7 +255,7 @@ func (tab *testTab) AcceptAnswer(link LinkID, answer []byte) {
 	}
 	tab.remotes[link], remote.tab.remotes[remote.link] = remote, testEnd{tab, link}
 	for _, end := range []testEnd{remote, {tab, link}} {
-		end.tab.callAfter(7*testLatency, func(now Time) { end.tab.peer.HandleLinkOpen(now, end.link) })
+		end.tab.callAfter(7*(testLatency+n.extraDelay), func(now Time) { end.tab.peer.HandleLinkOpen(now, end.link) })
 	}
 }
 

@@ -23,17 +23,19 @@ func newRelayedReplica(t *testing.T, contentBytes int) (*testNetwork, *testTab, 
 }
 
 func TestLargeVersionsAreSavedOverARelayedLink(t *testing.T) {
-	n, root, _ := newRelayedReplica(t, 100_000)
-	root.events = nil
-	n.run(5 * time.Minute)
-	savedCount := 0
-	for _, event := range root.events {
-		if event.Kind == EventSaved {
-			savedCount++
+	for _, loss := range []float64{0.02, 0.05} {
+		n, root, _ := newRelayedReplica(t, 100_000)
+		root.events, n.loss = nil, loss
+		n.run(5 * time.Minute)
+		savedCount := 0
+		for _, event := range root.events {
+			if event.Kind == EventSaved {
+				savedCount++
+			}
 		}
-	}
-	if savedCount < 145 {
-		t.Errorf("%d of 150 versions were saved, expected at least 145", savedCount)
+		if savedCount < 145 {
+			t.Errorf("loss %v: %d of 150 versions were saved, expected at least 145", loss, savedCount)
+		}
 	}
 }
 

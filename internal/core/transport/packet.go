@@ -170,8 +170,8 @@ func (t *Transport) deliver(l *Link, kind wire.MessageType, body []byte) {
 	}
 }
 
-// Reclaim offers each one-packet message that l has not acknowledged to take, which reports
-// whether it will send the message another way. A packet that was taken is not offered again.
+// Reclaim offers each one-packet message that is queued for l or unacknowledged to take, which must not call t
+// and reports whether it will send the message another way. What was taken is not offered again.
 func (t *Transport) Reclaim(l *Link, take func(kind wire.MessageType, body []byte) bool) {
 	for index := range t.unacknowledged {
 		packet := &t.unacknowledged[index]
@@ -184,6 +184,9 @@ func (t *Transport) Reclaim(l *Link, take func(kind wire.MessageType, body []byt
 		} else {
 			offer(packet.Type, body)
 		}
+	}
+	for _, queue := range [...]*[]queuedMessage{&t.overlay, &t.control} {
+		*queue = slices.DeleteFunc(*queue, func(q queuedMessage) bool { return q.link == l && take(q.Type, slices.Concat(q.Head, q.Body)) })
 	}
 }
 

@@ -27,7 +27,8 @@ const (
 	// is limited to lossyLinkWindow bytes. Random loss stays under that: 5% on each hop of a relayed link makes 19%.
 	lossyLinkWindow   = 16_000
 	congestedLossRate = 0.32
-	lossRateGain      = 1.0 / 64
+	// lossRateGain averages over several windows, because the first attempts of a burst are acknowledged before its retransmissions.
+	lossRateGain = 1.0 / 256
 	// bulkShare is the part of the window up to which fragments are sent.
 	bulkShare = 0.8
 	// interactiveWindowFactor lets interactive packets exceed the window, which one slow link can fill for seconds.

@@ -1,0 +1,115 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func (n *testNetwork) listReadyLinks() (links []*link) {
+	for _, tab := range n.listRunning() {
+		for _, l := range tab.peer.links.all {
+			if l.state == linkReady {
+				links = append(links, l)
+			}
+		}
+	}
+	return links
+}
+
+func TestLinksSurviveTenSlowSeconds(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	links := n.listReadyLinks()
+	n.isTrackerDown, n.extraDelay = true, 4*time.Second
+	n.run(10 * time.Second)
+	n.extraDelay = 0
+	n.run(15 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+	// A few spare links are released in any 25 s.
+	if usableCount := len(slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.isUsable() })); usableCount < len(links)*95/100 {
+		t.Errorf("%d of %d links are usable, expected at least 95%%", usableCount, len(links))
+	}
+}
+
+func TestLateRouterIsRoutedAroundUntilItRecovers(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	closest := n.listClosestTabs(id)
+	late, others := closest[0], closest[1:]
+	late.sendDelay = 3 * time.Second
+	n.run(12 * time.Second)
+	for range 120 {
+		n.run(500 * time.Millisecond)
+		n.requireLive(others, descriptor)
+		if roots := n.listRoots(id); len(roots) != 1 || roots[0] != others[0] {
+			t.Fatalf("the feed has %d roots at %v, expected only the second closest router", len(roots), n.now)
+		}
+		for _, tab := range others {
+			f := tab.peer.feeds.get(id)
+			if f.parent != nil && f.parent.peer == late.peer.id {
+				t.Fatalf("tab %d has the late router as its parent at %v", tab.index, n.now)
+			}
+			if f.root != nil && slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link.peer == late.peer.id }) {
+				t.Fatalf("the late router is a holder at %v", n.now)
+			}
+		}
+	}
+	if version := late.values[id].Record.Version; version+2 < n.getVersion(descriptor) {
+		t.Errorf("the late router shows version %d, expected at least %d", version, n.getVersion(descriptor)-2)
+	}
+	late.sendDelay = 0
+	n.run(25 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+	if roots := n.listRoots(id); len(roots) != 1 || roots[0] != late {
+		t.Errorf("the feed has %d roots after the recovery, expected only the closest router", len(roots))
+	}
+}
+
+func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	p := n.tabs[0].peer
+	p.options.Config.MaxLinkCount = p.links.directCount
+	if p.hasLinkCapacity(0) {
+		t.Fatal("the peer has capacity at its limit")
+	}
+	p.options.Config.MaxLinkCount = n.config.MaxLinkCount
+	silent := p.table.routers[len(p.table.routers)-1].link
+	n.findTab(silent.peer).isStopped = true
+	n.tabs[0].call(func(now Time) {
+		p.beginCall(now)
+		p.sendHello(silent)
+		p.finishCall()
+	})
+	n.run(2 * time.Second)
+	p.options.Config.MaxLinkCount = p.links.directCount
+	if !p.hasLinkCapacity(0) {
+		t.Fatal("a silent link uses up the capacity")
+	}
+	p.addLink(0, nil)
+	if silent.state != linkClosed || p.links.directCount > p.options.Config.MaxLinkCount {
+		t.Errorf("the silent link has state %d among %d links, expected it replaced within %d", silent.state, p.links.directCount, p.options.Config.MaxLinkCount)
+	}
+}
+
+func TestMeshFormsAndBuysEachUpdateOnceAtAnyLatency(t *testing.T) {
+	for _, latency := range []time.Duration{5 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		n := newTestNetwork(t, 0)
+		n.extraDelay = latency - testLatency
+		n.grow(20)
+		n.run(time.Minute)
+		descriptor := newTestDescriptor("eth")
+		descriptor.Contract.Period = 10 * time.Second
+		n.subscribeAll(descriptor)
+		n.run(time.Minute)
+		if count := n.countRequests(200 * time.Second); count < 20 || count > 23 {
+			t.Errorf("latency %v: 20 updates cost %d requests, expected 20 to 23", latency, count)
+		}
+		n.run(9*time.Second - n.now%descriptor.Contract.Period)
+		n.requireLive(n.tabs, descriptor)
+	}
+}
