@@ -44,7 +44,8 @@ type configFile struct {
 	MaxRequestsPerMinute *float64          `json:"maxRequestsPerMinute"`
 	Sources              []json.RawMessage `json:"sources"`
 	Feeds                []struct {
-		Source     string          `json:"source"`
+		// Source is a key or a source document.
+		Source     json.RawMessage `json:"source"`
 		Parameters json.RawMessage `json:"parameters"`
 	} `json:"feeds"`
 }
@@ -71,13 +72,16 @@ type configuredFeed struct {
 	parameters map[string]string
 }
 
-// loadPeerConfig returns an error that makes the command exit with exitBadInput.
+// loadPeerConfig reads standard input for the path "-". Its error makes the command exit with exitBadInput.
 func loadPeerConfig(path string) (*peerConfig, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, newBadInputError(err)
+	file := os.Stdin
+	if path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return nil, newBadInputError(err)
+		}
+		defer file.Close()
 	}
-	defer file.Close()
 	config, err := parsePeerConfig(file, filepath.Dir(path))
 	if err != nil {
 		return nil, newBadInputError(fmt.Errorf("%s: %w", path, err))
@@ -186,12 +190,31 @@ func (f *configFile) resolveFeeds() ([]configuredFeed, error) {
 		feeds, isUsed[index] = append(feeds, feed), true
 		return err
 	}
-	for position, entry := range f.Feeds {
-		index, isKnown := indexByKey[entry.Source]
-		if !isKnown {
-			return nil, fmt.Errorf("feeds[%d]: source is %q, expected the key of an element of sources", position, entry.Source)
+	// Equal documents inside feeds are one source. Unlike the elements of sources, different ones may share a key.
+	indexByDocument := map[string]int{}
+	findSource := func(reference json.RawMessage) (int, error) {
+		if !bytes.HasPrefix(reference, []byte("{")) {
+			var key string
+			_ = json.Unmarshal(reference, &key) // No source has the empty key.
+			if index, isKnown := indexByKey[key]; isKnown {
+				return index, nil
+			}
+			return 0, fmt.Errorf("source is %.80s, expected the key of an element of sources, or a source document", cmp.Or(string(reference), "missing"))
 		}
-		if err := addFeed(index, entry.Parameters); err != nil {
+		if index, isKnown := indexByDocument[string(reference)]; isKnown {
+			return index, nil
+		}
+		source, err := provider.ParseSource(reference)
+		indexByDocument[string(reference)] = len(sources)
+		sources, f.Sources, isUsed = append(sources, source), append(f.Sources, reference), append(isUsed, true)
+		return len(sources) - 1, err
+	}
+	for position, entry := range f.Feeds {
+		index, err := findSource(entry.Source)
+		if err == nil {
+			err = addFeed(index, entry.Parameters)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("feeds[%d]: %w", position, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -13,9 +14,12 @@ const (
 	// maxRequestsPerUpdate and quietRequestInterval are the limits of the cost promise.
 	maxRequestsPerUpdate = 1.5
 	quietRequestInterval = 10 * time.Minute / 8
+	// The bounds of the default of pollIntervalMs.
+	minDefaultPollInterval, maxDefaultPollInterval = time.Second, 4 * time.Second
 )
 
-// Bill estimates one source's requests in 30 days. The figures after are the ceiling of the cost promise.
+// Bill estimates one source's requests in 30 days. The figures after are the ceiling of
+// the cost promise or, for a private source, the tabs' polling.
 type Bill struct {
 	Source         string  `json:"source"`
 	FeedCount      int     `json:"feedCount"`
@@ -25,21 +29,35 @@ type Bill struct {
 	CostAfter      float64 `json:"costAfter"`
 }
 
-// estimateBill uses the declared cadence if meanGap is 0, and reports false if there is none.
+// estimateBill uses the declared cadence if meanGap is 0, and reports false if a public source has none.
 func estimateBill(source *provider.Source, feedCount int, meanGap time.Duration, options *Options) (Bill, bool) {
-	contract := source.Contract
-	if meanGap = cmp.Or(meanGap, contract.Period, (contract.MinInterval+contract.MaxInterval)/2); meanGap <= 0 {
-		return Bill{}, false
-	}
-	feedSeconds, buyerCount := float64(feedCount)*month.Seconds(), 1.0
+	contract, feeds, tabs := source.Contract, float64(feedCount), float64(options.TabCount)
+	var requestsPerSecond float64
 	if source.IsPrivate {
-		buyerCount = float64(options.TabCount)
+		// Each tab polls, however often the feed changes.
+		requestsPerSecond = tabs * min(feeds/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
+	} else if meanGap = cmp.Or(meanGap, contract.Period, (contract.MinInterval+contract.MaxInterval)/2); meanGap > 0 {
+		requestsPerSecond = feeds * max(maxRequestsPerUpdate/meanGap.Seconds(), 1/quietRequestInterval.Seconds())
+	} else {
+		return Bill{}, false
 	}
 	bill := Bill{
 		Source: source.Key, FeedCount: feedCount,
-		RequestsBefore: math.Round(feedSeconds * float64(options.TabCount) / options.PollInterval.Seconds()),
-		RequestsAfter:  math.Round(feedSeconds * buyerCount * max(maxRequestsPerUpdate/meanGap.Seconds(), 1/quietRequestInterval.Seconds())),
+		RequestsBefore: math.Round(month.Seconds() * feeds * tabs / options.PollInterval.Seconds()),
+		RequestsAfter:  math.Round(month.Seconds() * requestsPerSecond),
 	}
 	bill.CostBefore, bill.CostAfter = bill.RequestsBefore*options.PricePerMillion/1e6, bill.RequestsAfter*options.PricePerMillion/1e6
 	return bill, true
+}
+
+// getPollInterval returns the time between a tab's own requests, as js/src/sources/feed-definition.ts computes it.
+func getPollInterval(source *provider.Source) time.Duration {
+	contract := source.Contract
+	switch {
+	case source.PollInterval != 0:
+		return source.PollInterval
+	case contract.Timing == record.TimingSampled:
+		return contract.Period
+	}
+	return min(max(cmp.Or(contract.Period, contract.MinInterval, maxDefaultPollInterval), minDefaultPollInterval), maxDefaultPollInterval)
 }

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,22 +34,62 @@ func isHeaderListed(header http.Header, key, name string) bool {
 	return slices.Contains(listed, name) || slices.Contains(listed, "*") && name != "authorization"
 }
 
+// isExposed reports whether a page of another origin can read the response header name, which is in lower case.
+func isExposed(header http.Header, name string) bool {
+	return slices.Contains(safeResponseHeaders, name) || isHeaderListed(header, "Access-Control-Expose-Headers", name)
+}
+
+func isSameOrigin(feed *provider.Feed, origin string) bool {
+	return strings.HasPrefix(feed.BuildRequest(core.FetchRequest{}).URL, origin+"/")
+}
+
+// checkHiddenHeaders checks the headers that a provider sends only at times: Age on a cache hit, and Retry-After on a failure.
+func (c *check) checkHiddenHeaders(headers []http.Header, origin string) {
+	isHidden := func(name string) bool {
+		return slices.ContainsFunc(headers, func(header http.Header) bool {
+			return header.Get(name) != "" && (!isOriginAllowed(header, origin) || !isExposed(header, name))
+		})
+	}
+	if isHidden("age") {
+		c.add(LevelFail, "CORS hides the Age header, so a tab would show a cached response as current: add age to Access-Control-Expose-Headers")
+	} else if slices.ContainsFunc(headers, func(header http.Header) bool { return isCacheable(header) && !isExposed(header, "age") }) {
+		c.add(LevelWarn, "CORS: Cache-Control lets a shared cache answer, and Access-Control-Expose-Headers lacks age")
+	}
+	if isHidden("retry-after") {
+		c.add(LevelFail, "CORS hides the Retry-After header, so a tab would ask again too early: allow the origin and expose retry-after in errors too")
+	}
+}
+
+var (
+	cacheLifetimePattern = regexp.MustCompile(`(?i)(max-age|s-maxage)="?0*[1-9]`)
+	uncacheablePattern   = regexp.MustCompile(`(?i)private|no-store|no-cache`)
+)
+
+// isCacheable reports whether a shared cache may answer with the response for some time.
+func isCacheable(header http.Header) bool {
+	directives := strings.Join(header.Values("Cache-Control"), ",")
+	return cacheLifetimePattern.MatchString(directives) && !uncacheablePattern.MatchString(directives)
+}
+
 // checkCORS checks the header of a successful response, and sends the preflight that a browser would.
 func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provider.Feed, header http.Header, origin string) {
-	request, findingCount := feed.BuildRequest(core.FetchRequest{}), len(c.Findings)
+	request := feed.BuildRequest(core.FetchRequest{})
 	if isMixedContent(origin, request.URL) {
 		c.add(LevelFail, "a page of %s cannot fetch http://, expected https://", origin)
 	}
-	if strings.HasPrefix(request.URL, origin+"/") {
+	if isSameOrigin(feed, origin) {
 		return
 	}
 	if !isOriginAllowed(header, origin) {
 		c.add(LevelFail, "CORS: Access-Control-Allow-Origin is %q, expected * or %s", header.Get("Access-Control-Allow-Origin"), origin)
 	}
 	for _, name := range feed.Source.ResponseHeaderNames {
-		if name = strings.ToLower(name); !slices.Contains(safeResponseHeaders, name) && !isHeaderListed(header, "Access-Control-Expose-Headers", name) {
+		if name = strings.ToLower(name); !isExposed(header, name) {
 			c.add(LevelFail, "CORS: Access-Control-Expose-Headers lacks %s, which the source reads", name)
 		}
+	}
+	if !isExposed(header, "retry-after") {
+		c.add(LevelWarn, "CORS: Access-Control-Expose-Headers lacks retry-after, so a throttled tab may not learn how long to wait")
 	}
 	var unsafeNames []string
 	for _, field := range request.Headers {
@@ -61,7 +102,7 @@ func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provid
 	if slices.Sort(unsafeNames); len(unsafeNames) > 0 {
 		c.checkPreflight(ctx, client, request, unsafeNames, origin)
 	}
-	if len(c.Findings) == findingCount {
+	if !c.HasFailure() {
 		c.add(LevelOK, "CORS allows %s", origin)
 	}
 }

@@ -1,12 +1,14 @@
 package doctor
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -150,15 +152,68 @@ func TestICECheckNeedsACandidateFromEachServer(t *testing.T) {
 	}
 }
 
-func TestBillCountsOneBuyerOnlyForPublicSources(t *testing.T) {
+func TestBillHasOneBuyerForPublicSourcesAndPollingForPrivateOnes(t *testing.T) {
 	options := &Options{TabCount: 100, PollInterval: 5 * time.Second, PricePerMillion: 2}
-	for scope, expected := range map[string]Bill{
-		"public":  {"k", 2, 103_680_000, 777_600, 207.36, 1.5552},
-		"private": {"k", 2, 103_680_000, 77_760_000, 207.36, 155.52},
+	const declared = `,"timing":{"mode":"declared","periodMs":10000}`
+	for members, expectedCount := range map[string]float64{
+		`"public"` + declared:  777_600,
+		`"private"` + declared: 129_600_000,
+		`"private"`:            129_600_000,
+		`"private","timing":{"mode":"declared","periodMs":2000}`: 259_200_000,
+		`"private","timing":{"minIntervalMs":100}`:               518_400_000,
+		`"private","timing":{"mode":"sampled","periodMs":10000}`: 51_840_000,
+		`"private","pollIntervalMs":20000` + declared:            25_920_000,
+		`"private","maxRequestsPerMinute":0.5` + declared:        2_160_000,
 	} {
-		feed := newFeed(t, `"scope":"`+scope+`","url":"http://api.test/p","timing":{"mode":"declared","periodMs":10000}`)
+		feed := newFeed(t, `"url":"http://api.test/p","scope":`+members)
+		expected := Bill{"k", 2, 103_680_000, expectedCount, 207.36, expectedCount * 2 / 1e6}
 		if bill, _ := estimateBill(feed.Source, 2, 0, options); bill != expected {
-			t.Errorf("got %+v, expected %+v", bill, expected)
+			t.Errorf("scope %s: got %+v, expected %+v", members, bill, expected)
 		}
+	}
+}
+
+func TestFractionalCapAllowsOneSample(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
+	defer server.Close()
+	for _, limit := range []string{"0.5", "0"} {
+		feed := newFeed(t, `"scope":"public","url":"`+server.URL+`","maxRequestsPerMinute":`+limit)
+		if report := Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Duration: time.Minute, SampleInterval: time.Millisecond}); report.PaidRequestCount != 1 {
+			t.Errorf("maxRequestsPerMinute %s: sent %d requests, expected 1", limit, report.PaidRequestCount)
+		}
+	}
+}
+
+func TestHeadersThatCORSHidesAreReported(t *testing.T) {
+	for _, test := range []struct {
+		// The second response has status and the header name.
+		status                             int
+		name, value, exposedList, expected string
+	}{
+		{200, "Age", "3", "Retry-After", "fail: CORS hides the Age header"},
+		{200, "Age", "3", "Age, Retry-After", "ok: CORS allows"},
+		{200, "Cache-Control", "public, s-maxage=30", "", "warn: CORS: Cache-Control lets a shared cache answer"},
+		{200, "Cache-Control", "no-store", "", "warn: CORS: Access-Control-Expose-Headers lacks retry-after"},
+		{429, "Retry-After", "60", "Age", "fail: CORS hides the Retry-After header"},
+		{429, "Retry-After", "60", "*", "warn: observation ended"},
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		var requestCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Access-Control-Allow-Origin", "*")
+			writer.Header().Set("Access-Control-Expose-Headers", test.exposedList)
+			switch requestCount.Add(1) {
+			case 2:
+				writer.Header().Set(test.name, test.value)
+				writer.WriteHeader(test.status)
+			case 3:
+				cancel()
+			}
+			fmt.Fprint(writer, "{}")
+		}))
+		feed := newFeed(t, `"scope":"public","url":"`+server.URL+`"`)
+		expectFindings(t, Run(ctx, Options{Feeds: []*provider.Feed{feed}, Origin: "https://app.test", Duration: time.Hour, SampleInterval: time.Millisecond}), test.expected)
+		server.Close()
+		cancel()
 	}
 }

@@ -38,17 +38,18 @@ func (c *check) checkSource(ctx context.Context, feed *provider.Feed, feedCount 
 // collectSamples polls feed, and stops at the first failure so that it does not pile onto a failing provider.
 func (c *check) collectSamples(ctx context.Context, feed *provider.Feed, options *Options) []sample {
 	client := &http.Client{Transport: originTransport(options.Origin), CheckRedirect: node.CheckRedirect, Timeout: probeTimeout}
-	var header http.Header
+	var headers []http.Header
 	probe := node.Feed{Feed: feed, Fetch: func(request *http.Request) (*http.Response, error) {
 		response, err := client.Do(request)
 		if err == nil {
-			header = response.Header
+			headers = append(headers, response.Header)
 		}
 		return response, err
 	}}
 	interval := options.SampleInterval
 	if limit := feed.Source.MaxRequestsPerMinute; limit > 0 {
-		interval = max(interval, time.Minute/time.Duration(limit))
+		// A cap may be a fraction so small that its interval would overflow.
+		interval = max(interval, time.Duration(min(float64(time.Minute)/limit, float64(options.Duration+time.Second))))
 	}
 	var samples []sample
 	for end := time.Now().Add(options.Duration); ctx.Err() == nil; {
@@ -66,7 +67,7 @@ func (c *check) collectSamples(ctx context.Context, feed *provider.Feed, options
 		samples = append(samples, sample{sentAt, time.Now(), result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.NextAt})
 		if len(samples) == 1 {
 			c.add(LevelOK, "feed %q has %d bytes of valid content after %v", feed.Descriptor.Name, len(result.Content), time.Since(sentAt).Round(time.Millisecond))
-			c.checkCORS(ctx, client, feed, header, options.Origin)
+			c.checkCORS(ctx, client, feed, headers[0], options.Origin)
 		}
 		if sentAt.Add(interval).After(end) {
 			break
@@ -75,6 +76,9 @@ func (c *check) collectSamples(ctx context.Context, feed *provider.Feed, options
 		case <-time.After(time.Until(sentAt.Add(interval))):
 		case <-ctx.Done():
 		}
+	}
+	if !isSameOrigin(feed, options.Origin) {
+		c.checkHiddenHeaders(headers, options.Origin)
 	}
 	return samples
 }

@@ -1,4 +1,5 @@
 export { ProviderError, type FailureKind } from './direct/provider-error.ts';
+export { exportConfig } from './export-config.ts';
 export { createMesh } from './mesh.ts';
 export { ethereum } from './sources/ethereum.ts';
 export type { Ethereum, EthereumBalances, EthereumBlock, EthereumCallResult, EthereumOptions } from './sources/ethereum.ts';

@@ -1,0 +1,19 @@
+import { getDefinition } from './sources/feed-definition.ts';
+import type { Feed, MeshOptions } from './types.ts';
+
+/**
+ * Returns the configuration file of `fetchmesh doctor` and `fetchmesh peer` for an application's own options and feeds.
+ * It has the sources' headers and secrets, and none of their functions. A relative URL is resolved against `origin`.
+ */
+export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>[], origin?: string): string {
+  const { namespace, trackers, iceServers, receiveOnly, directFallback } = options;
+  const entries = feeds.map((feed) => {
+    const { key, document, parameters, options: declared } = getDefinition(feed);
+    const source = JSON.parse(document) as object;
+    if (!declared.url.startsWith('/')) return { source, parameters };
+    if (origin === undefined) throw new TypeError(`source "${key}" has a relative url: pass the site's origin to exportConfig`);
+    return { source: { ...source, url: new URL(origin).origin + declared.url, endpointGroup: declared.endpointGroup }, parameters };
+  });
+  // The commands would replace ${NAME} with an environment variable.
+  return JSON.stringify({ namespace, trackers, iceServers, receiveOnly, directFallback, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
+}
