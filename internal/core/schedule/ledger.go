@@ -173,7 +173,11 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	})
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
-	l.window.add(at, cost(updateCount)*updateIncome+cost(math.Round(transfer*float64(requestCost))))
+	l.window.add(at, cost(math.Round(transfer*float64(requestCost))))
+	for index := range updateCount {
+		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
+		l.window.add(at-max(at-l.foundAt, 0)/time.Duration(updateCount)*time.Duration(index), updateIncome)
+	}
 	if l.sampleCount > 0 && updateCount > 0 {
 		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
 		l.meanInterval += (max(at-l.foundAt, 0) - time.Duration(updateCount)*l.meanInterval) / time.Duration(l.sampleCount)
@@ -235,72 +239,106 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
 	// The steps are fixed in time, so that the result does not depend on when it is asked for.
 	const step = 250 * time.Millisecond
-	for l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share) {
-		at += step - ((at-l.foundAt)%step+step)%step
+	for end := max(at, l.getCoveredTime(contract, share)); at < end && l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share); {
+		at = min(at+step-((at-l.foundAt)%step+step)%step, end)
 	}
 	return at
 }
 
-// getVersionLimitEnd returns the time from which fewer than limit requests can have returned any one version.
-func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.Time {
-	longest := getLongestInterval(contract)
-	if contract.Timing == record.TimingSampled {
-		limit = MaxRequestsPerVersion
+// getCoveredTime returns when the current version is overdue, if no request has followed that time. One request
+// is then allowed at any balance: it is expected to find an update, and so to lower the average.
+func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
+	overdueAt := l.foundAt + l.getReplacementTime(contract)
+	if share < 1 || l.removedAt >= overdueAt-timeTolerance ||
+		slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.at >= overdueAt-timeTolerance && e.kind != AnswerNew }) {
+		return wire.Never
 	}
-	confirmedAt, lastAt := l.foundAt-entryLifetime, l.foundAt
+	return overdueAt
+}
+
+// expiries holds the times, in order, at which requests stop counting toward the limit of one version.
+type expiries struct {
+	times [maxEntryCount]wire.Time
+	count int
+}
+
+func (e *expiries) add(at wire.Time) {
+	e.times[e.count] = at
+	e.count++
+	slices.Sort(e.times[:e.count])
+}
+
+// getLimitEnd returns the time from which fewer than limit requests count.
+func (e *expiries) getLimitEnd(limit int) wire.Time {
+	if e.count < limit {
+		return -wire.Never
+	}
+	return e.times[e.count-limit]
+}
+
+// listExpiries returns the requests that may have returned the current version and those that returned an older one.
+// unansweredCount of the former follow the last answer, with no contract to say when their version is replaced.
+func (l *Ledger) listExpiries(contract *record.Contract) (current, older expiries, unansweredCount int) {
+	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
 	for _, e := range l.entries[:l.entryCount] {
-		if lastAt = max(lastAt, e.at); e.kind == AnswerNew || e.kind == AnswerSame {
+		if e.kind == AnswerNew || e.kind == AnswerSame {
 			confirmedAt = max(confirmedAt, e.at)
 		}
 	}
-	var currentBuffer, olderBuffer [maxEntryCount]wire.Time
-	current, older, unansweredCount := currentBuffer[:0], olderBuffer[:0], 0
 	for _, e := range l.entries[:l.entryCount] {
 		switch {
 		case e.kind == AnswerFailed:
 		case e.kind == AnswerOlder:
-			older = append(older, e.at+entryLifetime)
-		case e.kind == unsettled && e.at > confirmedAt && longest != 0:
-			current = append(current, e.at+min(longest+timeTolerance, entryLifetime))
+			older.add(e.at + entryLifetime)
+		case e.at <= confirmedAt:
+			current.add(e.at + entryLifetime)
+		case longest != 0 && confirmedAt <= l.foundAt+longest:
+			current.add(e.at + min(longest+timeTolerance, entryLifetime))
 		default:
-			current = append(current, e.at+entryLifetime)
-			if e.at > confirmedAt {
-				unansweredCount++
-			}
+			current.add(e.at + entryLifetime)
+			unansweredCount++
 		}
 	}
-	if unsettledCount := l.countUnsettled(confirmedAt); unsettledCount > 1 && limit > 2 {
-		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
-		limit--
+	return current, older, unansweredCount
+}
+
+// getVersionLimitEnd returns the time from which fewer than limit requests can have returned any one version.
+func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.Time {
+	if contract.Timing == record.TimingSampled {
+		limit = MaxRequestsPerVersion
 	}
-	end := max(getLimitEnd(current, limit), getLimitEnd(older, limit))
-	if len(older) > 0 && len(older)+l.previousCount >= limit {
+	current, older, unansweredCount := l.listExpiries(contract)
+	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit))
+	if older.count > 0 && older.count+l.previousCount >= limit {
 		// A replica that is one version behind returns the previous one until the current one is replaced.
 		end = max(end, l.foundAt+l.getReplacementTime(contract))
 	}
 	if excess := unansweredCount - MaxRequestsPerVersion/2; excess >= 0 {
 		// Only an answer can show that the version was replaced, so the remaining requests are spread out.
-		end = max(end, lastAt+2*time.Second<<(2*min(excess, 3)))
+		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
 	}
 	return end
 }
 
-func (l *Ledger) countUnsettled(after wire.Time) (count int) {
-	for _, e := range l.entries[:l.entryCount] {
-		if e.kind == unsettled && e.at > after {
-			count++
-		}
-	}
-	return count
+// quota is what a ledger leaves to a plan.
+type quota struct {
+	// limit is the number of requests per version, of which remainingCount are left until renewedAt.
+	limit, remainingCount int
+	renewedAt             wire.Time
+	// surplus is the number of requests that the balance pays for.
+	surplus float64
 }
 
-// getLimitEnd returns the time from which fewer than limit of expiries lie ahead. It sorts expiries.
-func getLimitEnd(expiries []wire.Time, limit int) wire.Time {
-	if len(expiries) < limit {
-		return -wire.Never
+func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
+	limit := max(computeVersionLimit(share), 1)
+	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
+	current, older, _ := l.listExpiries(contract)
+	for _, e := range [...]*expiries{&current, &older} {
+		if first, _ := slices.BinarySearch(e.times[:e.count], now); limit-(e.count-first) < q.remainingCount {
+			q.remainingCount, q.renewedAt = limit-(e.count-first), e.times[first]
+		}
 	}
-	slices.Sort(expiries)
-	return expiries[len(expiries)-limit]
+	return q
 }
 
 // getReplacementTime returns the time after which a version that is still current is overdue.
@@ -308,7 +346,7 @@ func (l *Ledger) getReplacementTime(contract *record.Contract) time.Duration {
 	if longest := getLongestInterval(contract); longest != 0 {
 		return min(longest, costWindow)
 	}
-	return min(2*l.getMeanInterval(), costWindow)
+	return min(l.getMeanInterval()*3/2, costWindow)
 }
 
 func (l *Ledger) getMeanInterval() time.Duration { return max(l.meanInterval, 50*time.Millisecond) }
@@ -320,6 +358,8 @@ func (l *Ledger) getInitialBucket() cost {
 
 func (l *Ledger) getBalance(at wire.Time) cost { return l.window.getBalance(at, l.getInitialBucket()) }
 
+func (l *Ledger) getReserve() cost { return updateReserve * cost(costWindow/l.getMeanInterval()) }
+
 // getAllowance returns how far a request may overdraw the balance: by the income of
 // the updates that it is expected to find. A quiet feed keeps that debt, up to the limit.
 func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share float64) cost {
@@ -327,9 +367,12 @@ func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share flo
 	if l.sampleCount == 0 || at-l.foundAt >= costWindow {
 		return limit
 	}
-	reserve := float64(requestCost) + float64(updateReserve)*float64(costWindow)/float64(l.getMeanInterval())
+	reserve := requestCost + l.getReserve()
+	if l.window.usedCount < bucketCount {
+		reserve = limit
+	}
 	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
-	return min(cost(reserve*min(share, 1))+cost(overdueCount)*updateIncome, limit)
+	return min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
 }
 
 // Encode writes l with its times relative to stamp.

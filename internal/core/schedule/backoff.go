@@ -1,0 +1,108 @@
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// backoffExponent spreads a version's requests over 10 minutes at about 4, 18, 57, 145 and 310 s after it was due.
+	backoffExponent = 4.5
+	// firstFailureDelay triples with each failure up to steadyFailureDelay, or maxRejectionDelay.
+	firstFailureDelay  = 400 * time.Millisecond
+	steadyFailureDelay = 5 * time.Second
+	maxRejectionDelay  = time.Minute
+	// MaxRetryAfter is the longest Retry-After that is obeyed.
+	MaxRetryAfter = costWindow
+)
+
+// spreadRequests returns the delay to the first of requestCount requests that must last until horizon.
+// elapsed and horizon count from the start of the gap, and each delay is in proportion to elapsed.
+func spreadRequests(elapsed, horizon time.Duration, requestCount int) time.Duration {
+	steadyDelay := min(elapsed/4, costWindow/time.Duration(max(requestCount, MaxRequestsPerVersion-1)))
+	if elapsed >= horizon || elapsed >= costWindow {
+		return steadyDelay
+	}
+	position := math.Pow(float64(max(elapsed, minRetryDelay))/float64(horizon), 1/backoffExponent)
+	position += (1 - position) / float64(max(requestCount, 0)+1)
+	// Whole milliseconds hide the differences between platforms in the last bits of math.Pow.
+	return time.Duration(float64(horizon)*math.Pow(position, backoffExponent)).Round(time.Millisecond) - elapsed
+}
+
+// backOff returns the due time after a response without the version that should exist by now.
+func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.Time {
+	p.lateCount = min(p.lateCount+1, 100)
+	isTimed := p.phase.isKnown && contract.Timing != record.TimingNone
+	retryDelay := p.phase.getRetryDelay(contract.Jitter)
+	if q.remainingCount > q.limit/2 || (isTimed && q.remainingCount > q.limit/4) {
+		if p.lateCount == 1 && !isTimed {
+			return o.ServedAt + retryDelay
+		}
+		if p.lateCount == 1 && o.Verdict.IsAccepted() {
+			return max(o.ServedAt+retryDelay, p.phase.expectedAt)
+		}
+		// By the contract, the version may still be on time.
+		latestAt := p.phase.expectedAt + contract.Jitter
+		if o.HasClock {
+			latestAt = p.phase.expectedAt - p.phase.shift
+		}
+		if isTimed && p.lateCount == 2 && latestAt > o.ServedAt+minRetryDelay/2 {
+			return max(latestAt, o.ServedAt+minRetryDelay)
+		}
+	}
+	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-p.overdueAt, 0), q.renewedAt-p.overdueAt, q.remainingCount), minRetryDelay)
+	if getLongestInterval(contract) == 0 && o.Verdict == record.VerdictSame {
+		dueAt = max(dueAt, o.ServedAt+p.pace.getGap(contract, o, q.surplus))
+	}
+	if contract.Timing != record.TimingDeclared || !isTimed || (!o.Verdict.IsAccepted() && o.ServedAt < p.phase.expectedAt) {
+		return dueAt
+	}
+	// The version after a missed slot appears at the usual phase.
+	period, firstSlotAt := contract.Period, p.phase.expectedAt
+	nextSlotAt := firstSlotAt + max(o.ServedAt+period/8-firstSlotAt, 0).Truncate(period) + period
+	switch {
+	case dueAt < nextSlotAt-period/2:
+		return dueAt
+	case q.remainingCount >= 3 && nextSlotAt <= firstSlotAt+2*period && period > o.FreshGap:
+		return nextSlotAt
+	}
+	return max(firstSlotAt+(dueAt-firstSlotAt).Round(period), nextSlotAt)
+}
+
+// Failure is a failed request that is the feed's, and not only its fetcher's.
+type Failure struct {
+	At         wire.Time
+	RetryAfter time.Duration
+	// IsRejected means that the provider refuses the request itself, so a quick repeat would fail too.
+	IsRejected bool
+	// Random is a fraction in [0, 1), which keeps the provider's feeds from retrying together.
+	Random float64
+	Share  float64
+}
+
+// ObserveFailure backs the feed off, so that the ledger's surplus lasts for an outage of any length.
+func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
+	if p.failureCount == 0 {
+		p.failedAt = failure.At
+	}
+	limit := steadyFailureDelay
+	if failure.IsRejected {
+		limit = maxRejectionDelay
+	}
+	delay := firstFailureDelay
+	for range min(p.failureCount, 5) {
+		delay *= 3
+	}
+	elapsed := max(failure.At-p.failedAt, 0)
+	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
+	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, affordableCount))
+	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
+	if failure.RetryAfter > 0 {
+		delay = max(delay, min(failure.RetryAfter, MaxRetryAfter)+clockMargin+time.Duration(failure.Random*float64(time.Second)))
+	}
+	p.dueAt, p.failureCount = failure.At+delay, min(p.failureCount+1, 100)
+	p.pace.addRequest(failure.Share)
+}

@@ -1,0 +1,85 @@
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+const (
+	// A request beyond the budget lengthens the gap by 1/n, where n grows from minDamping to maxDamping with each version.
+	minDamping, maxDamping = 2, 16
+	// maxCorrection bounds the requests that one version can add to the gap or take from it, so that a pause is soon forgotten.
+	maxCorrection = 4
+)
+
+// pace is the gap between the polls of a feed with unknown publish times. It integrates
+// the difference between requests and budget, so their means are equal for any intervals.
+type pace struct {
+	// gap is zero until the first correction.
+	gap time.Duration
+	// requestCount is the number of requests since the last version was found.
+	requestCount, sampleCount uint8
+}
+
+func (p *pace) addRequest(share float64) {
+	if share >= 1 {
+		p.requestCount = min(p.requestCount+1, 100)
+	}
+}
+
+func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Duration {
+	gap := p.gap
+	if gap <= 0 {
+		gap = o.FreshGap * 5 / 4
+		if contract.MaxInterval != 0 {
+			gap = time.Duration(float64(contract.MinInterval+contract.MaxInterval) / 2 / (o.Budget + 0.1))
+		}
+	}
+	return max(gap, o.FreshGap, minRetryDelay)
+}
+
+// getGap returns the gap at which a component spends its share of the budget.
+// It grows as the surplus runs out, because a request that the ledger refuses waits much longer.
+func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64) time.Duration {
+	factor := 1 + min(max(probeSurplus-surplus, 0), MaxRequestsPerVersion)/4
+	return time.Duration(float64(p.getBaseGap(contract, o)) * factor * float64(computeCost(o.Share)) / float64(requestCost))
+}
+
+// addUpdates corrects the gap after a request that found updateCount versions, delay after it was due.
+// It returns what the feed takes from its provider's other feeds, and what it offers or demands.
+func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation, updateCount int, meanInterval, delay time.Duration) (transfer float64, pooled Pool) {
+	requestCount := float64(p.requestCount)
+	if p.requestCount = 0; o.Share < 1 {
+		return 0, pooled
+	}
+	updates := float64(updateCount)
+	if excess := EstimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
+		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
+		pooled.Demanded = updates * min(excess, limit)
+		transfer = updates * min(excess*o.Terms.GrantFactor, limit)
+	} else {
+		pooled.Offered = o.Budget*updates - requestCount
+		transfer = -o.Terms.TakenFraction * pooled.Offered
+	}
+	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.
+	if p.sampleCount > 0 && delay < p.getBaseGap(contract, o)/2 {
+		correction := min(max(requestCount-o.Budget*updates-transfer, -maxCorrection), maxCorrection)
+		factor := max(1+correction/float64(min(minDamping+int(p.sampleCount), maxDamping)), 0.5)
+		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), costWindow)
+	}
+	p.sampleCount = min(p.sampleCount+1, maxDamping)
+	return transfer, pooled
+}
+
+// EstimateCost returns the requests per update that keep a feed fresh. learnedPeriod is zero if the feed has none.
+func EstimateCost(contract *record.Contract, meanInterval, learnedPeriod, freshGap time.Duration) float64 {
+	switch {
+	case contract.Timing != record.TimingNone:
+		return 1
+	case learnedPeriod > 0:
+		return min(max(math.Ceil(float64(learnedPeriod-contract.MinInterval)/float64(freshGap)), 1), MaxRequestsPerVersion/2)
+	}
+	return min(max(float64(meanInterval-contract.MinInterval)/float64(freshGap)+0.5, 1), MaxRequestsPerVersion/2)
+}

@@ -1,0 +1,119 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// clockMargin delays a request past a provider time, to cover the error of the clock estimate.
+	clockMargin = 25 * time.Millisecond
+	// onTimeTolerance is how far from its due time a request may arrive and still count as the planned one.
+	onTimeTolerance = 120 * time.Millisecond
+	// minProbeGain is the least gain in latency for which a request is risked.
+	minProbeGain = 200 * time.Millisecond
+	// After settledHitCount requests in a row have found their version, each probe is half as large again as the last.
+	settledHitCount = 8
+	minProbe        = 4 * time.Millisecond
+	// shiftDecay is the number of requests over which a delay that early requests caused is forgotten.
+	shiftDecay = 48
+)
+
+// phase tracks when the next version can be fetched. A request that finds its version moves the
+// estimate earlier, and one that does not moves it later, so errors of clock conversions do not accumulate.
+type phase struct {
+	isKnown bool
+	// expectedAt is a time at which the next version is likely to exist. The first request is made probe earlier.
+	expectedAt wire.Time
+	probe      time.Duration
+	// shift is expectedAt minus the deadline on the provider's clock, where that clock is known.
+	shift time.Duration
+	// hitCount is the number of versions in a row that their first request found.
+	hitCount uint8
+}
+
+func (p *phase) getDueTime() wire.Time { return p.expectedAt - p.probe }
+
+func (p *phase) getRetryDelay(jitter time.Duration) time.Duration {
+	return max(minRetryDelay, jitter/4)
+}
+
+// observeVersion moves on to next. If hasChecked, the request at checkedAt did not find the current version.
+func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.Time, hasChecked bool) {
+	hasClock := o.HasClock && next.reference != 0
+	switch {
+	case !next.isValid:
+		*p = phase{}
+		return
+	case p.isKnown && next.isChained:
+		expectedAt := p.expectedAt + next.sincePrevious
+		var correction time.Duration
+		if hasClock && next.slack <= minProbeGain {
+			correction = p.correctPunctual(expectedAt, checkedAt-next.lateness, o.ServedAt, next)
+		} else {
+			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next)
+		}
+		p.expectedAt, p.shift = expectedAt+correction+next.step, p.shift+correction
+	case hasClock:
+		*p = phase{isKnown: true}
+		if next.slack > minProbeGain {
+			p.probe = next.slack / 8
+		}
+	case next.step == 0:
+		// A hint, which is at most untilNext ahead.
+		*p = phase{isKnown: true, expectedAt: o.ServedAt + next.untilNext, probe: max(next.untilNext/2, 0)}
+	case hasChecked:
+		window := min(max(o.ServedAt-checkedAt, 0), next.step)
+		*p = phase{isKnown: true, expectedAt: o.ServedAt + next.step, probe: window / 2}
+	default:
+		return
+	}
+	if !hasClock {
+		// No version is fetched before the time in its record, or before its slot.
+		p.expectedAt, p.shift = min(p.expectedAt, o.ServedAt+next.untilNext+clockMargin), 0
+	} else {
+		p.shift = min(max(p.shift, -next.slack), max(next.step, minRetryDelay))
+		p.expectedAt, p.probe = o.toLocal(next.reference)+next.untilNext+clockMargin+p.shift, min(p.probe, p.shift+next.slack)
+	}
+	p.probe = max(min(p.probe, (p.expectedAt-o.ServedAt)/2), 0)
+}
+
+// correctPunctual returns the correction where the provider's clock gives the time, and only delays on the way remain.
+func (p *phase) correctPunctual(expectedAt, missedAt, foundAt wire.Time, next prediction) time.Duration {
+	p.probe = 0
+	if missedAt < expectedAt-onTimeTolerance {
+		return -max(p.shift/shiftDecay, time.Millisecond)
+	}
+	return max(missedAt-expectedAt, 0) + min(foundAt-missedAt-next.lateness, 4*minRetryDelay)/8
+}
+
+// correctByProbing returns the correction after a version that was expected at expectedAt, and chooses the next probe.
+func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next prediction) (correction time.Duration) {
+	retryDelay, dueAt := p.getRetryDelay(next.jitter), expectedAt-p.probe
+	switch {
+	case missedAt >= dueAt-onTimeTolerance:
+		// The version appeared between missedAt and foundAt. A request that was later than planned shows nothing more.
+		window := foundAt - missedAt
+		if window <= 2*retryDelay+onTimeTolerance || missedAt < expectedAt+next.jitter+minRetryDelay/2 {
+			window = min(window, max(p.probe, retryDelay))
+		}
+		correction, p.probe = missedAt+window-expectedAt, window/2
+		if window <= retryDelay && p.hitCount < settledHitCount/2 {
+			// Requests that keep coming too early are not moved earlier again.
+			p.probe = max(window/2-minRetryDelay/2, 0)
+		}
+		p.hitCount = 0
+	case foundAt <= dueAt+max(onTimeTolerance, p.probe/2):
+		correction, p.hitCount = -p.probe, min(p.hitCount+1, 100)
+		switch {
+		case p.hitCount >= settledHitCount:
+			p.probe = max(p.probe*3/2, minProbe, retryDelay/16)
+		case p.probe > retryDelay:
+			p.probe /= 2
+		default:
+			p.probe /= 4
+		}
+	}
+	return correction
+}

@@ -1,0 +1,301 @@
+package schedule
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// minRetryDelay separates a request that came too early from the next one.
+	minRetryDelay = 250 * time.Millisecond
+	// heartbeatInterval is the expected time between a long poll's heartbeats.
+	heartbeatInterval = 2 * time.Second
+	// maxConfirmationCount is the number of prompt requests that may follow unconfirmed responses to one version.
+	maxConfirmationCount = 2
+	// probeSurplus is the surplus from which a request may be risked to learn the phase.
+	probeSurplus = 2
+)
+
+// Observation is a successful response, as its fetcher sees it. Times are on the fetcher's clock.
+type Observation struct {
+	Verdict record.Verdict
+	// Previous and Current are the feed's accepted records before and after the response. Either may be nil.
+	Previous, Current *record.Record
+	// IsHeartbeat means that the request is a long poll that stays open.
+	IsHeartbeat bool
+	// ServedAt estimates when the request reached the provider, or when the provider answered a long poll.
+	ServedAt wire.Time
+	// LeaseAt is the earliest time at which a version after Current can exist.
+	LeaseAt wire.Time
+	// ClockOffset estimates the provider's clock minus the fetcher's, if HasClock.
+	ClockOffset time.Duration
+	HasClock    bool
+	// Age and MaxAge are the response's age and lifetime in a shared cache.
+	Age, MaxAge time.Duration
+	HasAge      bool
+	// FreshGap is the longest time into a lease at which a request's result still reaches all watchers before it ends.
+	FreshGap time.Duration
+	// Budget is the mean number of requests per update that the plan aims at. The ledger has its own limit.
+	Budget float64
+	Share  float64
+	// Terms is what the provider's feeds may exchange of their budgets.
+	Terms Terms
+}
+
+func (o *Observation) isNew() bool { return o.Verdict.IsAccepted() && o.Verdict != record.VerdictSame }
+
+// toLocal converts Unix milliseconds on the provider's clock. It requires HasClock.
+func (o *Observation) toLocal(providerTime int64) wire.Time {
+	return time.Duration(providerTime)*time.Millisecond - o.ClockOffset
+}
+
+// Plan proposes when a feed's next request should reach the provider. The zero value is that of a new feed.
+type Plan struct {
+	dueAt wire.Time
+	// checkedAt is the time of the last response with the current version.
+	checkedAt wire.Time
+	// overdueAt is the time from which a request that does not find a new version is backed off from.
+	overdueAt wire.Time
+	// failedAt is the time of the first of failureCount consecutive failures.
+	failedAt                        wire.Time
+	failureCount, confirmationCount uint8
+	// lateCount is the number of responses since overdueAt.
+	lateCount uint8
+	// hasVersion is false before the first accepted response. wasWoken allows one Wake per version.
+	hasVersion, wasWoken bool
+
+	cadence cadence
+	phase   phase
+	pace    pace
+}
+
+// GetDueTime returns when the next request should reach the provider. It is zero for a new feed.
+func (p *Plan) GetDueTime() wire.Time { return p.dueAt }
+
+// Observe settles request id in ledger, and plans the next one. It returns
+// the ledger's entry, and what the feed adds to its provider's Pool.
+func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (answer Answer, pooled Pool) {
+	p.failureCount = 0
+	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
+		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+heartbeatInterval
+		return answer, pooled
+	}
+	answer.Kind = AnswerSame
+	if o.Verdict == record.VerdictLagging {
+		answer.Kind = AnswerOlder
+	}
+	p.pace.addRequest(o.Share)
+	isSample := contract.Timing == record.TimingSampled && o.Verdict == record.VerdictSame
+	switch {
+	case o.isNew() || isSample:
+		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), PublishedAfter: p.getPublishBound(o)}
+		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, o, answer.UpdateCount, ledger.getMeanInterval(), o.ServedAt-p.dueAt)
+		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
+		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
+			// Other content for the same slot says nothing about when the next version is due.
+			break
+		}
+		p.observeVersion(contract, o)
+	case o.Verdict == record.VerdictSame && !p.hasVersion:
+		p.observeVersion(contract, o)
+	case o.Verdict == record.VerdictSame:
+		p.observeUnchanged(contract, o)
+	}
+	if o.Verdict.IsAccepted() {
+		p.checkedAt, p.hasVersion = o.ServedAt, true
+	}
+	ledger.Settle(id, o.ServedAt, answer)
+	p.dueAt = p.chooseDueTime(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
+	if o.HasAge || o.Verdict == record.VerdictSame || (o.isNew() && contract.Timing == record.TimingNone) {
+		// A cache would return the same response until then.
+		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
+	}
+	return answer, pooled
+}
+
+// countUpdates includes the versions that were overtaken, where the contract shows that version numbers count them.
+func (p *Plan) countUpdates(contract *record.Contract, o *Observation) int {
+	if o.Verdict != record.VerdictNew || !p.hasVersion || o.Previous == nil || contract.IsUnversioned || contract.Timing == record.TimingSampled {
+		return 1
+	}
+	shortest, extraCount := contract.MinInterval, uint64(1)
+	if contract.Timing == record.TimingDeclared {
+		shortest, extraCount = contract.Period, 2
+	}
+	step, isTime := o.Current.Version-o.Previous.Version, o.Current.Version == uint64(o.Current.PublishedAt/1000)
+	if shortest == 0 || isTime || step > uint64(max(o.ServedAt-p.checkedAt, 0)/shortest)+extraCount {
+		return 1
+	}
+	return int(max(step, 1))
+}
+
+// getPublishBound returns the earliest time at which o.Current can have been published.
+func (p *Plan) getPublishBound(o *Observation) wire.Time {
+	bound := o.ServedAt - costWindow
+	if p.hasVersion {
+		bound = p.checkedAt
+	}
+	if o.HasClock && o.Current.PublishedAt != 0 {
+		bound = max(bound, min(o.toLocal(o.Current.PublishedAt), o.ServedAt))
+	}
+	return bound
+}
+
+// observeVersion predicts the version after o.Current.
+func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
+	previous := o.Previous
+	if o.Verdict == record.VerdictNewEpoch || !p.hasVersion || previous == nil {
+		previous, p.cadence, p.phase = nil, cadence{}, phase{}
+	}
+	next := p.cadence.predict(contract, previous, o.Current, o.ServedAt-p.phase.getDueTime())
+	p.phase.observeVersion(next, o, p.checkedAt, previous != nil)
+	publishedBefore := o.ServedAt
+	if o.HasClock && o.Current.PublishedAt != 0 {
+		publishedBefore = min(publishedBefore, o.toLocal(o.Current.PublishedAt)+clockMargin)
+	}
+	switch longest := getLongestInterval(contract); {
+	case next.isDeclared && p.phase.isKnown:
+		p.overdueAt = p.phase.getDueTime()
+	case next.isDeclared:
+		p.overdueAt = o.ServedAt + next.untilNext + next.jitter
+	case longest != 0:
+		p.overdueAt = publishedBefore + longest + clockMargin
+	default:
+		p.overdueAt = wire.Never
+	}
+}
+
+// observeUnchanged follows a hint that has moved.
+func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation) {
+	if contract.Timing == record.TimingHint && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
+		p.phase.expectedAt += min(time.Duration(o.Current.NextAt-o.Previous.NextAt)*time.Millisecond, record.MaxContractDuration)
+		p.overdueAt, p.lateCount = p.phase.getDueTime(), 0
+	}
+}
+
+// chooseDueTime returns the time of the request after o.
+func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota) wire.Time {
+	// The last requests of a version are kept for the case that it is never replaced.
+	reservedCount := (q.limit - 1) * 3 / 7
+	switch {
+	case o.Verdict == record.VerdictHeld && p.confirmationCount < maxConfirmationCount:
+		p.confirmationCount++
+		return o.ServedAt
+	case !o.Verdict.IsAccepted():
+		if p.overdueAt > o.ServedAt || (!p.hasVersion && p.lateCount == 0) {
+			// The response says nothing about the current version, so the request is repeated once.
+			if p.lateCount++; p.lateCount == 1 && p.hasVersion {
+				return o.ServedAt + minRetryDelay
+			}
+			p.overdueAt, p.lateCount = o.ServedAt, 0
+		}
+		return p.backOff(contract, o, q)
+	case contract.Timing == record.TimingSampled:
+		p.overdueAt = o.ServedAt + contract.Period
+		return p.overdueAt
+	case contract.Timing == record.TimingLongPoll && (o.isNew() || q.remainingCount > reservedCount):
+		return max(o.ServedAt, o.LeaseAt-time.Second)
+	case o.Verdict == record.VerdictSame && o.ServedAt >= p.overdueAt-onTimeTolerance:
+		return p.backOff(contract, o, q)
+	case o.Verdict == record.VerdictSame && p.overdueAt == wire.Never && q.remainingCount <= reservedCount:
+		// No contract says when the version is overdue, so the polls so far are the measure.
+		p.overdueAt = q.renewedAt - entryLifetime
+		return p.backOff(contract, o, q)
+	}
+	return p.chooseEarlyTime(contract, o, q, q.remainingCount-reservedCount)
+}
+
+// chooseEarlyTime returns the next of at most requestCount requests until the version is overdue.
+func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quota, requestCount int) wire.Time {
+	start, gap, end := max(o.LeaseAt, o.ServedAt), p.pace.getGap(contract, o, q.surplus), p.overdueAt
+	isDeclared := contract.Timing == record.TimingDeclared || (contract.Timing == record.TimingHint && p.phase.isKnown)
+	switch {
+	case isDeclared && !p.phase.isKnown:
+		return min(end, o.ServedAt+max(contract.Period/4, min(contract.Period/2, o.FreshGap), (end-o.ServedAt)/time.Duration(max(requestCount, 1))))
+	case isDeclared && q.remainingCount <= 1:
+		// A request that came too early would be the version's last.
+		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
+	case isDeclared:
+		if o.isNew() && (q.surplus < probeSurplus || o.Share < 1) {
+			p.phase.probe = 0
+			p.overdueAt = p.phase.expectedAt
+		}
+		if end = max(p.overdueAt, o.ServedAt+minRetryDelay); contract.Jitter <= o.FreshGap+time.Second {
+			return end
+		}
+		requestCount--
+	case p.phase.isKnown && o.ServedAt < p.phase.getDueTime()-onTimeTolerance:
+		end = min(end, p.phase.getDueTime())
+	case p.phase.isKnown && o.ServedAt < p.phase.getDueTime()+minRetryDelay/2 && requestCount > 1:
+		return max(o.ServedAt+minRetryDelay, p.phase.expectedAt)
+	case end == wire.Never:
+		return start + gap
+	default:
+		return max(min(start+max(gap, (end-start)/time.Duration(max(requestCount, 1))), end), o.ServedAt+minRetryDelay)
+	}
+	// The time until a predicted version is divided evenly.
+	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= probeSurplus {
+		return start + (end-start)/partCount
+	}
+	return end
+}
+
+// Wake makes an overdue request due at resumedAt, when another feed of the provider ended a pause that
+// included this feed's last response. It uses at most one request of each version, and reports whether it did.
+func (p *Plan) Wake(pausedAt, resumedAt wire.Time) bool {
+	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || p.checkedAt < pausedAt || p.checkedAt > resumedAt || p.dueAt <= resumedAt {
+		return false
+	}
+	p.dueAt, p.wasWoken = resumedAt, true
+	return true
+}
+
+// Encode writes p with its times relative to stamp.
+func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
+	times, durations, counts := p.listFields()
+	var presence [len(times)]bool
+	for index, t := range times {
+		presence[index] = *t != 0 && *t != wire.Never
+	}
+	w.PutFlags(append(presence[:], p.hasVersion, p.wasWoken, p.phase.isKnown)...)
+	for index, t := range times {
+		if presence[index] {
+			w.PutDuration(*t - stamp)
+		}
+	}
+	for _, duration := range durations {
+		w.PutDuration(*duration)
+	}
+	for _, count := range counts {
+		w.PutByte(*count)
+	}
+}
+
+// Decode reads what Encode wrote. stamp is the same instant on the reader's clock.
+func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
+	*p = Plan{overdueAt: wire.Never}
+	times, durations, counts := p.listFields()
+	var presence [len(times)]bool
+	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &p.hasVersion, &p.wasWoken, &p.phase.isKnown)
+	for index, t := range times {
+		if presence[index] {
+			*t = cmp.Or(stamp+r.GetDuration(), 1)
+		}
+	}
+	for _, duration := range durations {
+		*duration = min(max(r.GetDuration(), -record.MaxContractDuration), record.MaxContractDuration)
+	}
+	for _, count := range counts {
+		*count = r.GetByte()
+	}
+}
+
+func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [7]*uint8) {
+	c := &p.cadence
+	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.phase.expectedAt},
+		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
+		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.pace.requestCount, &p.pace.sampleCount}
+}

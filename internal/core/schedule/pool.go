@@ -1,0 +1,66 @@
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// poolMemory is the time constant with which a Pool forgets.
+	poolMemory = 90 * time.Second
+	// maxGrantFactor lets a feed have more than its mean demand, so that a run of long intervals does not slow its polls.
+	maxGrantFactor = 2
+	// maxPoolRequests bounds a decoded Pool, so that a forged one is forgotten within minutes.
+	maxPoolRequests = 1e4
+)
+
+// Pool sums, over a provider's feeds, the requests that some leave of their budget and that
+// others need beyond theirs. Only the ratio matters, so each peer may hold any part of the sums.
+type Pool struct{ Offered, Demanded float64 }
+
+// Terms is how a Pool is divided.
+type Terms struct {
+	// GrantFactor is what a feed gets per request that it demands.
+	GrantFactor float64
+	// TakenFraction is what a feed gives up per request that it offers.
+	TakenFraction float64
+	// MaxTransferRate bounds what one feed gets, in requests per second, whatever the Pool says.
+	MaxTransferRate float64
+}
+
+// Add adds other times factor to p.
+func (p *Pool) Add(other Pool, factor float64) {
+	p.Offered += other.Offered * factor
+	p.Demanded += other.Demanded * factor
+}
+
+// Decay forgets what elapsed makes obsolete.
+func (p *Pool) Decay(elapsed time.Duration) { p.Add(*p, math.Expm1(-float64(elapsed)/float64(poolMemory))) }
+
+// GetTerms divides p so that the feeds get what the others give up. ownSavingRate is the
+// number of requests per second that the feeds which this peer watches itself leave of their budget.
+func (p Pool) GetTerms(ownSavingRate float64) Terms {
+	terms := Terms{MaxTransferRate: ownSavingRate}
+	if p.Offered > 0 && p.Demanded > 0 {
+		terms.GrantFactor = min(p.Offered/p.Demanded, maxGrantFactor)
+		terms.TakenFraction = terms.GrantFactor * p.Demanded / p.Offered
+	}
+	return terms
+}
+
+// Encode writes p.
+func (p Pool) Encode(w *wire.Writer) {
+	w.PutFloat(max(p.Offered, 0))
+	w.PutFloat(max(-p.Offered, 0) + p.Demanded)
+}
+
+// DecodePool reads what Pool.Encode wrote.
+func DecodePool(r *wire.Reader) Pool {
+	p := Pool{Offered: r.GetFloat(), Demanded: r.GetFloat()}
+	if total := p.Offered + p.Demanded; total > maxPoolRequests {
+		p.Add(p, maxPoolRequests/total-1)
+	}
+	return p
+}

@@ -1,0 +1,153 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// drawWorld returns a provider that keeps its contract, and fetchers with random clock errors.
+func drawWorld(random *rand.Rand) world {
+	period := span{second, []time.Duration{3 * second, 15 * second, 90 * second}[random.IntN(3)]}.draw(random)
+	var w world
+	switch random.IntN(5) {
+	case 0, 1:
+		w = newDeclaredWorld(period, span{0, period / 3}.draw(random))
+		w.delay.until = w.delay.draw(random)
+		w.delay.from = w.delay.draw(random)
+		w.reportsSlot = random.IntN(2) == 0
+	case 2:
+		w = newIrregularWorld(record.TimingHint, period/2, period*2)
+	case 3:
+		w = newIrregularWorld(record.TimingNone, period/4, period*2)
+	default:
+		w = newIrregularWorld(record.TimingNone, period/4, period*2)
+		w.interval = span{period, period}
+	}
+	if w.contract.Timing == record.TimingNone && random.IntN(3) == 0 {
+		w.contract = record.Contract{}
+	}
+	w.reportsTime = random.IntN(2) == 0
+	w.hidesPublishTime = !w.reportsTime && random.IntN(3) == 0
+	noise := span{0, 60 * millisecond}.draw(random)
+	w.clockError, w.arrivalError = span{-noise, noise}, span{-noise, span{noise, 4 * noise}.draw(random)}
+	return w.withClockBias(span{-noise / 4, noise / 4}.draw(random))
+}
+
+func addFaults(w *world, random *rand.Rand) {
+	drawSpan := func(longest time.Duration) span {
+		from := span{minute, 20 * minute}.draw(random)
+		return span{from, from + span{0, longest}.draw(random)}
+	}
+	for _, addFault := range []func(){
+		func() { w.crashFraction = 0.6 * random.Float64() },
+		func() { w.missedFraction = 0.2 * random.Float64() },
+		func() { w.quiet = drawSpan(15 * minute) },
+		func() { w.outage = drawSpan(15 * minute) },
+		func() {
+			w.split, w.shares = drawSpan(15*minute), make([]float64, 2+random.IntN(6))
+			remainder := 1.0
+			for index := range w.shares {
+				w.shares[index] = remainder * (0.3 + 0.7*random.Float64())
+				remainder -= w.shares[index]
+			}
+		},
+	} {
+		if random.IntN(3) == 0 {
+			addFault()
+		}
+	}
+}
+
+func TestCostLimitsHoldUnderFaults(t *testing.T) {
+	for seed := range uint64(1500) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		w := drawWorld(random)
+		addFaults(&w, random)
+		result := w.run(seed)
+		if count := result.countMaxPerVersion(); count > MaxRequestsPerVersion {
+			t.Errorf("seed %d: %d requests for one version in %+v", seed, count, w)
+		}
+		for from := time.Duration(0); from+costWindow <= w.duration; from += minute / 2 {
+			if from < w.quiet.from && from+costWindow > w.quiet.from {
+				// What was spent before a feed stopped cannot be taken back.
+				continue
+			}
+			if requestCount, updateCount := result.countIn(span{from, from + costWindow}); float64(requestCount) > 1.5*float64(updateCount)+MaxRequestsPerVersion {
+				t.Errorf("seed %d: %d requests for %d updates from %v in %+v", seed, requestCount, updateCount, from, w)
+				break
+			}
+		}
+	}
+}
+
+func TestSteadyFeedsAreCheapAndPrompt(t *testing.T) {
+	for seed := range uint64(1000) {
+		w := drawWorld(rand.New(rand.NewPCG(seed, 3)))
+		result := w.run(seed)
+		measured := span{12 * minute, w.duration - 5*minute}
+		delays := result.listDelays(measured)
+		// A timed feed is found within its jitter. A blind one is polled at least once per interval.
+		maxDelay := w.contract.Jitter*5/4 + second
+		if w.contract.Timing == record.TimingNone {
+			maxDelay = max(2*w.interval.until, 2*testFreshGap)
+		}
+		requestCount, updateCount := result.countIn(measured)
+		if delay := delays[len(delays)*9/10]; delay > maxDelay || float64(requestCount) > 1.5*float64(updateCount)+1 {
+			t.Errorf("seed %d: %d requests for %d updates, p90 delay %v, expected at most 1.5 each and %v in %+v", seed, requestCount, updateCount, delay, maxDelay, w)
+		}
+	}
+}
+
+func TestMergeNeverAllowsMore(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 4))
+	drawLedger := func(now wire.Time) (l Ledger) {
+		for at, gap := now-(span{second, 15 * minute}).draw(random), (span{second, minute}).draw(random); at < now; at += (span{0, gap}).draw(random) {
+			id := random.Uint32N(64)
+			if l.AddRequest(id, at, 0.2+random.Float64()); random.IntN(4) > 0 {
+				l.Settle(id, at, Answer{Kind: AnswerNew + AnswerKind(random.IntN(4)), UpdateCount: random.IntN(8), PublishedAfter: at - gap})
+			}
+		}
+		return l
+	}
+	for round := range 3000 {
+		own, other, contract := drawLedger(testStart), drawLedger(testStart), drawWorld(random).contract
+		merged := own
+		merged.Merge(&other, testStart)
+		for _, share := range []float64{1, 0.4} {
+			if before, after := own.GetNextRequestTime(testStart, &contract, share), merged.GetNextRequestTime(testStart, &contract, share); after < before {
+				t.Fatalf("round %d: a request is allowed at %v, and was at %v\n%+v\n%+v", round, after, before, own, merged)
+			}
+		}
+	}
+}
+
+func FuzzDecodedState(f *testing.F) {
+	w := newMainnetWorld()
+	c, encoded := component{now: testStart}, wire.Writer{}
+	w.runComponent(&c, w.run(1), rand.New(rand.NewPCG(1, 1)), 3*minute, 1)
+	c.plan.Encode(&encoded, c.now)
+	c.ledger.Encode(&encoded, c.now)
+	for timing := range uint8(record.TimingSampled + 1) {
+		f.Add(encoded.Bytes, timing, timing)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte, timing, verdict uint8) {
+		r, contract, decoded := wire.Reader{Bytes: encoded}, w.contract, c
+		contract.Timing = record.Timing(timing) % (record.TimingSampled + 1)
+		decoded.plan.Decode(&r, c.now)
+		decoded.ledger.Decode(&r, c.now)
+		decoded.ledger.Merge(&c.ledger, c.now)
+		o := Observation{
+			Verdict: record.Verdict(verdict) % (record.VerdictHeld + 1), Previous: c.current, Current: c.current,
+			ServedAt: c.now, FreshGap: testFreshGap, Budget: testBudget, Share: 1,
+		}
+		decoded.plan.Observe(&contract, &decoded.ledger, 1, &o)
+		decoded.plan.ObserveFailure(&decoded.ledger, Failure{At: c.now, Share: 1})
+		if at := decoded.ledger.GetNextRequestTime(c.now, &contract, 1); at > c.now+3*costWindow {
+			t.Errorf("the next request is allowed after %v, expected at most %v", at-c.now, 3*costWindow)
+		}
+	})
+}
