@@ -192,12 +192,10 @@ func (t *trace) findVersion(at wire.Time) int {
 }
 
 func (t *trace) countIn(s span) (requestCount, updateCount int) {
-	for _, r := range t.requests {
-		if s.contains(r.at - testStart) {
-			requestCount++
-		}
+	findRequest := func(at wire.Time) int {
+		return sort.Search(len(t.requests), func(index int) bool { return t.requests[index].at >= testStart+at })
 	}
-	return requestCount, t.findVersion(testStart+s.until) - t.findVersion(testStart+s.from)
+	return findRequest(s.until) - findRequest(s.from), t.findVersion(testStart+s.until) - t.findVersion(testStart+s.from)
 }
 
 func (t *trace) getCost(s span) float64 {
@@ -206,10 +204,10 @@ func (t *trace) getCost(s span) float64 {
 }
 
 // countMaxPerVersion returns the most requests that returned one version in 10 minutes.
-func (t *trace) countMaxPerVersion() (maxCount int) {
+func (t *trace) countMaxPerVersion(includesUnreported bool) (maxCount int) {
 	times := map[int][]wire.Time{}
 	for _, r := range t.requests {
-		if r.index >= 0 {
+		if r.index >= 0 && (r.isReported || includesUnreported) {
 			times[r.index] = append(slices.DeleteFunc(times[r.index], func(at wire.Time) bool { return r.at-at >= costWindow }), r.at)
 			maxCount = max(maxCount, len(times[r.index]))
 		}

@@ -226,7 +226,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		if end = max(p.overdueAt, o.ServedAt+minRetryDelay); contract.Jitter <= o.FreshGap+time.Second {
 			return end
 		}
-		requestCount--
+		start, requestCount = max(start, end-contract.Jitter), requestCount-1
 	case p.phase.isKnown && o.ServedAt < p.phase.getDueTime()-onTimeTolerance:
 		end = min(end, p.phase.getDueTime())
 	case p.phase.isKnown && o.ServedAt < p.phase.getDueTime()+minRetryDelay/2 && requestCount > 1:
