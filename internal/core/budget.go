@@ -1,153 +1,118 @@
 package core
 
 import (
-	"math"
+	"cmp"
 	"slices"
-	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
-	// budgetMemory is the time constant with which past requests are forgotten.
-	budgetMemory = 90 * time.Second
-	// freshPollGap is the longest gap that leaves time for delivery within FreshnessBound.
-	freshPollGap   = 3700 * time.Millisecond
-	defaultPollGap = 4600 * time.Millisecond
-	// splitPollGap leaves room for the other side of a partition, which polls the same versions.
-	splitPollGap = 5100 * time.Millisecond
-	maxPollGap   = 8 * time.Second
-	maxProviders = 8
-	// A feed with more watchers than the mean polls at popularGapFactor times the gap.
-	popularGapFactor = 0.72
-	// In a large mesh one peer's share of the totals is less than an update, and so noisy.
-	// The gap's relative change per request is limited in proportion to that share.
-	gapStepPerUpdate = 0.2
-	minGapStep       = 0.04
-	// maxGapExcess bounds the gap over the latest reading. No single request lowers a reading that far.
-	maxGapExcess = 1.6
+	// maxBudgetCount bounds memory. A feed whose provider has no budget here keeps to its own ledger.
+	maxBudgetCount = 1024
+	// budgetsPerMessage providers are gossiped at a time, in rotation.
+	budgetsPerMessage = 8
+	// minGossipedRequests is the size below which a pool is forgotten.
+	minGossipedRequests = 1e-6
+	// minIntervalSamples intervals of a feed must have been seen before its savings count.
+	minIntervalSamples = 3
 )
 
-// totals counts a provider's recent requests and updates.
-type totals struct {
-	updates float64
-	// timedRequests counts the requests that no choice of poll gap would save.
-	timedRequests float64
-	// polledSeconds is the sum of the gaps of all other requests.
-	polledSeconds float64
-	// watchers is the sum of the watchers of all updates.
-	watchers float64
-}
-
-// scaleAndAdd sets t to t*factor + other*otherFactor.
-func (t *totals) scaleAndAdd(factor float64, other totals, otherFactor float64) {
-	t.updates = t.updates*factor + other.updates*otherFactor
-	t.timedRequests = t.timedRequests*factor + other.timedRequests*otherFactor
-	t.polledSeconds = t.polledSeconds*factor + other.polledSeconds*otherFactor
-	t.watchers = t.watchers*factor + other.watchers*otherFactor
-}
-
-// budget is this peer's share of one provider's totals. Gossip evens the shares
-// out, so their ratios approach those of the mesh.
+// budget is this peer's part of one provider's pool. Routers pass half of theirs to a neighbor in each
+// round of gossip, so the ratio in every part approaches that of the mesh. Other peers copy a router's.
 type budget struct {
 	provider  providerKey
 	updatedAt Time
-	totals
-	// unsent is what this peer counted as a root. It goes to the next gossip
-	// partner, because it would outweigh the peer's own share in a large mesh.
-	unsent totals
+	pool      schedule.Pool
+	// unsent is from this peer's own requests. All of it goes to the next
+	// gossip partner, because it would outweigh the peer's part in a large mesh.
+	unsent schedule.Pool
 }
 
-// getBudget returns the provider's totals, decayed to the present, or nil at the limit.
+// getBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.
 func (p *Peer) getBudget(provider providerKey) *budget {
 	g := &p.gossip
 	index := slices.IndexFunc(g.budgets, func(b budget) bool { return b.provider == provider })
 	if index < 0 {
-		if len(g.budgets) == maxProviders {
-			return nil
+		if len(g.budgets) == maxBudgetCount {
+			smallest := slices.MinFunc(g.budgets, func(a, b budget) int { return cmp.Compare(a.pool.GetSize(), b.pool.GetSize()) })
+			g.budgets = slices.DeleteFunc(g.budgets, func(b budget) bool { return b.provider == smallest.provider })
 		}
 		index = len(g.budgets)
 		g.budgets = append(g.budgets, budget{provider: provider, updatedAt: p.now})
 	}
 	b := &g.budgets[index]
-	decay := math.Exp(float64(b.updatedAt-p.now) / float64(budgetMemory))
+	b.pool.Decay(p.now - b.updatedAt)
 	b.updatedAt = p.now
-	b.scaleAndAdd(decay, totals{}, 0)
 	return b
 }
 
-// chargeRequest counts one request that found updateCount versions. pollGap is zero for a timed request.
-func (p *Peer) chargeRequest(f *feed, updateCount float64, pollGap time.Duration) {
-	b := p.getBudget(f.provider)
-	if b == nil {
+// addToPool counts what one of this peer's own requests offers to the provider's other feeds, or demands.
+func (p *Peer) addToPool(f *feed, pooled schedule.Pool) {
+	if b := p.getBudget(f.provider); p.isBuyingAlone(f) || (p.role == roleRouter && len(p.table.routers) < nearCount) {
+		b.pool.Add(pooled, 1)
+	} else {
+		b.unsent.Add(pooled, 1)
+	}
+}
+
+// getTerms returns what f may exchange with its provider's other feeds. Gossip
+// cannot grant it more than the feeds that this peer watches itself are seen to save.
+func (p *Peer) getTerms(f *feed) schedule.Terms {
+	savingRate, freshGap := 0.0, p.getFreshGap(f)
+	for _, entry := range p.feeds.entries {
+		if other, seen := entry.feed, &entry.feed.publications; other != f && other.isWatched && other.provider == f.provider && seen.sampleCount >= minIntervalSamples {
+			savingRate += schedule.EstimateSavingRate(&other.descriptor.Contract, max(seen.meanInterval, (p.now-seen.lastAt)/4), freshGap, p.options.Config.RequestBudget)
+		}
+	}
+	return p.getBudget(f.provider).pool.GetTerms(savingRate)
+}
+
+// encodeBudgets writes the next budgets in rotation for the neighbor on l.
+func (p *Peer) encodeBudgets(w *wire.Writer, l *link) {
+	g := &p.gossip
+	if p.role != roleRouter && l.role != roleRouter {
 		return
 	}
-	request := totals{updates: updateCount, polledSeconds: pollGap.Seconds() / b.getGapFactor(f), watchers: updateCount * float64(f.countWatchers())}
-	if pollGap == 0 {
-		request.timedRequests = 1
-	}
-	if len(p.table.routers) < nearCount || f.provider.isPrivate() {
-		b.scaleAndAdd(1, request, 1)
-	} else {
-		b.unsent.scaleAndAdd(1, request, 1)
-	}
-}
-
-// getGapFactor shortens the poll gap of a feed with more watchers than the
-// mean: its requests cost the same as any other's, and keep more tabs fresh.
-func (b *budget) getGapFactor(f *feed) float64 {
-	if b.watchers > 0 && float64(f.countWatchers())*b.updates > b.watchers {
-		return popularGapFactor
-	}
-	return 1
-}
-
-// computePollGap returns f's gap, at which polled feeds spend what timed feeds leave of the budget.
-func (p *Peer) computePollGap(f *feed) time.Duration {
-	b := p.getBudget(f.provider)
-	if b == nil {
-		return defaultPollGap
-	}
-	factor := b.getGapFactor(f)
-	gap := float64(defaultPollGap) * factor
-	if previous := float64(f.election.plan.pollGap); previous != 0 && b.polledSeconds > 0 && b.updates > 0 {
-		gap = float64(time.Second) * factor * b.polledSeconds / max(p.options.Config.RequestBudget*b.updates-b.timedRequests, 0)
-		step := 1 + max(minGapStep, gapStepPerUpdate*b.updates)
-		gap = min(max(gap, previous/step), previous*step, gap*maxGapExcess)
-	}
-	if p.now < p.table.splitUntil {
-		gap = max(gap, float64(splitPollGap))
-	} else if p.isFrugal() {
-		gap = max(gap, float64(splitPollGap)*factor)
-	}
-	return min(max(time.Duration(gap), freshPollGap), maxPollGap)
-}
-
-func (p *Peer) encodeBudgets(w *wire.Writer) {
-	for index := range p.gossip.budgets {
-		if provider := p.gossip.budgets[index].provider; !provider.isPrivate() {
-			b := p.getBudget(provider)
-			// The partner halves this, and so gains all of what was unsent.
-			sent := b.totals
-			sent.scaleAndAdd(1, b.unsent, 2)
-			b.unsent = totals{}
-			w.PutUint32(uint32(provider))
-			w.PutFloat(sent.updates)
-			w.PutFloat(sent.timedRequests)
-			w.PutFloat(sent.polledSeconds)
-			w.PutFloat(sent.watchers)
+	w.PutFlags(l.role != roleRouter)
+	for range min(len(g.budgets), budgetsPerMessage) {
+		g.budgetIndex = (g.budgetIndex + 1) % len(g.budgets)
+		b := p.getBudget(g.budgets[g.budgetIndex].provider)
+		if b.provider.isPrivate() {
+			continue
+		}
+		sent := b.pool
+		if l.role == roleRouter {
+			if sent, b.unsent = b.unsent, (schedule.Pool{}); p.role == roleRouter {
+				b.pool.Add(b.pool, -0.5)
+				sent.Add(b.pool, 1)
+			}
+		}
+		if sent.GetSize() >= minGossipedRequests {
+			w.PutUint32(uint32(b.provider))
+			sent.Encode(w)
 		}
 	}
 }
 
 func (p *Peer) mergeBudgets(r *wire.Reader) {
-	for len(r.Bytes) > 0 {
-		provider, remote := providerKey(r.GetUint32()), totals{r.GetFloat(), r.GetFloat(), r.GetFloat(), r.GetFloat()}
-		if r.HasFailed || provider.isPrivate() {
+	if len(r.Bytes) == 0 {
+		return
+	}
+	var isCopy bool
+	r.GetFlags(&isCopy)
+	for count := 0; len(r.Bytes) > 0 && count < budgetsPerMessage; count++ {
+		provider, received := providerKey(r.GetUint32()), schedule.DecodePool(r)
+		switch {
+		case r.HasFailed || provider.isPrivate():
 			return
-		}
-		if b := p.getBudget(provider); b != nil {
-			b.scaleAndAdd(0.5, remote, 0.5)
+		case isCopy == (p.role == roleRouter):
+			// The neighbor has not heard of this peer's change of role.
+		case isCopy:
+			p.getBudget(provider).pool = received
+		default:
+			p.getBudget(provider).pool.Add(received, 1)
 		}
 	}
 }

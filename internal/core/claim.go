@@ -121,7 +121,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			p.noteRequest(f, sender, &c, m.stamp)
 		}
 	case claimDefer:
-		e.shortlist.Defer(sender, m.stamp+min(c.duration, maxRetryAfter), p.now)
+		e.shortlist.Defer(sender, m.stamp+min(c.duration, schedule.MaxRetryAfter), p.now)
 	case claimResign:
 		if sender != p.id {
 			if c.requestID != 0 {

@@ -43,7 +43,7 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 	}
 	own.until = p.now + max(p.addJitter(delay), o.retryAfter)
 	own.failedAt, own.failureCount = p.now, min(own.failureCount+1, 100)
-	own.status = [...]Status{StatusProviderThrottled, StatusProviderFailed, StatusProviderRejected}[o.outcome-OutcomeThrottled]
+	own.status = o.getFailureStatus()
 	if o.outcome == OutcomeThrottled {
 		c.throttledUntil = max(c.throttledUntil, p.now+o.retryAfter)
 	}

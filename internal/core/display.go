@@ -65,7 +65,9 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	status, changeAt := p.evaluateLease(f)
 	isLive, isShown := status == StatusLive, false
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
-		isShown = p.advanceDisplay(f, isLive)
+		if isShown = p.advanceDisplay(f, isLive); isShown {
+			p.notePublication(f)
+		}
 	}
 	if f.displayed.Compare(f.record) != 0 {
 		if status, changeAt = StatusUnconfirmed, 0; isLive {

@@ -25,6 +25,7 @@ type feed struct {
 	notice        notice
 	subscription
 	display
+	publications publications
 
 	election   *electionState // Set on the feed's members and holders.
 	membership *membership    // Set on the feed's shortlist.

@@ -25,8 +25,9 @@ type gossipState struct {
 	nextAt Time
 	// spacing is the mean distance between adjacent routers as a fraction of the
 	// id space, so its inverse estimates their number. Zero means unknown.
-	spacing float64
-	budgets []budget
+	spacing     float64
+	budgets     []budget
+	budgetIndex int // The budget that was gossiped last.
 }
 
 // estimatePeerCount returns the gossiped estimate of the number of routers.
@@ -109,9 +110,7 @@ func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	w.PutFlags(isRequest)
 	p.encodeShare(&w)
 	p.encodeEstimates(&w)
-	if p.role == roleRouter && l.role == roleRouter {
-		p.encodeBudgets(&w)
-	}
+	p.encodeBudgets(&w, l)
 	return message{kind: msgGossip, head: w.Bytes}
 }
 
@@ -141,7 +140,5 @@ func (p *Peer) mergeEstimates(l *link, r *wire.Reader, isExchange bool) {
 		}
 	}
 	p.mergeClocks(l, r)
-	if isExchange {
-		p.mergeBudgets(r)
-	}
+	p.mergeBudgets(r)
 }

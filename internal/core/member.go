@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
 const (
@@ -192,7 +193,7 @@ func (p *Peer) restartFromTree(f *feed) {
 	p.startRound(f, p.rebuildRound(f))
 	// Somebody has paid for that version.
 	id := uint32(f.record.Version) ^ uint32(f.id)
-	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt})
+	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})
 	p.sendVersion(f, f.notice, true, true)
 }
 
@@ -212,8 +213,8 @@ func (p *Peer) announceRequest(f *feed) {
 		own.progressAt = never
 		return
 	case q.isLongPoll:
-		wait += heartbeatInterval
-		own.progressAt += heartbeatInterval
+		wait += schedule.HeartbeatInterval
+		own.progressAt += schedule.HeartbeatInterval
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}

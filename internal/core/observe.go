@@ -32,12 +32,17 @@ type observation struct {
 	lead time.Duration
 	// responseTime is how long the request was open, or zero for a long poll.
 	responseTime time.Duration
-	pollGap      time.Duration
+	input        planInput
 	// failure is set unless the request succeeded.
 	failure election.Failure
 }
 
 func (o *observation) hasFailed() bool { return o.outcome > OutcomeUnchanged }
+
+// getFailureStatus requires hasFailed.
+func (o *observation) getFailureStatus() Status {
+	return [...]Status{StatusProviderThrottled, StatusProviderFailed, StatusProviderRejected}[o.outcome-OutcomeThrottled]
+}
 
 func (o *observation) encode(w *wire.Writer, stamp Time) {
 	w.PutUint32(o.id)
@@ -45,9 +50,10 @@ func (o *observation) encode(w *wire.Writer, stamp Time) {
 	w.PutByte(byte(o.outcome))
 	w.PutByte(byte(o.verdict))
 	w.PutFlags(o.isHeartbeat, o.hasTimedOut)
-	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, stamp - o.readAt, o.retryAfter, o.lead, o.responseTime, o.pollGap} {
+	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, stamp - o.readAt, o.retryAfter, o.lead, o.responseTime} {
 		w.PutDuration(duration)
 	}
+	o.input.encode(w)
 	if o.hasFailed() {
 		o.failure.Encode(w)
 	}
@@ -61,7 +67,8 @@ func decodeObservation(r *wire.Reader, stamp Time) observation {
 		*t = stamp - max(r.GetDuration(), 0)
 	}
 	o.retryAfter, o.lead = max(r.GetDuration(), 0), min(max(r.GetDuration(), 0), time.Second)
-	o.responseTime, o.pollGap = min(max(r.GetDuration(), 0), requestTimeout), max(r.GetDuration(), freshPollGap)
+	o.responseTime = min(max(r.GetDuration(), 0), requestTimeout)
+	o.input.decode(r)
 	if o.hasFailed() {
 		o.failure = election.DecodeFailure(r)
 	}
@@ -75,47 +82,54 @@ func decodeObservation(r *wire.Reader, stamp Time) observation {
 type round struct {
 	// record is the latest announcement, or nil before the first version. It travels beside the rest.
 	record   *Record
-	plan     requestPlan
+	plan     schedule.Plan
 	evidence lease.Evidence
 	// answeredAt is when the provider answered the last request, or zero.
 	answeredAt Time
 	// responseTime is the usual duration of a request, or zero if unknown.
 	responseTime time.Duration
-	failures     election.FailureLog
+	// lead is the members' usual one-way delay to the provider, or zero if unknown.
+	lead     time.Duration
+	failures election.FailureLog
+	// failure is the status that the feed's last failure gives it, or StatusLive.
+	failure   Status
+	isPolling bool // A long poll is open.
 }
 
 // getDueTime returns when the next request should reach the provider.
-func (r *round) getDueTime() Time { return r.plan.dueAt }
-
-// getFailure returns the status that the feed's last failure gives it, or StatusLive.
-func (r *round) getFailure() Status { return r.plan.failure }
+func (r *round) getDueTime() Time { return r.plan.GetDueTime() }
 
 func (r *round) encode(w *wire.Writer, stamp Time) {
-	r.plan.encode(w, stamp)
+	r.plan.Encode(w, stamp)
 	r.evidence.Encode(w, stamp)
 	w.PutDuration(stamp - r.answeredAt)
 	w.PutDuration(r.responseTime)
+	w.PutDuration(r.lead)
 	r.failures.Encode(w)
+	w.PutByte(byte(r.failure))
+	w.PutFlags(r.isPolling)
 }
 
 func (r *round) decode(source *wire.Reader, stamp Time) {
-	r.plan.decode(source, stamp)
+	r.plan.Decode(source, stamp)
 	r.evidence.Decode(source, stamp)
 	r.answeredAt = stamp - max(source.GetDuration(), 0)
 	r.responseTime = min(max(source.GetDuration(), 0), requestTimeout)
+	r.lead = min(max(source.GetDuration(), 0), time.Second)
 	r.failures.Decode(source)
+	r.failure = getFailure(source)
+	source.GetFlags(&r.isPolling)
 }
 
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
 func (r *round) buildNotice(contract *Contract) (notice, bool) {
-	s := &r.plan
-	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, dueAt: s.dueAt, failure: s.failure}
-	if r.record == nil || s.checkedAt == 0 {
+	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, dueAt: r.getDueTime(), failure: r.failure}
+	if r.record == nil || !r.plan.HasVersion() {
 		return n, false
 	}
-	if contract.Timing == record.TimingLongPoll && !s.isPolling && s.failure == StatusLive {
+	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == StatusLive {
 		// The next request is held until its first heartbeat.
-		n.dueAt += heartbeatInterval
+		n.dueAt += schedule.HeartbeatInterval
 	}
 	return n, true
 }
@@ -125,7 +139,8 @@ func (p *Peer) rebuildRound(f *feed) round {
 	rebuilt := f.election.round
 	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.now)
 	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.now)
-	rebuilt.plan = requestPlan{dueAt: f.notice.dueAt}
+	rebuilt.plan, rebuilt.failure, rebuilt.isPolling = schedule.Plan{}, StatusLive, false
+	rebuilt.plan.SetDueTime(f.notice.dueAt)
 	return rebuilt
 }
 
@@ -152,100 +167,42 @@ func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, 
 		return o, current
 	}
 	o.isHeartbeat = result.IsHeartbeat
-	if !o.isHeartbeat {
-		p.chargeRequest(f, float64(countUpdates(&f.descriptor.Contract, &f.election.round, current, &o)), f.election.plan.chargedGap)
-	}
-	o.pollGap = p.computePollGap(f)
+	o.input = p.buildPlanInput(f, result)
+	_, pooled := p.planAfterResponse(f, &f.election.round, current, &o)
+	p.addToPool(f, pooled)
 	return o, current
-}
-
-// countUpdates returns the number of updates that a request found.
-func countUpdates(contract *Contract, previous *round, current *Record, o *observation) int {
-	switch {
-	case o.hasFailed() || o.isHeartbeat:
-		return 0
-	case contract.Timing == record.TimingSampled:
-		return 1
-	case current.Compare(previous.record) <= 0:
-		return 0
-	case previous.record == nil:
-		return 1
-	}
-	// Versions that were overtaken before a poll are updates too, where versions count them.
-	interval, skipped := cmp.Or(contract.Period, contract.MinInterval), current.Version-previous.record.Version
-	if interval > 0 && skipped > 1 && skipped <= uint64(max(o.servedAt-previous.plan.checkedAt, 0)/interval)+2 {
-		return int(min(skipped, 1<<12))
-	}
-	return 1
-}
-
-// settleRequest enters a result in the ledger. previous is the round before it.
-func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *observation) {
-	answer := schedule.Answer{Kind: schedule.AnswerSame, UpdateCount: countUpdates(&f.descriptor.Contract, previous, current, o), PublishedAfter: previous.plan.leaseAt}
-	switch {
-	case o.isHeartbeat || o.hasTimedOut:
-		return
-	case o.hasFailed():
-		answer.Kind = schedule.AnswerFailed
-	case answer.UpdateCount > 0:
-		answer.Kind = schedule.AnswerNew
-	case !o.verdict.IsAccepted() || current.Compare(previous.record) < 0:
-		answer.Kind = schedule.AnswerOlder
-	}
-	f.election.ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
-	f.election.ledger.Settle(o.requestID, o.servedAt, answer)
 }
 
 // advanceRound returns the round that follows previous and one observation. It changes no state.
 func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observation) round {
-	next, contract := *previous, &f.descriptor.Contract
-	s := &next.plan
-	next.record, next.evidence, next.answeredAt = current, o.evidence, o.servedAt
+	next := *previous
+	next.record, next.evidence, next.answeredAt, next.isPolling = current, o.evidence, o.servedAt, o.isHeartbeat
 	if o.hasFailed() {
-		if next.failures.Add(o.failure) {
-			s.observeFailure(o, float64(o.id%1024)/1024)
-		} else {
-			s.dueAt, s.chargedGap, s.isPolling = o.servedAt, 0, false
+		if next.plan.SetDueTime(o.servedAt); next.failures.Add(o.failure) {
+			next.plan, next.failure = p.planAfterFailure(f, previous, o), o.getFailureStatus()
 		}
 		return next
 	}
-	next.failures, s.pollGap = election.FailureLog{}, o.pollGap
+	next.plan, _ = p.planAfterResponse(f, previous, current, o)
+	next.failures, next.failure = election.FailureLog{}, StatusLive
 	if o.responseTime != 0 {
 		next.responseTime = cmp.Or(next.responseTime, o.responseTime)
 		next.responseTime += (o.responseTime - next.responseTime) / 4
 	}
-	if o.lead > 0 && (s.lead == 0 || o.lead < s.lead) {
-		s.lead = o.lead
+	if o.lead > 0 && (next.lead == 0 || o.lead < next.lead) {
+		next.lead = o.lead
 	} else if o.lead > 0 {
-		s.lead += (o.lead - s.lead) / 16
+		next.lead += (o.lead - next.lead) / 16
 	}
-	if !o.verdict.IsAccepted() || current == nil {
-		s.observeLag(o)
-		s.dueAt = max(s.dueAt, o.servedAt)
-		return next
-	}
-	checkedAt := o.sentAt
-	var clock *time.Duration
-	if offset, isKnown := p.estimateClockOffset(f); isKnown && current.AsOf != 0 {
-		clock, checkedAt = &offset, min(time.Duration(current.AsOf)*time.Millisecond-offset, p.now)
-	}
-	if current.Compare(previous.record) > 0 || s.checkedAt == 0 {
-		s.observeVersion(contract, previous.record, current, o, clock)
-	}
-	s.checkedAt = max(s.checkedAt, checkedAt)
-	if !o.isHeartbeat {
-		s.requestCount = min(s.requestCount+1, 100)
-	}
-	s.plan(contract, current, o)
 	return next
 }
 
 // getLead returns how long before the due time a request must be sent.
 func (p *Peer) getLead(f *feed) time.Duration {
 	if f.membership == nil {
-		return f.election.plan.lead
+		return f.election.lead
 	}
-	return cmp.Or(p.getConnection(f).roundTrip/2, f.election.plan.lead)
+	return cmp.Or(p.getConnection(f).roundTrip/2, f.election.lead)
 }
 
 func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
@@ -257,7 +214,7 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.feed), defaultLead))
 	o := observation{
 		id: uint32(p.random.Uint64()) | 1, requestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, sentAt: q.sentAt, servedAt: p.now - oneWay,
-		retryAfter: min(max(result.RetryAfter, 0), maxRetryAfter), lead: c.roundTrip / 2,
+		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.roundTrip / 2,
 	}
 	o.readAt = o.servedAt
 	if q.isWarm && !q.isLongPoll {

@@ -49,4 +49,4 @@ func (p *Peer) overspend(f *feed) {
 	}
 }
 
-func (r *round) forgeDueTime(now Time) { r.plan.dueAt = now }
+func (r *round) forgeDueTime(now Time) { r.plan.SetDueTime(now) }

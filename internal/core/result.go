@@ -55,7 +55,7 @@ func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 func decodeResult(r *wire.Reader, stamp Time) *result {
 	received := &result{observation: decodeObservation(r, stamp)}
 	r.GetFlags(&received.isOvertaken)
-	received.deferral, received.contentBytes = min(r.GetDuration(), maxRetryAfter), r.GetCount(1<<20)
+	received.deferral, received.contentBytes = min(r.GetDuration(), schedule.MaxRetryAfter), r.GetCount(1<<20)
 	received.round.decode(r, stamp)
 	received.observation.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
@@ -271,7 +271,11 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		return
 	}
 	p.sampleObservation(f, current, o)
-	if e.hasRound() {
+	if !e.hasRound() {
+		// This peer's ledger lacks the feed's history.
+		received.ledger.Merge(&e.ledger, p.now)
+		e.ledger = received.ledger
+	} else {
 		computed := p.advanceRound(f, &e.round, current, o)
 		isConsecutive := order == 0 || o.servedAt-e.getDueTime() < FreshnessBound
 		if excess := received.round.getDueTime() - computed.getDueTime(); isConsecutive && (excess < -step/2 || excess > maxDueTimeExcess) {

@@ -159,7 +159,7 @@ func (p *Peer) runCalls(f *feed) Time {
 		root.callAt = p.now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
 		level := p.computeCallLevel(f)
 		e.unansweredCallCount++
-		p.spreadCall(f, level, e.getFailure())
+		p.spreadCall(f, level, e.failure)
 	}
 	return root.callAt
 }

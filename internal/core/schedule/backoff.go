@@ -61,12 +61,16 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		return dueAt
 	}
 	// The version after a missed slot appears at the usual phase.
-	period, firstSlotAt := contract.Period, p.phase.expectedAt
+	// Few requests are left, so each waits longer than a first one does, and longer still while the phase is new.
+	period, firstSlotAt := contract.Period, p.phase.expectedAt+contract.Jitter/4
+	if p.pace.sampleCount < settledHitCount {
+		firstSlotAt += contract.Jitter / 4
+	}
 	nextSlotAt := firstSlotAt + max(o.ServedAt+period/8-firstSlotAt, 0).Truncate(period) + period
 	switch {
 	case dueAt < nextSlotAt-period/2:
 		return dueAt
-	case q.remainingCount >= 3 && nextSlotAt <= firstSlotAt+2*period && period > o.FreshGap:
+	case q.remainingCount >= 3 && nextSlotAt <= firstSlotAt+2*period && period > 2*o.FreshGap:
 		return nextSlotAt
 	}
 	return max(firstSlotAt+(dueAt-firstSlotAt).Round(period), nextSlotAt)

@@ -25,6 +25,7 @@ const (
 	timeTolerance = 150 * time.Millisecond
 	// initialMeanInterval is the first of the samples of Ledger.meanInterval.
 	initialMeanInterval = 20 * time.Second
+	searchStep          = 250 * time.Millisecond
 	maxIntervalSamples  = 32
 	maxUpdateCount      = 1 << 12
 )
@@ -176,7 +177,11 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	l.window.add(at, cost(math.Round(transfer*float64(requestCost))))
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
-		l.window.add(at-max(at-l.foundAt, 0)/time.Duration(updateCount)*time.Duration(index), updateIncome)
+		publishedAt := at
+		if index > 0 {
+			publishedAt = l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), l.getMeanInterval())*time.Duration(index)
+		}
+		l.window.add(publishedAt, updateIncome)
 	}
 	if l.sampleCount > 0 && updateCount > 0 {
 		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
@@ -186,7 +191,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 }
 
 // Merge takes in another peer's ledger for the same version. The result allows no request that l
-// refused. A request that l lists as unsettled therefore becomes a failure only through Settle.
+// refused. A request that l lists as unsettled is therefore settled only by Settle.
 func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 	if l.window.usedCount == 0 {
 		*l = *other
@@ -210,14 +215,8 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 }
 
 func (l *Ledger) mergeEntry(e entry, now wire.Time) {
-	if own := l.findEntry(e.id); own != nil {
-		if own.kind == unsettled && (e.kind == AnswerNew || e.kind == AnswerSame) {
-			own.kind = AnswerSame
-		}
-		return
-	}
 	isCounted := e.at <= l.removedAt+timeTolerance
-	if l.entryCount == maxEntryCount || (isCounted && (e.kind == AnswerFailed || e.at < l.foundAt)) {
+	if l.findEntry(e.id) != nil || l.entryCount == maxEntryCount || (isCounted && (e.kind == AnswerFailed || e.at < l.foundAt)) {
 		return
 	}
 	e.at = min(e.at, now)
@@ -238,15 +237,14 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	}
 	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
 	// The steps are fixed in time, so that the result does not depend on when it is asked for.
-	const step = 250 * time.Millisecond
-	for end := max(at, l.getCoveredTime(contract, share)); at < end && l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share); {
-		at = min(at+step-((at-l.foundAt)%step+step)%step, end)
+	for coveredAt := l.getCoveredTime(contract, share); l.getBalance(at)+l.getAllowance(at, coveredAt, contract, share) < computeCost(share); {
+		at += searchStep - ((at-l.foundAt)%searchStep+searchStep)%searchStep
 	}
 	return at
 }
 
 // getCoveredTime returns when the current version is overdue, if no request has followed that time. One request
-// is then allowed at any balance: it is expected to find an update, and so to lower the average.
+// is then allowed as for a quiet feed: it is expected to find an update, and so to lower the average.
 func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
 	overdueAt := l.foundAt + l.getReplacementTime(contract)
 	if share < 1 || l.removedAt >= overdueAt-timeTolerance ||
@@ -277,8 +275,8 @@ func (e *expiries) getLimitEnd(limit int) wire.Time {
 }
 
 // listExpiries returns the requests that may have returned the current version and those that returned an older one.
-// unansweredCount of the former follow the last answer, with no contract to say when their version is replaced.
-func (l *Ledger) listExpiries(contract *record.Contract) (current, older expiries, unansweredCount int) {
+// An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
+func (l *Ledger) listExpiries(contract *record.Contract) (current, older expiries) {
 	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == AnswerNew || e.kind == AnswerSame {
@@ -290,16 +288,28 @@ func (l *Ledger) listExpiries(contract *record.Contract) (current, older expirie
 		case e.kind == AnswerFailed:
 		case e.kind == AnswerOlder:
 			older.add(e.at + entryLifetime)
-		case e.at <= confirmedAt:
-			current.add(e.at + entryLifetime)
-		case longest != 0 && confirmedAt <= l.foundAt+longest:
+		case e.at > confirmedAt && longest != 0 && confirmedAt <= l.foundAt+longest:
 			current.add(e.at + min(longest+timeTolerance, entryLifetime))
 		default:
 			current.add(e.at + entryLifetime)
-			unansweredCount++
 		}
 	}
-	return current, older, unansweredCount
+	if older.count > 1 {
+		// A replica that is stuck returns a version that had requests while it was current.
+		for range min(l.previousCount, MaxRequestsPerVersion/2, maxEntryCount-older.count) {
+			older.add(l.foundAt + entryLifetime)
+		}
+	}
+	return current, older
+}
+
+func (l *Ledger) countUnsettled() (count int) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind == unsettled {
+			count++
+		}
+	}
+	return count
 }
 
 // getVersionLimitEnd returns the time from which fewer than limit requests can have returned any one version.
@@ -307,13 +317,18 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	if contract.Timing == record.TimingSampled {
 		limit = MaxRequestsPerVersion
 	}
-	current, older, unansweredCount := l.listExpiries(contract)
+	current, older := l.listExpiries(contract)
+	unsettledCount := l.countUnsettled()
+	if unsettledCount > 1 && limit > 2 {
+		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
+		limit--
+	}
 	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit))
-	if older.count > 0 && older.count+l.previousCount >= limit {
+	if older.count > 0 && 1+l.previousCount >= limit {
 		// A replica that is one version behind returns the previous one until the current one is replaced.
 		end = max(end, l.foundAt+l.getReplacementTime(contract))
 	}
-	if excess := unansweredCount - MaxRequestsPerVersion/2; excess >= 0 {
+	if excess := unsettledCount - MaxRequestsPerVersion/2; excess >= 0 && getLongestInterval(contract) == 0 {
 		// Only an answer can show that the version was replaced, so the remaining requests are spread out.
 		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
 	}
@@ -332,7 +347,7 @@ type quota struct {
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
 	limit := max(computeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
-	current, older, _ := l.listExpiries(contract)
+	current, older := l.listExpiries(contract)
 	for _, e := range [...]*expiries{&current, &older} {
 		if first, _ := slices.BinarySearch(e.times[:e.count], now); limit-(e.count-first) < q.remainingCount {
 			q.remainingCount, q.renewedAt = limit-(e.count-first), e.times[first]
@@ -362,9 +377,9 @@ func (l *Ledger) getReserve() cost { return updateReserve * cost(costWindow/l.ge
 
 // getAllowance returns how far a request may overdraw the balance: by the income of
 // the updates that it is expected to find. A quiet feed keeps that debt, up to the limit.
-func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share float64) cost {
+func (l *Ledger) getAllowance(at, coveredAt wire.Time, contract *record.Contract, share float64) cost {
 	const limit = MaxRequestsPerVersion * requestCost
-	if l.sampleCount == 0 || at-l.foundAt >= costWindow {
+	if l.sampleCount == 0 || at >= coveredAt || at-l.foundAt >= costWindow {
 		return limit
 	}
 	reserve := requestCost + l.getReserve()

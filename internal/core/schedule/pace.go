@@ -43,19 +43,22 @@ func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Durati
 // getGap returns the gap at which a component spends its share of the budget.
 // It grows as the surplus runs out, because a request that the ledger refuses waits much longer.
 func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64) time.Duration {
-	factor := 1 + min(max(probeSurplus-surplus, 0), MaxRequestsPerVersion)/4
-	return time.Duration(float64(p.getBaseGap(contract, o)) * factor * float64(computeCost(o.Share)) / float64(requestCost))
+	return time.Duration(float64(p.getBaseGap(contract, o)) * getDeficitFactor(surplus) * float64(computeCost(o.Share)) / float64(requestCost))
+}
+
+func getDeficitFactor(surplus float64) float64 {
+	return 1 + min(max(probeSurplus-surplus, 0), MaxRequestsPerVersion)/MaxRequestsPerVersion
 }
 
 // addUpdates corrects the gap after a request that found updateCount versions, delay after it was due.
 // It returns what the feed takes from its provider's other feeds, and what it offers or demands.
-func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation, updateCount int, meanInterval, delay time.Duration) (transfer float64, pooled Pool) {
+func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation, updateCount int, meanInterval, delay time.Duration, surplus float64) (transfer float64, pooled Pool) {
 	requestCount := float64(p.requestCount)
 	if p.requestCount = 0; o.Share < 1 {
 		return 0, pooled
 	}
 	updates := float64(updateCount)
-	if excess := EstimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
+	if excess := estimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)
 		transfer = updates * min(excess*o.Terms.GrantFactor, limit)
@@ -65,7 +68,7 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation,
 	}
 	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.
 	if p.sampleCount > 0 && delay < p.getBaseGap(contract, o)/2 {
-		correction := min(max(requestCount-o.Budget*updates-transfer, -maxCorrection), maxCorrection)
+		correction := min(max(requestCount*math.Sqrt(getDeficitFactor(surplus))-o.Budget*updates-transfer, -maxCorrection), maxCorrection)
 		factor := max(1+correction/float64(min(minDamping+int(p.sampleCount), maxDamping)), 0.5)
 		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), costWindow)
 	}
@@ -73,8 +76,13 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation,
 	return transfer, pooled
 }
 
-// EstimateCost returns the requests per update that keep a feed fresh. learnedPeriod is zero if the feed has none.
-func EstimateCost(contract *record.Contract, meanInterval, learnedPeriod, freshGap time.Duration) float64 {
+// EstimateSavingRate returns the requests per second that a fresh feed leaves of budget requests per update.
+func EstimateSavingRate(contract *record.Contract, meanInterval, freshGap time.Duration, budget float64) float64 {
+	return max(budget-estimateCost(contract, meanInterval, 0, freshGap), 0) / max(meanInterval, minRetryDelay).Seconds()
+}
+
+// estimateCost returns the requests per update that keep a feed fresh. learnedPeriod is zero if the feed has none.
+func estimateCost(contract *record.Contract, meanInterval, learnedPeriod, freshGap time.Duration) float64 {
 	switch {
 	case contract.Timing != record.TimingNone:
 		return 1

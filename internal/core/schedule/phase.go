@@ -76,7 +76,7 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 		p.shift = min(max(p.shift, -next.slack), max(next.step, minRetryDelay))
 		p.expectedAt, p.probe = o.toLocal(next.reference)+next.untilNext+clockMargin+p.shift, min(p.probe, p.shift+next.slack)
 	}
-	p.probe = max(min(p.probe, (p.expectedAt-o.ServedAt)/2), 0)
+	p.probe = max(min(p.probe, p.expectedAt-o.ServedAt-minRetryDelay), 0)
 }
 
 // correctPunctual returns the correction where the provider's clock gives the time, and only delays on the way remain.

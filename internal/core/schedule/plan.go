@@ -11,10 +11,12 @@ import (
 const (
 	// minRetryDelay separates a request that came too early from the next one.
 	minRetryDelay = 250 * time.Millisecond
-	// heartbeatInterval is the expected time between a long poll's heartbeats.
-	heartbeatInterval = 2 * time.Second
+	// HeartbeatInterval is the expected time between a long poll's heartbeats.
+	HeartbeatInterval = 2 * time.Second
 	// maxConfirmationCount is the number of prompt requests that may follow unconfirmed responses to one version.
 	maxConfirmationCount = 2
+	// minPause exceeds the delays that a failed fetcher or a lost message causes.
+	minPause = 15 * time.Second
 	// probeSurplus is the surplus from which a request may be risked to learn the phase.
 	probeSurplus = 2
 )
@@ -75,15 +77,20 @@ type Plan struct {
 // GetDueTime returns when the next request should reach the provider. It is zero for a new feed.
 func (p *Plan) GetDueTime() wire.Time { return p.dueAt }
 
-// Observe settles request id in ledger, and plans the next one. It returns
-// the ledger's entry, and what the feed adds to its provider's Pool.
-func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (answer Answer, pooled Pool) {
+// HasVersion reports whether the plan has seen an accepted response.
+func (p *Plan) HasVersion() bool { return p.hasVersion }
+
+// SetDueTime replaces the due time, as after a failure that is only its fetcher's.
+func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
+
+// Observe settles request id in ledger, and plans the next one. It returns what the feed adds to its provider's Pool.
+func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (pooled Pool) {
 	p.failureCount = 0
 	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
-		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+heartbeatInterval
-		return answer, pooled
+		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+HeartbeatInterval
+		return pooled
 	}
-	answer.Kind = AnswerSame
+	answer := Answer{Kind: AnswerSame}
 	if o.Verdict == record.VerdictLagging {
 		answer.Kind = AnswerOlder
 	}
@@ -92,7 +99,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	switch {
 	case o.isNew() || isSample:
 		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), PublishedAfter: p.getPublishBound(o)}
-		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, o, answer.UpdateCount, ledger.getMeanInterval(), o.ServedAt-p.dueAt)
+		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, o, answer.UpdateCount, ledger.getMeanInterval(), o.ServedAt-p.dueAt, ledger.getQuota(o.ServedAt, contract, o.Share).surplus+1)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
 			// Other content for the same slot says nothing about when the next version is due.
@@ -113,11 +120,14 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		// A cache would return the same response until then.
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
 	}
-	return answer, pooled
+	return pooled
 }
 
 // countUpdates includes the versions that were overtaken, where the contract shows that version numbers count them.
 func (p *Plan) countUpdates(contract *record.Contract, o *Observation) int {
+	if contract.Timing == record.TimingSampled && p.hasVersion && o.ServedAt < p.checkedAt+contract.Period/2 {
+		return 0
+	}
 	if o.Verdict != record.VerdictNew || !p.hasVersion || o.Previous == nil || contract.IsUnversioned || contract.Timing == record.TimingSampled {
 		return 1
 	}
@@ -220,8 +230,10 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
 	case isDeclared:
 		if o.isNew() && (q.surplus < probeSurplus || o.Share < 1) {
-			p.phase.probe = 0
-			p.overdueAt = p.phase.expectedAt
+			if p.overdueAt = p.phase.expectedAt; p.phase.probe <= 2*onTimeTolerance {
+				// The request would pass for the probe.
+				p.phase.probe = 0
+			}
 		}
 		if end = max(p.overdueAt, o.ServedAt+minRetryDelay); contract.Jitter <= o.FreshGap+time.Second {
 			return end
@@ -241,6 +253,12 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return start + (end-start)/partCount
 	}
 	return end
+}
+
+// IsPause reports whether a feed whose usual interval is meanInterval has stopped for interval, and was not just late.
+func IsPause(contract *record.Contract, interval, meanInterval time.Duration) bool {
+	usual := cmp.Or(getLongestInterval(contract), 3*meanInterval)
+	return usual != 0 && interval > 2*usual+minPause
 }
 
 // Wake makes an overdue request due at resumedAt, when another feed of the provider ended a pause that

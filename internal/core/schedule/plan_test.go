@@ -79,6 +79,8 @@ func TestSteadyCostAndDelay(t *testing.T) {
 		{"blind with a grant", newIrregularWorld(record.TimingNone, 2*second, 12*second).withClock().with(func(w *world) { w.terms = Terms{GrantFactor: 2, MaxTransferRate: 1} }), 1.85, 2 * second, 3900 * millisecond},
 		{"slow blind", newIrregularWorld(record.TimingNone, 2*second, 40*second).withClock(), 1.46, 8 * second, 40 * second},
 		{"blind without a contract", newIrregularWorld(record.TimingNone, 20*second, 100*second).with(func(w *world) { w.contract = record.Contract{} }), 1.5, 40 * second, 4 * minute},
+		{"fast blind without a contract", newIrregularWorld(record.TimingNone, 2*second, 12*second).with(func(w *world) { w.contract = record.Contract{} }), 1.45, 3 * second, 15 * second},
+		{"2 to 30 s without a contract", newIrregularWorld(record.TimingNone, 2*second, 30*second).with(func(w *world) { w.contract = record.Contract{} }), 1.45, 7 * second, 40 * second},
 		{"cached", newIrregularWorld(record.TimingNone, second, 3*second).with(func(w *world) { w.cacheLifetime = 20 * second }), 0.11, 12 * second, 21 * second},
 	} {
 		measured := span{3 * minute, test.world.duration - 4*minute}
@@ -96,5 +98,96 @@ func TestSteadyCostAndDelay(t *testing.T) {
 		if cost > test.maxCost || median > test.maxMedian || p99 > test.maxP99 {
 			t.Errorf("%s: expected at most %v requests per update and a delay of %v / %v", test.name, test.maxCost, test.maxMedian, test.maxP99)
 		}
+	}
+}
+
+// getRecoveryDelay returns the time from the end of gap to the first request that found a later version.
+func getRecoveryDelay(result *trace, gap span) time.Duration {
+	index := result.findVersion(testStart+gap.until) + 1
+	found := slices.IndexFunc(result.requests, func(r paidRequest) bool { return r.index >= index })
+	return result.requests[found].at - result.versions[index].visibleAt
+}
+
+func TestWaitIsInProportionToTheGap(t *testing.T) {
+	const from = 5 * minute
+	for _, base := range []world{newDeclaredWorld(2*second, 0), newDeclaredWorld(5*second, 50*millisecond).withClock(), newMainnetWorld()} {
+		for _, test := range []struct{ length, maxDelay time.Duration }{{12 * second, 24 * second}, {35 * second, 65 * second}, {220 * second, 160 * second}, {25 * minute, 180 * second}} {
+			gap := span{from, from + test.length}
+			for name, w := range map[string]world{"quiet": base.with(func(w *world) { w.quiet = gap }), "lag": base.with(func(w *world) { w.lag = gap })} {
+				for seed := range uint64(10) {
+					result := w.run(seed)
+					if delay, count := getRecoveryDelay(result, gap), result.countMaxPerVersion(true); delay > test.maxDelay || count > MaxRequestsPerVersion {
+						t.Errorf("%s for %v, period %v, seed %d: delay %v and %d requests for one version, expected at most %v and 8", name, test.length, w.contract.Period, seed, delay, count, test.maxDelay)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestVersionAfterMissedSlotsIsOnTime(t *testing.T) {
+	for seed := range uint64(200) {
+		// One or two slots, from the third on.
+		from := 24*second + time.Duration(seed)*second
+		w := newMainnetWorld().with(func(w *world) { w.quiet = span{from, from + time.Duration(1+seed%2)*12*second} })
+		if delay := getRecoveryDelay(w.run(seed), w.quiet); delay > 5*second {
+			t.Errorf("seed %d: the version after %v was found after %v, expected at most 5s", seed, w.quiet, delay)
+		}
+	}
+}
+
+func TestNewFeedIsCheapFromItsFourthVersion(t *testing.T) {
+	for _, w := range []world{newMainnetWorld(), newDeclaredWorld(12*second, 2*second), newDeclaredWorld(minute, 0)} {
+		w.duration = 12 * w.contract.Period
+		var cost float64
+		const seedCount = 100
+		for seed := range uint64(seedCount) {
+			cost += w.run(seed).getCost(span{3 * w.contract.Period, w.duration}) / seedCount
+		}
+		if t.Logf("contract %+v: %.2f", w.contract, cost); cost > 1.4 {
+			t.Errorf("contract %+v: %.2f requests per update, expected at most 1.4", w.contract, cost)
+		}
+	}
+}
+
+func TestOutageOfAnyLengthEndsPromptly(t *testing.T) {
+	for _, test := range []struct{ length, maxDelay time.Duration }{{20 * second, 7 * second}, {3 * minute, 30 * second}, {25 * minute, 3 * minute}} {
+		for seed := range uint64(20) {
+			w := newDeclaredWorld(5*second, 0).withClock().with(func(w *world) { w.outage = span{5 * minute, 5*minute + test.length} })
+			if delay := getRecoveryDelay(w.run(seed), w.outage); delay > test.maxDelay {
+				t.Errorf("outage of %v, seed %d: delay %v, expected at most %v", test.length, seed, delay, test.maxDelay)
+			}
+		}
+	}
+}
+
+func TestHeldVersionIsRequestedAgainAtOnce(t *testing.T) {
+	var plan Plan
+	var ledger Ledger
+	current := &record.Record{Version: 1}
+	o := Observation{Current: current, ServedAt: testStart, FreshGap: testFreshGap, Budget: testBudget, Share: 1}
+	plan.Observe(&declaredContract, &ledger, 1, &o)
+	for index, isPrompt := range []bool{true, true, false} {
+		o.Verdict, o.Previous, o.ServedAt = record.VerdictHeld, current, plan.GetDueTime()+100*millisecond
+		if plan.Observe(&declaredContract, &ledger, uint32(2+index), &o); (plan.GetDueTime() == o.ServedAt) != isPrompt {
+			t.Errorf("held response %d: the next request is due after %v, expected at once: %v", index, plan.GetDueTime()-o.ServedAt, isPrompt)
+		}
+	}
+}
+
+func TestPoolGrantsWhatItTakes(t *testing.T) {
+	for _, pool := range []Pool{{Offered: 10, Demanded: 1}, {Offered: 1, Demanded: 10}, {Offered: -1, Demanded: 10}, {Offered: 3}} {
+		terms := pool.GetTerms(1)
+		if granted, taken := terms.GrantFactor*pool.Demanded, terms.TakenFraction*pool.Offered; granted != taken || taken > max(pool.Offered, 0) {
+			t.Errorf("%+v grants %v and takes %v", pool, granted, taken)
+		}
+	}
+}
+
+func TestForgedPoolGrantsNothingWithoutOwnSavings(t *testing.T) {
+	w := newIrregularWorld(record.TimingNone, 2*second, 12*second).withClock()
+	w.terms = Pool{Offered: 1e4, Demanded: 1}.GetTerms(EstimateSavingRate(&w.contract, 7*second, testFreshGap, testBudget))
+	if cost := w.run(1).getCost(span{0, w.duration}); cost > 1.46 {
+		t.Errorf("%.2f requests per update, expected at most 1.46", cost)
 	}
 }

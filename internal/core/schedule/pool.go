@@ -37,7 +37,9 @@ func (p *Pool) Add(other Pool, factor float64) {
 }
 
 // Decay forgets what elapsed makes obsolete.
-func (p *Pool) Decay(elapsed time.Duration) { p.Add(*p, math.Expm1(-float64(elapsed)/float64(poolMemory))) }
+func (p *Pool) Decay(elapsed time.Duration) {
+	p.Add(*p, math.Expm1(-float64(elapsed)/float64(poolMemory)))
+}
 
 // GetTerms divides p so that the feeds get what the others give up. ownSavingRate is the
 // number of requests per second that the feeds which this peer watches itself leave of their budget.
@@ -50,16 +52,38 @@ func (p Pool) GetTerms(ownSavingRate float64) Terms {
 	return terms
 }
 
+// GetSize returns the number of requests that p counts.
+func (p Pool) GetSize() float64 { return math.Abs(p.Offered) + p.Demanded }
+
+// Encode writes t in thousandths.
+func (t Terms) Encode(w *wire.Writer) {
+	for _, value := range [...]float64{t.GrantFactor, t.TakenFraction, t.MaxTransferRate} {
+		w.PutUvarint(uint64(math.Round(value * 1000)))
+	}
+}
+
+// DecodeTerms reads what Terms.Encode wrote.
+func DecodeTerms(r *wire.Reader) Terms {
+	getValue := func(limit float64) float64 { return min(float64(r.GetUvarint())/1000, limit) }
+	return Terms{GrantFactor: getValue(maxGrantFactor), TakenFraction: getValue(1), MaxTransferRate: getValue(maxPoolRequests)}
+}
+
 // Encode writes p.
 func (p Pool) Encode(w *wire.Writer) {
-	w.PutFloat(max(p.Offered, 0))
-	w.PutFloat(max(-p.Offered, 0) + p.Demanded)
+	w.PutFlags(p.Offered < 0)
+	w.PutFloat(math.Abs(p.Offered))
+	w.PutFloat(p.Demanded)
 }
 
 // DecodePool reads what Pool.Encode wrote.
 func DecodePool(r *wire.Reader) Pool {
+	var isOverdrawn bool
+	r.GetFlags(&isOverdrawn)
 	p := Pool{Offered: r.GetFloat(), Demanded: r.GetFloat()}
-	if total := p.Offered + p.Demanded; total > maxPoolRequests {
+	if isOverdrawn {
+		p.Offered = -p.Offered
+	}
+	if total := p.GetSize(); total > maxPoolRequests {
 		p.Add(p, maxPoolRequests/total-1)
 	}
 	return p

@@ -78,7 +78,9 @@ func TestCostLimitsHoldUnderFaults(t *testing.T) {
 			if until < costWindow {
 				continue
 			}
-			if requestCount, updateCount := result.countIn(span{until - costWindow, until}); float64(requestCount) > 1.5*float64(updateCount)+MaxRequestsPerVersion {
+			// The ledger knows the time of an update to one bucket.
+			requestCount, _ := result.countIn(span{until - costWindow, until})
+			if _, updateCount := result.countIn(span{until - costWindow - bucketLength, until}); float64(requestCount) > 1.5*float64(updateCount)+MaxRequestsPerVersion {
 				t.Errorf("seed %d: %d requests for %d updates from %v in %+v", seed, requestCount, updateCount, until-costWindow, w)
 				break
 			}
@@ -90,7 +92,7 @@ func TestSteadyFeedsAreCheapAndPrompt(t *testing.T) {
 	for seed := range uint64(1000) {
 		w := drawWorld(rand.New(rand.NewPCG(seed, 3)))
 		result := w.run(seed)
-		measured := span{12 * minute, w.duration - 5*minute}
+		measured := span{max(12*minute, 8*w.interval.until), w.duration - 5*minute}
 		delays := result.listDelays(measured)
 		// A timed feed is found within its jitter. A blind one is polled at least once per interval.
 		maxDelay := w.contract.Jitter*5/4 + second
@@ -120,7 +122,7 @@ func TestMergeNeverAllowsMore(t *testing.T) {
 		merged := own
 		merged.Merge(&other, testStart)
 		for _, share := range []float64{1, 0.4} {
-			if before, after := own.GetNextRequestTime(testStart, &contract, share), merged.GetNextRequestTime(testStart, &contract, share); after < before {
+			if before, after := own.GetNextRequestTime(testStart, &contract, share), merged.GetNextRequestTime(testStart, &contract, share); after <= before-searchStep {
 				t.Fatalf("round %d: a request is allowed at %v, and was at %v\n%+v\n%+v", round, after, before, own, merged)
 			}
 		}

@@ -1,0 +1,142 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// deliveryRoundTrips is the time, in round trips of a link, in which a result reaches almost every watcher.
+	deliveryRoundTrips = 6
+	// deliveryMargin is added to it for the error of clocks and the lateness of timers.
+	deliveryMargin = 150 * time.Millisecond
+	minFreshGap    = FreshnessBound / 2
+	defaultLead    = 100 * time.Millisecond
+)
+
+// planInput is what only the fetcher knows of the inputs to the feed's plan.
+type planInput struct {
+	freshGap, age, maxAge time.Duration
+	hasAge                bool
+	terms                 schedule.Terms
+}
+
+func (i *planInput) encode(w *wire.Writer) {
+	w.PutFlags(i.hasAge)
+	for _, duration := range [...]time.Duration{i.freshGap, i.age, i.maxAge} {
+		w.PutDuration(duration)
+	}
+	i.terms.Encode(w)
+}
+
+func (i *planInput) decode(r *wire.Reader) {
+	r.GetFlags(&i.hasAge)
+	i.freshGap, i.age, i.maxAge = r.GetDuration(), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
+	i.terms = schedule.DecodeTerms(r)
+}
+
+func (p *Peer) buildPlanInput(f *feed, result *FetchResult) planInput {
+	return planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
+}
+
+// getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
+func (p *Peer) getFreshGap(f *feed) time.Duration {
+	return max(FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.getLinkRoundTrip(), minFreshGap)
+}
+
+// getVerdict returns what an observation means for a round whose record is previous, which may be later than its fetcher's.
+func getVerdict(previous, current *Record, o *observation) record.Verdict {
+	switch order := current.Compare(previous); {
+	case !o.verdict.IsAccepted():
+		return o.verdict
+	case current == nil || order < 0:
+		return record.VerdictLagging
+	case order == 0:
+		return record.VerdictSame
+	case previous != nil && current.Epoch != previous.Epoch:
+		return record.VerdictNewEpoch
+	case previous != nil && current.Version == previous.Version:
+		return record.VerdictAmended
+	}
+	return record.VerdictNew
+}
+
+// planRequest settles the request of o in ledger, and returns the plan that follows previous and
+// what the request adds to the provider's pool. current is the next round's record.
+func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
+	next, share := previous.plan, p.getElectionShare(f)
+	ledger.AddRequest(o.requestID, o.sentAt, share)
+	observed := schedule.Observation{
+		Verdict: getVerdict(previous.record, current, o), Previous: previous.record, Current: current, IsHeartbeat: o.isHeartbeat,
+		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
+		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.options.Config.RequestBudget, Share: share, Terms: o.input.terms,
+	}
+	if current != nil && current.AsOf != 0 {
+		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
+	}
+	pooled := next.Observe(&f.descriptor.Contract, ledger, o.requestID, &observed)
+	return next, pooled
+}
+
+// planAfterResponse is planRequest without a change of state.
+func (p *Peer) planAfterResponse(f *feed, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
+	ledger := f.election.ledger
+	return p.planRequest(f, &ledger, previous, current, o)
+}
+
+// planAfterFailure returns the plan that follows previous and a failure that is the feed's. It changes no state.
+func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedule.Plan {
+	next := previous.plan
+	next.ObserveFailure(&f.election.ledger, schedule.Failure{
+		At: o.servedAt, RetryAfter: o.retryAfter, IsRejected: o.outcome == OutcomeRejected, Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
+	})
+	return next
+}
+
+// settleRequest enters a result in the ledger. previous is the round before it.
+func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *observation) {
+	switch ledger := &f.election.ledger; {
+	case o.hasTimedOut:
+	case o.hasFailed():
+		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
+		ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
+	default:
+		p.planRequest(f, ledger, previous, current, o)
+	}
+}
+
+// publications is what a watcher has seen of a feed's intervals itself.
+type publications struct {
+	lastAt       Time
+	meanInterval time.Duration
+	sampleCount  uint8
+}
+
+// notePublication follows the display of a new version of f. The end of a pause in f makes
+// the provider's other paused feeds due, because the cause is likely to be the same.
+func (p *Peer) notePublication(f *feed) {
+	const maxSampleCount = 16
+	seen, previousAt := &f.publications, f.publications.lastAt
+	if seen.lastAt = p.now; previousAt == 0 {
+		return
+	}
+	if schedule.IsPause(&f.descriptor.Contract, p.now-previousAt, seen.meanInterval) {
+		p.wakeFeeds(f.provider, previousAt)
+		return
+	}
+	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
+	seen.meanInterval += (p.now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
+}
+
+func (p *Peer) wakeFeeds(provider providerKey, pausedAt Time) {
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if f.provider == provider && f.membership != nil && f.election.plan.Wake(pausedAt, p.now) {
+			p.startRound(f, f.election.round)
+			p.reviewElection(f)
+		}
+	}
+}
