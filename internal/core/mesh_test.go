@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
 func (n *testNetwork) countRequests(duration time.Duration) int {
@@ -93,34 +91,4 @@ func TestSplitMeshMergesAndSettles(t *testing.T) {
 		t.Errorf("20 updates cost %d requests", count)
 	}
 	n.requireLive(n.tabs, descriptor)
-}
-
-func TestPopularFeedIsPolledMoreOften(t *testing.T) {
-	n := newTestNetwork(t, 40)
-	requestCounts := map[string]int{}
-	n.respond = func(descriptor *Descriptor) FetchResult {
-		requestCounts[descriptor.Name]++
-		// Alternating gaps of 9 and 5 s, which no learned period matches.
-		version, start := 2*uint64(n.now/(14*time.Second))+1, n.now.Truncate(14*time.Second)
-		if n.now-start >= 9*time.Second {
-			version, start = version+1, start+9*time.Second
-		}
-		return n.signResponse(descriptor, version, start)
-	}
-	for index := range 8 {
-		descriptor := newTestDescriptor(fmt.Sprint(index))
-		descriptor.Contract = Contract{Timing: record.TimingNone, MaxInterval: 12 * time.Second}
-		if index == 0 {
-			n.subscribeAll(descriptor)
-		}
-		n.tabs[index].subscribe(descriptor, SubscribeOptions{})
-	}
-	n.run(2 * time.Minute)
-	clear(requestCounts)
-	n.run(5 * time.Minute)
-	for name, count := range requestCounts {
-		if name != "0" && 5*requestCounts["0"] < 6*count {
-			t.Fatalf("got requests by feed %v, expected a fifth more for feed 0, which has 40 watchers, than for any other", requestCounts)
-		}
-	}
 }

@@ -177,9 +177,9 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	l.window.add(at, cost(math.Round(transfer*float64(requestCost))))
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
-		publishedAt := at
-		if index > 0 {
-			publishedAt = l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), l.getMeanInterval())*time.Duration(index)
+		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), l.getMeanInterval())*time.Duration(index)
+		if index == 0 && (l.sampleCount == 0 || at-answer.PublishedAfter <= costWindow) {
+			publishedAt = at
 		}
 		l.window.add(publishedAt, updateIncome)
 	}

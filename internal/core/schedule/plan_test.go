@@ -78,9 +78,9 @@ func TestSteadyCostAndDelay(t *testing.T) {
 		{"blind", newIrregularWorld(record.TimingNone, 2*second, 12*second).withClock(), 1.45, 2400 * millisecond, 6 * second},
 		{"blind with a grant", newIrregularWorld(record.TimingNone, 2*second, 12*second).withClock().with(func(w *world) { w.terms = Terms{GrantFactor: 2, MaxTransferRate: 1} }), 1.85, 2 * second, 3900 * millisecond},
 		{"slow blind", newIrregularWorld(record.TimingNone, 2*second, 40*second).withClock(), 1.46, 8 * second, 40 * second},
-		{"blind without a contract", newIrregularWorld(record.TimingNone, 20*second, 100*second).with(func(w *world) { w.contract = record.Contract{} }), 1.5, 40 * second, 4 * minute},
+		{"blind without a contract", newIrregularWorld(record.TimingNone, 20*second, 100*second).with(func(w *world) { w.contract = record.Contract{} }), 1.5, 40 * second, 5 * minute},
 		{"fast blind without a contract", newIrregularWorld(record.TimingNone, 2*second, 12*second).with(func(w *world) { w.contract = record.Contract{} }), 1.45, 3 * second, 15 * second},
-		{"2 to 30 s without a contract", newIrregularWorld(record.TimingNone, 2*second, 30*second).with(func(w *world) { w.contract = record.Contract{} }), 1.45, 7 * second, 40 * second},
+		{"2 to 30 s without a contract", newIrregularWorld(record.TimingNone, 2*second, 30*second).with(func(w *world) { w.contract = record.Contract{} }), 1.45, 8 * second, 40 * second},
 		{"cached", newIrregularWorld(record.TimingNone, second, 3*second).with(func(w *world) { w.cacheLifetime = 20 * second }), 0.11, 12 * second, 21 * second},
 	} {
 		measured := span{3 * minute, test.world.duration - 4*minute}

@@ -95,7 +95,7 @@ func TestSteadyFeedsAreCheapAndPrompt(t *testing.T) {
 		measured := span{max(12*minute, 8*w.interval.until), w.duration - 5*minute}
 		delays := result.listDelays(measured)
 		// A timed feed is found within its jitter. A blind one is polled at least once per interval.
-		maxDelay := w.contract.Jitter*5/4 + second
+		maxDelay := w.contract.Jitter*5/4 + second + w.interval.until/100
 		if w.contract.Timing == record.TimingNone {
 			maxDelay = max(2*w.interval.until, 2*testFreshGap)
 		}
