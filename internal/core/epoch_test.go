@@ -1,0 +1,258 @@
+package core
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+const recoveryLimit = 30 * time.Second
+
+// testSource is a provider of one feed whose versions a test can shift.
+type testSource struct {
+	network    *testNetwork
+	descriptor *Descriptor
+	hasTimes   bool
+	// shift is added to every version.
+	shift uint64
+}
+
+func newTestSource(n *testNetwork, period time.Duration, kind string) *testSource {
+	s := &testSource{network: n, descriptor: newTestDescriptor("eth"), hasTimes: kind != "no times", shift: 1000}
+	if s.descriptor.Contract.Period = period; kind != "signed" {
+		s.descriptor.PublicKey = nil
+	}
+	n.allowsNewEpochs, n.respond = true, func(*Descriptor) FetchResult { return s.build() }
+	return s
+}
+
+func (s *testSource) getVersion() uint64 { return s.network.getVersion(s.descriptor) + s.shift }
+
+func (s *testSource) build() FetchResult {
+	n := s.network
+	result := n.signResponse(s.descriptor, s.getVersion(), n.now.Truncate(s.descriptor.Contract.Period))
+	if !s.hasTimes {
+		result.PublishedAt, result.AsOf = 0, 0
+	}
+	return result
+}
+
+// respondOnce makes the next response that of a provider whose versions and clock are ahead.
+func (s *testSource) respondOnce(versionShift uint64, timeShift time.Duration) {
+	n := s.network
+	n.respond = func(*Descriptor) FetchResult {
+		n.respond = func(*Descriptor) FetchResult { return s.build() }
+		s.shift += versionShift
+		defer func() { s.shift -= versionShift }()
+		return n.buildEarlier(-timeShift, s.build)
+	}
+}
+
+func (s *testSource) isLiveEverywhere() bool {
+	id := s.descriptor.ComputeID("test")
+	return !slices.ContainsFunc(s.network.listRunning(), func(tab *testTab) bool {
+		value := tab.values[id]
+		return value.Record == nil || value.Status != StatusLive || value.Record.Version != s.getVersion()
+	})
+}
+
+// requireRecovery fails unless all tabs show the provider's version as live within limit, and again in the following periods.
+func (s *testSource) requireRecovery(limit time.Duration) {
+	n := s.network
+	n.t.Helper()
+	for range 3 {
+		for deadline := n.now + limit; !s.isLiveEverywhere(); n.run(sampleInterval) {
+			if n.now > deadline {
+				value := n.listRunning()[0].values[s.descriptor.ComputeID("test")]
+				n.t.Fatalf("not all tabs show version %d as live after %v; the first shows %+v as %v", s.getVersion(), limit, value.Record.GetPosition(), value.Status)
+			}
+		}
+		n.run(s.descriptor.Contract.Period)
+	}
+}
+
+func TestFeedIsLiveAgainAfterAWrongVersion(t *testing.T) {
+	faults := map[string]func(s *testSource){
+		"huge version": func(s *testSource) { s.respondOnce(9e12, 0) },
+		"hour ahead":   func(s *testSource) { s.respondOnce(0, time.Hour) },
+		"restart":      func(s *testSource) { s.shift -= s.getVersion() },
+	}
+	for name, addFault := range faults {
+		for _, kind := range []string{"signed", "times", "no times"} {
+			for _, tabCount := range []int{1, 8} {
+				for _, period := range []time.Duration{2 * time.Second, 12 * time.Second} {
+					for _, isFirst := range []bool{false, true} {
+						if isFirst && name == "restart" {
+							continue
+						}
+						t.Run(fmt.Sprint(name, "/", kind, "/", tabCount, " tabs/", period, "/first ", isFirst), func(t *testing.T) {
+							t.Parallel()
+							n := newTestNetwork(t, tabCount)
+							s := newTestSource(n, period, kind)
+							if isFirst {
+								addFault(s)
+							}
+							id := n.subscribeAll(s.descriptor)
+							if !isFirst {
+								n.run(time.Minute)
+								addFault(s)
+							}
+							for count := len(n.requestTimes); len(n.requestTimes) == count; {
+								n.run(sampleInterval)
+							}
+							n.run(time.Second)
+							s.requireRecovery(recoveryLimit - time.Second)
+							if epoch := n.tabs[0].values[id].Epoch; !isFirst && (epoch == 1) != (name == "restart") {
+								t.Errorf("the epoch is %d", epoch)
+							}
+						})
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestLaggingReplicaStartsNoEpoch(t *testing.T) {
+	for _, kind := range []string{"signed", "times", "no times"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 8)
+			s := newTestSource(n, 2*time.Second, kind)
+			n.allowsNewEpochs = false
+			n.subscribeAll(s.descriptor)
+			n.run(2 * time.Minute)
+			n.respond = func(*Descriptor) FetchResult { return n.buildEarlier(time.Minute, s.build) }
+			n.run(35 * time.Second)
+			n.respond = func(*Descriptor) FetchResult { return s.build() }
+			s.requireRecovery(2 * time.Minute)
+		})
+	}
+}
+
+// encodeForeignRecord returns a record as an earlier release stored it, with a signature that is not valid for any current feed.
+func encodeForeignRecord(version uint64, publishedAt int64) []byte {
+	stored := Record{
+		Version: version, PublishedAt: publishedAt, HasContent: true, Content: []byte("stored"), Hash: sha256.Sum256([]byte("stored")),
+		Signer: make([]byte, 32), Signature: make([]byte, 64),
+	}
+	return stored.Encode()
+}
+
+func TestMeshOverrulesAWrongRestoredVersion(t *testing.T) {
+	for _, kind := range []string{"times", "no times"} {
+		for _, version := range []uint64{9e12, 5000} {
+			for _, tabCount := range []int{0, 8} {
+				t.Run(fmt.Sprint(kind, "/", version, "/", tabCount, " other tabs"), func(t *testing.T) {
+					t.Parallel()
+					n := newTestNetwork(t, tabCount)
+					s := newTestSource(n, 2*time.Second, kind)
+					n.subscribeAll(s.descriptor)
+					n.run(10 * time.Second)
+					tab := n.addTab(Options{})
+					id := tab.subscribe(s.descriptor, SubscribeOptions{Restored: encodeForeignRecord(version, s.build().PublishedAt), RestoredEpoch: 3})
+					if value := tab.values[id]; value.Record.Version != version || value.Epoch != 3 || value.Status == StatusLive {
+						t.Fatalf("the restored value is %+v", value)
+					}
+					s.requireRecovery(recoveryLimit)
+					if epoch := tab.values[id].Epoch; epoch != 4 {
+						t.Errorf("the epoch is %d, expected 4", epoch)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestOldDiskIsShownOnlyWhereTheMeshIsUnreachable(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 8)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	old := n.tabs[0].values[id].Record
+	n.run(time.Minute)
+	startTab := func() (first Value) {
+		tab := n.addTab(Options{})
+		tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded})
+		for deadline := n.now + catchUpTimeout; tab.values[id].Record == nil && n.now <= deadline; {
+			n.run(time.Millisecond)
+		}
+		return tab.values[id]
+	}
+	expected := n.tabs[0].values[id].Record.Version
+	if first := startTab(); first.Record == nil || first.Record.Version < expected {
+		t.Errorf("the first value is %+v, expected at least version %d", first.Record, expected)
+	}
+	n.isTrackerDown = true
+	if first := startTab(); first.Record.Compare(old) != 0 || first.Status == StatusLive || first.Origin != OriginStorage {
+		t.Errorf("the first value of an offline tab is %+v, expected stale version %d", first, old.Version)
+	}
+}
+
+func TestUnversionedContentNeverGoesBackwardBehindCaches(t *testing.T) {
+	for name, drawAge := range map[string]func(n *testNetwork) time.Duration{
+		"up to 3 s old": func(n *testNetwork) time.Duration { return time.Duration(n.random.Int64N(int64(3 * time.Second))) },
+		"two edges": func(n *testNetwork) time.Duration {
+			return (n.now + time.Duration(n.random.IntN(2))*30*time.Second) % time.Minute
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 12)
+			n.run(time.Minute)
+			descriptor := &Descriptor{Source: "s", Contract: Contract{Timing: record.TimingSampled, Period: time.Second, IsUnversioned: true}}
+			n.respond = func(*Descriptor) FetchResult {
+				age := drawAge(n)
+				return FetchResult{Content: fmt.Append(nil, (n.now - age).Milliseconds()), Age: age.Truncate(time.Second), HasAge: true}
+			}
+			id, shown := n.subscribeAll(descriptor), make([]int, len(n.tabs))
+			for end := n.now + 5*time.Minute; n.now < end; n.run(sampleInterval) {
+				for index, tab := range n.tabs {
+					if current := tab.values[id].Record; current != nil {
+						generatedAt, _ := strconv.Atoi(string(current.Content))
+						if generatedAt < shown[index] {
+							t.Fatalf("tab %d shows content %d after %d", index, generatedAt, shown[index])
+						}
+						shown[index] = generatedAt
+					}
+				}
+			}
+			if age := n.now - time.Duration(slices.Min(shown))*time.Millisecond; age > time.Minute {
+				t.Errorf("the content is %v old, expected at most 1m", age)
+			}
+		})
+	}
+}
+
+func TestContentThatDiffersInEachResponseAffectsNoOtherFeed(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 20)
+	noisy, clean := &Descriptor{Source: "noisy", Provider: "a"}, newTestDescriptor("eth")
+	clean.PublicKey = nil
+	requestCounts := map[uint64]int{}
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		if descriptor.Source != noisy.Source {
+			return n.buildResponse(descriptor)
+		}
+		version := uint64(n.now / (12 * time.Second))
+		requestCounts[version]++
+		return FetchResult{Version: version, Content: fmt.Append(nil, n.now)}
+	}
+	n.subscribeAll(noisy)
+	id := n.subscribeAll(clean)
+	n.run(10 * time.Second)
+	if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getPeriodEnd(clean)); live < 0.999 {
+		t.Errorf("the other feed was live for %.1f%% of the time, expected 99.9%%", 100*live)
+	}
+	for version, count := range requestCounts {
+		if count > 8 {
+			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
+		}
+	}
+}
