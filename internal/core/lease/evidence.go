@@ -227,10 +227,12 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		// A newer version must exist, so the response may be from a replica that lacks it.
 		return
 	}
-	after, confirmedAt := e.publishedAfter[0], e.CheckedAt
+	// An unchanged answer from as late as a request that found its version is not evidence of the phase.
+	limit := e.publishedBefore + e.maxDelay - e.minDelay - e.roundTrip
+	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
 	if o.HasLaggingSibling || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
 		// Any one response may lag, so a bound needs two.
-		after, confirmedAt = e.publishedAfter[1], min(e.confirmedAt, e.CheckedAt)
+		after, confirmedAt = min(e.publishedAfter[1], limit-resolution/2), min(e.confirmedAt, e.CheckedAt)
 	}
 	e.confirmedAt = max(e.confirmedAt, e.CheckedAt)
 	interval := getMinInterval(contract, e.maxDelay)

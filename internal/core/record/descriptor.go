@@ -43,8 +43,8 @@ type Contract struct {
 	IsUnversioned bool
 	// HasReorgs means that one version may have different contents over time.
 	HasReorgs bool
-	// MaxVersionsPerSecond bounds how fast the version number grows; without a
-	// provider signature, a version beyond it is rejected. Zero means no bound.
+	// MaxVersionsPerSecond bounds how fast the version number grows; a version
+	// beyond it is held back until a second request returns it. Zero means no bound.
 	MaxVersionsPerSecond uint64
 }
 
