@@ -42,6 +42,7 @@ interface PageEvent {
   class?: string;
   feed?: string;
   version?: number;
+  epoch?: number;
   stale?: boolean;
   reason?: string;
   content?: string;
@@ -129,7 +130,7 @@ async function watchFeeds(libraryUrl: string, options: Library.MeshOptions, sour
       if (!state.content) return;
       const status = { time: Date.now(), event: 'status', feed, stale: state.status !== 'live', reason: state.staleReason };
       const content = state.content === displayed ? undefined : btoa(Array.from(state.content, (byte) => String.fromCharCode(byte)).join(''));
-      events.push(content === undefined ? status : { ...status, event: 'display', version: Number(state.version), content });
+      events.push(content === undefined ? status : { ...status, event: 'display', version: Number(state.version), epoch: state.epoch || undefined, content });
       displayed = state.content;
     });
   }

@@ -1,6 +1,6 @@
 # The baseline
 
-Tag `baseline`, commit `c328981`. Its default is the required mechanism as stated: open sortition with timed fallbacks, storage on three holders,
+Commit `c328981`. Its default is the required mechanism as stated: open sortition with timed fallbacks, storage on three holders,
 then an announcement, then a pull by hash at every hop. The shortlist and the standing pull were already in that commit behind `--election` and `--delivery`.
 
 ## Figures

@@ -66,7 +66,7 @@ and a connection description of 150 B instead of 374 B; [shortcuts.md](shortcuts
 
 ## Commands
 
-In `bench/`, with `BASELINE` a build of the `baseline` tag. Its rows are identical to those of the first comparison. The gossipsub reports are that
+In `bench/`, with `BASELINE` a build of commit c328981. Its rows are identical to those of the first comparison. The gossipsub reports are that
 comparison's own (`--reuse-gossipsub`): the harness and the workload have not changed, and gossipsub pays for no connection description.
 
     go run . compare --baseline BASELINE

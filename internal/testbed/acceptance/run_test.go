@@ -49,6 +49,8 @@ func checkPromises(t *testing.T, report *check.Report) {
 		t.Errorf("promises_held is false: violations %+v, fetches_per_update %.3f, max_fetches_per_version %d",
 			report.Violations, report.FetchesPerUpdate, report.MaxFetchesPerVersion)
 	}
+	// The mock provider never withdraws a version, and a new epoch would hide a regression.
+	checkAtMost(t, "epoch_changes", float64(report.EpochChanges), 0)
 	checkAtLeast(t, "pairs", float64(report.Pairs), 1)
 	checkAtLeast(t, "paid_requests", float64(report.PaidRequests), 1)
 }

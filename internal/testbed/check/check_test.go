@@ -358,3 +358,11 @@ func TestClaimedHoldersNeedHeldEventsInTheTracesOfHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestEpochChangesAreCounted(t *testing.T) {
+	inEpochOne := func(e *Event) { e.Epoch = 1 }
+	report, _ := runEvents(5, editEvent(newEvent(2, KindDisplay, 1, 1), inEpochOne), editEvent(newEvent(3, KindDisplay, 1, 1), inEpochOne))
+	if report.EpochChanges != 1 {
+		t.Errorf("epoch_changes is %d, expected 1", report.EpochChanges)
+	}
+}

@@ -46,6 +46,7 @@ func (o *Observer) Finish() *Report {
 			UnmarkedStale: violations[unmarkedStale].count, SavedUnretrievable: violations[savedUnretrievable].count,
 			FalseSaved: violations[falseSaved].count,
 		},
+		EpochChanges:          all.epochChangeCount,
 		ViolationSamples:      map[string][]Sample{},
 		RetrievalProbes:       o.durability.probeCount,
 		FailedProbes:          o.durability.failedProbeCount,
@@ -83,7 +84,11 @@ func (o *Observer) Finish() *Report {
 	}
 	for index, name := range o.classNames {
 		if class := getElement(&merged.classes, index); name != "" {
-			report.Classes[name] = ClassReport{Display: class.summarize(), Load: o.summarizeLoad(class)}
+			entry := ClassReport{Display: class.summarize(), Load: o.summarizeLoad(class)}
+			if len(all.signalingConnections) > 0 {
+				entry.SignalingConnections = &Maximum{int(slices.Max(append(class.signalingConnections, 0)))}
+			}
+			report.Classes[name] = entry
 		}
 	}
 	return report

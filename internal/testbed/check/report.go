@@ -17,6 +17,8 @@ type Report struct {
 	Cost
 	Display
 	Violations Violations `json:"violations"`
+	// EpochChanges counts the displays with a higher epoch than the tab's previous one. Those are exempt from version_regression.
+	EpochChanges int64 `json:"epoch_changes"`
 	// ViolationSamples has the earliest samples of each key of Violations, and of max_fetches_per_version.
 	ViolationSamples map[string][]Sample `json:"violation_samples"`
 	// Names maps "tab N" and "feed N" of the samples to their names in a trace, where those differ.
@@ -161,6 +163,8 @@ type GroupReport struct {
 type ClassReport struct {
 	Display
 	Load
+	// SignalingConnections is sampled once a second. It is nil if the driver reported none.
+	SignalingConnections *Maximum `json:"signaling_connections,omitempty"`
 }
 
 // IntervalReport holds the keys of 10 s. A pair belongs to the interval of its publish time.

@@ -164,6 +164,9 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 		case f.versions[index].hash != event.Hash:
 			log.add(sample, "the content differs from what the provider published")
 		}
+		if event.Epoch > w.highestEpoch && now >= s.observer.start {
+			getElement(&s.totals.classes, tab.class).epochChangeCount++
+		}
 		if isRegression {
 			s.violations[versionRegression].add(sample, "the tab had displayed version %d of epoch %d", w.highestVersion, w.highestEpoch)
 		}

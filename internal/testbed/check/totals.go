@@ -78,6 +78,9 @@ type classTotals struct {
 	tabMilliseconds                  int64
 	linkMilliseconds, maxLinkCount   int64
 	linkAttemptCount, signalingCount int64
+	epochChangeCount                 int64
+	// signalingConnections is indexed by the second of the measurement.
+	signalingConnections []int64
 }
 
 func (t *classTotals) merge(other *classTotals) {
@@ -97,6 +100,8 @@ func (t *classTotals) merge(other *classTotals) {
 	t.maxLinkCount = max(t.maxLinkCount, other.maxLinkCount)
 	t.linkAttemptCount += other.linkAttemptCount
 	t.signalingCount += other.signalingCount
+	t.epochChangeCount += other.epochChangeCount
+	mergeSlices(&t.signalingConnections, other.signalingConnections, func(count, other *int64) { *count += *other })
 }
 
 type messageTotals struct{ bytes, packetCount int64 }

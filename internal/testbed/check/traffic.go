@@ -26,6 +26,8 @@ type Traffic struct {
 	LinkAttemptCount int
 	// SignalingCount counts the messages to and from the signaling servers.
 	SignalingCount int
+	// IsSignaling means that the interval is a whole second, at whose end the tab has a connection to those servers.
+	IsSignaling bool
 }
 
 type trafficMeter struct {
@@ -50,6 +52,9 @@ func (s *Shard) AddTraffic(tab *Tab, from time.Duration, traffic Traffic) {
 	class.signalingCount += int64(traffic.SignalingCount)
 
 	meter, current := &tab.traffic, (from.Microseconds()-s.observer.start)/second
+	if traffic.IsSignaling {
+		*getElement(&class.signalingConnections, int(current))++
+	}
 	for index := max(meter.lastSecond, current-burstSecondCount) + 1; index <= current; index++ {
 		meter.recentBytes[index%burstSecondCount] = 0
 	}

@@ -199,7 +199,8 @@ func (t *classTotals) transfer(c *totalsCodec) {
 	t.displayTotals.transfer(c)
 	c.transferHistograms(&t.firstValue, &t.firstLiveValue, &t.subscribe, &t.upload, &t.uploadBurst, &t.queueDelay)
 	c.transferSums(&t.unqueuedPacketCount, &t.uploadBitRateSum, &t.uploadedBytes, &t.displayedBytes, &t.tabMilliseconds,
-		&t.linkMilliseconds, &t.linkAttemptCount, &t.signalingCount)
+		&t.linkMilliseconds, &t.linkAttemptCount, &t.signalingCount, &t.epochChangeCount)
+	transferSlice(c, &t.signalingConnections, func(count *int64, c *totalsCodec) { c.transferSums(count) }, func(count *int64) bool { return *count == 0 })
 	t.maxLinkCount = max(t.maxLinkCount, c.transferValue(t.maxLinkCount))
 }
 

@@ -44,7 +44,7 @@ func TestPartialsAndClosePreviewGiveTheReportOfOneProcess(t *testing.T) {
 			shard.Observe(tabs[side][id], &Event{
 				Kind: KindDisplay, Time: now, Tab: id, Feed: random.IntN(3), Version: uint64(now/(2*time.Second)) + uint64(random.IntN(2)), Status: core.Status(random.IntN(3)),
 			})
-			shard.AddTraffic(tabs[side][id], now, Traffic{random.Int64N(9000), 10, time.Second, random.IntN(60), 1, 2})
+			shard.AddTraffic(tabs[side][id], now, Traffic{random.Int64N(9000), 10, time.Second, random.IntN(60), 1, 2, id%2 == 0})
 			shard.AddQueueDelay(tabs[side][id], now, time.Duration(random.IntN(3))*time.Second)
 			stats.SentBytesByMessage[1], stats.SentPacketsByMessage[1] = 100, 1
 			shard.AddMessages(&stats, 1)

@@ -79,6 +79,7 @@ func (t *tab) reportState(w *watch) {
 	event := check.Event{Time: now, Kind: check.KindStatus, Tab: t.id, Feed: w.feed, Status: state.Status}
 	if state.Record != w.record {
 		event.Kind, event.Version, event.Hash = check.KindDisplay, state.Record.Version, sha256.Sum256(state.Record.Content)
+		event.Epoch = state.Epoch
 		event.HasWrongAnnouncement = event.Hash != state.Record.Hash
 		t.displayedBytes.Add(int64(len(state.Record.Content)))
 	}

@@ -92,7 +92,9 @@ func (h *Host) StartNetwork(slot *harness.Slot, owner *harness.Harness, network 
 func (h *Host) DropLinks() { h.links = linkTable{} }
 
 // FlushTraffic adds the traffic up to until to the report's second that begins at secondStart.
-func (h *Host) FlushTraffic(secondStart, until time.Duration) {
+// isSignaling is as in check.Traffic.
+func (h *Host) FlushTraffic(secondStart, until time.Duration, isSignaling bool) {
+	h.Traffic.IsSignaling = isSignaling
 	h.Traffic.UploadedBytes, h.Traffic.LinkTime = h.Uplink.Collect(until)
 	h.Traffic.DisplayedBytes, h.slot.DisplayedBytes = h.slot.DisplayedBytes, 0
 	h.slot.Recorder.Shard.AddTraffic(&h.slot.Observed, secondStart, h.Traffic)

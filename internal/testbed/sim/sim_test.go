@@ -241,3 +241,12 @@ func TestDelayBehaviorHoldsBackEveryPacket(t *testing.T) {
 		}
 	}
 }
+
+func TestClassesReportTheirTrackerConnections(t *testing.T) {
+	report, _ := runScenario(t, fmt.Sprintf(singleTab, "name: used}, {name: unused, fraction: 0", ""), Options{})
+	for name, expected := range map[string]int{"used": 1, "unused": 0} {
+		if actual := report.Classes[name].SignalingConnections; actual == nil || actual.Max != expected {
+			t.Errorf("classes.%s.signaling_connections is %v, expected a max of %d", name, actual, expected)
+		}
+	}
+}

@@ -85,7 +85,7 @@ func (t *tab) prefetchReferences(inbox []*event) {
 
 func (t *tab) advanceClock(now time.Duration) {
 	for ; now >= t.flushAt; t.flushAt += time.Second {
-		t.FlushTraffic(t.flushAt-time.Second, t.flushAt)
+		t.FlushTraffic(t.flushAt-time.Second, t.flushAt, t.tracker.isOpen)
 		if t.flushAt == t.worker.simulation.workload.MeasureStart {
 			t.addMessages(-1)
 		}
@@ -163,7 +163,7 @@ func (t *tab) EndTab(isCrash bool) {
 }
 
 func (t *tab) finishMeasurement() {
-	t.FlushTraffic(t.flushAt-time.Second, t.Now)
+	t.FlushTraffic(t.flushAt-time.Second, t.Now, false)
 	if t.Now >= t.worker.simulation.workload.MeasureStart {
 		t.addMessages(1)
 	}

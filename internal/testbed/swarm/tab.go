@@ -125,7 +125,7 @@ func (t *tab) ResumeTab() {
 // advanceClock reports the traffic of each second that has ended, and sets Now.
 func (t *tab) advanceClock(now time.Duration) {
 	for ; now >= t.flushAt; t.flushAt += time.Second {
-		t.FlushTraffic(t.flushAt-time.Second, t.flushAt)
+		t.FlushTraffic(t.flushAt-time.Second, t.flushAt, t.tracker != nil && t.tracker.isOpen)
 		if measured := t.flushAt - t.worker.host.workload.MeasureStart; measured >= 0 && measured%sampleInterval == 0 {
 			t.flushMessageCounts(measured > 0)
 			t.samplePeerCount(int(measured/sampleInterval) - 1)
@@ -160,6 +160,6 @@ func (t *tab) samplePeerCount(index int) {
 }
 
 func (t *tab) finishMeasurement() {
-	t.FlushTraffic(t.flushAt-time.Second, t.Now)
+	t.FlushTraffic(t.flushAt-time.Second, t.Now, false)
 	t.flushMessageCounts(t.Now >= t.worker.host.workload.MeasureStart)
 }
