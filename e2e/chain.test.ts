@@ -64,7 +64,6 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
   const browsers = await Promise.all([launchChromium(context), launchChromium(context)]);
   let answerCount = 0;
   let skippedSlot = Infinity;
-  const chainStartTime = Date.now();
   const chain = await startChain(context, anvil, {
     isSlotSkipped: (slot) => slot === skippedSlot,
     getDelayMs: (slot) => 1500 + Math.round(2000 * drawFraction(`delay ${slot}`)),
@@ -80,13 +79,18 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
   for (const key of deployment.keys) await waitForAgreement(members, key);
 
   const startTime = Date.now();
-  skippedSlot = Math.ceil((startTime + DURATION_MS / 4 - chainStartTime) / SLOT_MS);
+  skippedSlot = Math.ceil((startTime + DURATION_MS / 4 - chain.firstSlotTime) / SLOT_MS);
   await sleep(DURATION_MS);
   const endTime = Date.now();
   const isMeasured = (time: number): boolean => time >= startTime && time < endTime;
   const blockCount = chain.blocks.filter(({ visibleAt }) => isMeasured(visibleAt)).length;
 
+  const formatTime = (time: number): string => ((time - chain.firstSlotTime) / 1000).toFixed(2);
+  context.diagnostic(`blocks by second: ${chain.blocks.map(({ number, visibleAt }) => `${formatTime(visibleAt)}:${number}`).join(' ')}`);
+
   for (const [key, method] of Object.entries(METHODS)) {
+    const requests = chain.requests.filter((request) => request.path === '/mesh' && request.method === method);
+    context.diagnostic(`answers for ${key} by second: ${requests.map(({ time, blockNumber }) => `${formatTime(time)}:${blockNumber}`).join(' ')}`);
     await context.test(`no peer shows a wrong value of ${key}, or an outdated one as live`, async (subtest) => {
       for (const [name, peers, watched] of [['mesh', members, chain], ['direct mode', [pollingTab], chain], ['other chain', [otherTab], otherChain]] as const) {
         const results = await Promise.all(peers.map((peer) => checkPeer(peer, watched, key, startTime, endTime)));
@@ -98,11 +102,10 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
     });
 
     await context.test(`the mesh pays at most ${MAX_REQUESTS_PER_BLOCK} requests per block for ${key}`, (subtest) => {
-      const requests = chain.requests.filter((request) => request.path === '/mesh' && request.method === method && isMeasured(request.time));
-      const summary = `${requests.length} requests for ${blockCount} blocks`;
+      const requestCount = requests.filter(({ time }) => isMeasured(time)).length;
+      const summary = `${requestCount} requests for ${blockCount} blocks`;
       subtest.diagnostic(summary);
-      const timeline = requests.map(({ time, blockNumber }) => `${((time - chainStartTime) / 1000).toFixed(1)} s: ${blockNumber}`).join(', ');
-      assert.ok(requests.length <= MAX_REQUESTS_PER_BLOCK * blockCount + NEW_FEED_REQUEST_COUNT, `${summary} (${timeline})`);
+      assert.ok(requestCount <= MAX_REQUESTS_PER_BLOCK * blockCount + NEW_FEED_REQUEST_COUNT, summary);
     });
   }
 });

@@ -35,6 +35,8 @@ export interface ChainRequest {
 
 export interface Chain {
   url: string;
+  /** The Unix millisecond at which slot 0 begins. */
+  firstSlotTime: number;
   blocks: MinedBlock[];
   /** Every request but CORS preflights. */
   requests: ChainRequest[];
@@ -82,5 +84,5 @@ export async function startChain(scope: Scope, anvil: Anvil, options: ChainOptio
     if (request.method === 'OPTIONS') response.writeHead(204, headers).end();
     else forward().catch(() => response.destroy());
   });
-  return { url, blocks, requests, getHead };
+  return { url, firstSlotTime, blocks, requests, getHead };
 }

@@ -12,6 +12,13 @@ const SAFELISTED_HEADER = /^(accept|accept-language|content-language)$/i;
  */
 type Bypass = 'no-store' | 'uncacheable' | 'header';
 
+interface UrlState {
+  /** The bypass for the next GET. */
+  bypass: Bypass;
+  /** Whether the preflight allows the header, once that is known. */
+  isHeaderAllowed?: boolean;
+}
+
 export interface UncachedRequest extends HttpRequest {
   isStream: boolean;
   isPrivate: boolean;
@@ -33,10 +40,8 @@ function isReusable({ headers, status, redirected }: Response): boolean {
 
 /** Sends requests so that a preflight is cached wherever that is possible, and a cached response is never used. */
 export class UncachedFetcher {
-  /** The bypass for the next GET of each URL that needs a preflight, oldest first. */
-  private readonly bypasses = new Map<string, Bypass>();
-  /** Whether each origin's preflight allows the header, once that is known. */
-  private readonly isHeaderAllowed = new Map<string, boolean>();
+  /** The state of each URL that needs a preflight, least recently used first. */
+  private readonly states = new Map<string, UrlState>();
 
   async send(request: UncachedRequest, signal: AbortSignal): Promise<Response> {
     const { method, url, body } = request;
@@ -47,23 +52,23 @@ export class UncachedFetcher {
     // Browsers do not cache the response to a POST.
     if (method === 'POST') return sendAs('uncacheable');
     const hasPreflight = request.headers.some(([name]) => !SAFELISTED_HEADER.test(name));
-    const origin = /^https?:\/\/[^/?]+/i.exec(url)?.[0];
     // An open stream would hold the cache's lock on its URL.
-    if (!origin || request.isStream || !(hasPreflight || request.fetch)) return sendAs('no-store');
+    if (url.startsWith('/') || request.isStream || !(hasPreflight || request.fetch)) return sendAs('no-store');
 
     // Until its load event, a page that was reached with Back prefers the cache, whatever the response says.
     const isLoading = typeof document !== 'undefined' && document.readyState !== 'complete';
-    const bypass = isLoading ? 'no-store' : (this.bypasses.get(url) ?? 'no-store');
-    this.bypasses.delete(url);
+    // A request that fails leaves no state.
+    const state = this.states.get(url) ?? { bypass: 'no-store' };
+    this.states.delete(url);
+    const bypass = isLoading ? 'no-store' : state.bypass;
     let response: Response | undefined;
     try {
       response = await sendAs(bypass);
-      if (bypass === 'header') this.isHeaderAllowed.set(origin, true);
     } catch (error) {
-      if (bypass !== 'header' || this.isHeaderAllowed.get(origin) || signal.aborted) throw error;
-      // The preflight refused the header, so the provider has not seen the request.
-      this.isHeaderAllowed.set(origin, false);
+      // If the preflight has refused the header, the provider has not seen the request.
+      if (bypass !== 'header' || state.isHeaderAllowed || signal.aborted) throw error;
     }
+    if (bypass === 'header') state.isHeaderAllowed = response !== undefined;
     if (!response || (bypass === 'uncacheable' && isReusable(response))) {
       response?.body?.cancel().catch(() => undefined);
       response = await sendAs('no-store');
@@ -71,11 +76,11 @@ export class UncachedFetcher {
 
     // The other two bypasses let the browser write the response to its disk.
     const mayBeStored = !request.isPrivate || /no-store/i.test(response.headers.get('Cache-Control') ?? '');
-    if (response.ok && mayBeStored) {
-      if (!isReusable(response)) this.bypasses.set(url, 'uncacheable');
-      else if (hasPreflight && this.isHeaderAllowed.get(origin) !== false) this.bypasses.set(url, 'header');
-    }
-    if (this.bypasses.size > MAX_URL_COUNT) this.bypasses.delete(this.bypasses.keys().next().value ?? '');
+    if (!response.ok || !mayBeStored) state.bypass = 'no-store';
+    else if (!isReusable(response)) state.bypass = 'uncacheable';
+    else state.bypass = hasPreflight && state.isHeaderAllowed !== false ? 'header' : 'no-store';
+    this.states.set(url, state);
+    if (this.states.size > MAX_URL_COUNT) this.states.delete(this.states.keys().next().value ?? '');
     return response;
   }
 }

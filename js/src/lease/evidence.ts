@@ -73,7 +73,7 @@ export class Evidence {
     this.checkedAt = response.generatedAfter;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
     if (!known || this.confirmedAt === 0 || verdict === 'new_epoch' || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
-    else if (verdict === 'new' || (verdict === 'amended' && fetched.publishedAt > known.publishedAt)) this.observePublication(known, fetched, receivedAt);
+    else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, receivedAt);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     else this.extendByRequest(fetched, observation);
     return verdict;

@@ -1,0 +1,53 @@
+// The browser's two caches: that of preflights should answer, and that of responses never.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { firefoxPath, launchChromium, launchFirefox } from './harness/browser.ts';
+import { waitForAgreement } from './harness/checks.ts';
+import { startTracker } from './harness/commands.ts';
+import { Deployment } from './harness/deployment.ts';
+import { startHttpServer } from './harness/http.ts';
+import type { SourceDocument } from './page/types.ts';
+
+const REQUEST_COUNT = 8;
+const CACHEABLE = { 'cache-control': 'public, max-age=600' };
+/** `maxPreflightCount` is unset where every request needs one. */
+const CASES = {
+  post: { headers: CACHEABLE, allowedHeaders: 'content-type, x-api-key', maxPreflightCount: 1 },
+  uncacheable: { headers: {}, allowedHeaders: 'x-api-key', maxPreflightCount: 2 },
+  cacheable: { headers: CACHEABLE, allowedHeaders: '*', maxPreflightCount: 2 },
+  restricted: { headers: CACHEABLE, allowedHeaders: 'x-api-key', maxPreflightCount: undefined },
+  // From its third response on it is cacheable.
+  changing: { headers: {}, allowedHeaders: '*', maxPreflightCount: 4 },
+};
+
+for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', launchFirefox]] as const) {
+  for (const mode of ['direct', 'mesh'] as const) {
+    const skip = browserName === 'Firefox' && !firefoxPath && !process.env.CI;
+    test(`${browserName} in ${mode} mode caches preflights and uses no cached response`, { skip }, async (context) => {
+      const counts = Object.fromEntries(Object.keys(CASES).map((name) => [name, { requests: 0, preflights: 0 }]));
+      const { url } = await startHttpServer(context, (request, response) => {
+        const name = request.url?.slice(1) as keyof typeof CASES;
+        const count = counts[name] ?? assert.fail(`unknown path ${name}`);
+        const corsHeaders = { 'access-control-allow-origin': '*', 'access-control-allow-headers': CASES[name].allowedHeaders, 'access-control-max-age': '600' };
+        count[request.method === 'OPTIONS' ? 'preflights' : 'requests']++;
+        if (request.method === 'OPTIONS') return void response.writeHead(204, corsHeaders).end();
+        const headers = name === 'changing' && count.requests > 2 ? CACHEABLE : CASES[name].headers;
+        response.writeHead(200, { ...corsHeaders, ...headers }).end(JSON.stringify({ version: count.requests }));
+      });
+      const sources = Object.keys(CASES).map((key): SourceDocument => {
+        const request = { url: `${url}/${key}`, headers: { 'x-api-key': 'demo' }, body: key === 'post' ? { id: 1 } : undefined };
+        return { kind: 'http', key, scope: 'public', trust: 'trustPeers', ...request, response: { version: 'version' }, timing: { mode: 'sampled', periodMs: 500 } };
+      });
+      const deployment = await Deployment.start(context, (await startTracker(context)).url, sources);
+      const tab = await deployment.openTab(await launch(context), { options: { mode } });
+
+      // A version counts the provider's responses, so one from the cache would stop it for 10 minutes.
+      for (const key of deployment.keys) await waitForAgreement([tab], key, REQUEST_COUNT);
+      context.diagnostic(JSON.stringify(counts));
+      assert.deepEqual((await tab.listEventsOfType('request')).filter(({ message }) => message), []);
+      for (const [name, { maxPreflightCount = Infinity }] of Object.entries(CASES)) {
+        assert.ok((counts[name]?.preflights ?? 0) <= maxPreflightCount, `${name} had ${counts[name]?.preflights} preflights, expected at most ${maxPreflightCount}`);
+      }
+    });
+  }
+}
