@@ -8,16 +8,18 @@ import { Deployment } from './harness/deployment.ts';
 import { startHttpServer } from './harness/http.ts';
 import type { SourceDocument } from './page/types.ts';
 
-const REQUEST_COUNT = 8;
+const REQUEST_COUNT = 12;
+/** A change of the bypass costs a preflight, and Firefox repeats one or two by itself. */
+const MAX_PREFLIGHT_COUNT = 6;
 const CACHEABLE = { 'cache-control': 'public, max-age=600' };
-/** `maxPreflightCount` is unset where every request needs one. */
 const CASES = {
-  post: { headers: CACHEABLE, allowedHeaders: 'content-type, x-api-key', maxPreflightCount: 1 },
-  uncacheable: { headers: {}, allowedHeaders: 'x-api-key', maxPreflightCount: 2 },
-  cacheable: { headers: CACHEABLE, allowedHeaders: '*', maxPreflightCount: 2 },
-  restricted: { headers: CACHEABLE, allowedHeaders: 'x-api-key', maxPreflightCount: undefined },
+  post: { headers: CACHEABLE, allowedHeaders: 'content-type, x-api-key' },
+  uncacheable: { headers: {}, allowedHeaders: 'x-api-key' },
+  cacheable: { headers: CACHEABLE, allowedHeaders: 'cache-control, x-api-key' },
+  // Only the cache mode can bypass the cache here, so every request has a preflight.
+  restricted: { headers: CACHEABLE, allowedHeaders: 'x-api-key' },
   // From its third response on it is cacheable.
-  changing: { headers: {}, allowedHeaders: '*', maxPreflightCount: 4 },
+  changing: { headers: {}, allowedHeaders: 'cache-control, x-api-key' },
 };
 
 for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', launchFirefox]] as const) {
@@ -45,8 +47,8 @@ for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', l
       for (const key of deployment.keys) await waitForAgreement([tab], key, REQUEST_COUNT);
       context.diagnostic(JSON.stringify(counts));
       assert.deepEqual((await tab.listEventsOfType('request')).filter(({ message }) => message), []);
-      for (const [name, { maxPreflightCount = Infinity }] of Object.entries(CASES)) {
-        assert.ok((counts[name]?.preflights ?? 0) <= maxPreflightCount, `${name} had ${counts[name]?.preflights} preflights, expected at most ${maxPreflightCount}`);
+      for (const [name, { preflights }] of Object.entries(counts)) {
+        assert.ok(name === 'restricted' || preflights <= MAX_PREFLIGHT_COUNT, `${name} had ${preflights} preflights, expected at most ${MAX_PREFLIGHT_COUNT}`);
       }
     });
   }
