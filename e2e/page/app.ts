@@ -8,8 +8,10 @@ function createFeed(source: SourceDocument): Feed<unknown> {
   return source.query === 'block' ? endpoint.blocks() : endpoint.balances(source.addresses ?? []);
 }
 
-function omitKeys<T extends object, Key extends keyof T>(object: T, ...keys: Key[]): Omit<T, Key> {
-  return Object.fromEntries(Object.entries(object).filter(([key]) => !keys.includes(key as Key))) as Omit<T, Key>;
+type OmitEach<T, Key extends PropertyKey> = T extends unknown ? Omit<T, Key> : never;
+
+function omitKeys<T extends object, Key extends keyof T>(object: T, ...keys: Key[]): OmitEach<T, Key> {
+  return Object.fromEntries(Object.entries(object).filter(([key]) => !keys.includes(key as Key))) as OmitEach<T, Key>;
 }
 
 const config = JSON.parse(new URLSearchParams(location.search).get('config') ?? '') as PageConfig;
