@@ -83,7 +83,7 @@ func (l *Link) run(ctx context.Context, network *Network, offer []byte) error {
 			l.cancel(fmt.Errorf("connection state is %v", state))
 		}
 	})
-	if err = l.establish(ctx, connection, offer); err == nil {
+	if err = l.establish(ctx, &network.gatherer, connection, offer); err == nil {
 		l.handler.HandleOpen()
 		err = l.readPackets()
 	}
@@ -93,7 +93,7 @@ func (l *Link) run(ctx context.Context, network *Network, offer []byte) error {
 }
 
 // establish exchanges descriptions and waits for the channel to open. offer is nil on the offering side.
-func (l *Link) establish(ctx context.Context, connection *pion.PeerConnection, offer []byte) error {
+func (l *Link) establish(ctx context.Context, candidates *gatherer, connection *pion.PeerConnection, offer []byte) error {
 	// With MaxRetransmits 0, pion abandons a packet as it sends it, and then answers
 	// acknowledgements with FORWARD-TSN packets that double a busy link's upload.
 	// The limit is local to the sender; see journal/pion-latency-tail.md.
@@ -115,15 +115,8 @@ func (l *Link) establish(ctx context.Context, connection *pion.PeerConnection, o
 	if err != nil {
 		return err
 	}
-	isGathered := pion.GatheringCompletePromise(connection)
-	if err = connection.SetLocalDescription(local); err != nil {
+	if err = candidates.gather(ctx, connection, local); err != nil {
 		return err
-	}
-	select {
-	case <-isGathered:
-	case <-time.After(gatherTimeout):
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 	description, err := sdp.Compact(connection.LocalDescription().SDP)
 	if err != nil {

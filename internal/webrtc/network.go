@@ -25,8 +25,6 @@ const (
 	maxBufferedBytes = 128 << 10
 	// maxRetransmissionTimeout limits the backoff of SCTP's timer, which also expires abandoned packets.
 	maxRetransmissionTimeout = time.Second
-	// gatherTimeout ends the wait for an unresponsive STUN or TURN server.
-	gatherTimeout = 2 * time.Second
 )
 
 // ICEServer is a STUN or TURN server, as in the browser's RTCIceServer.
@@ -56,6 +54,7 @@ type Network struct {
 	api           *pion.API
 	configuration pion.Configuration
 	logger        *slog.Logger
+	gatherer      gatherer
 	// linkGroup counts the links whose sockets are not yet closed.
 	linkGroup sync.WaitGroup
 }
@@ -86,7 +85,7 @@ func newNetwork(options Options, tune func(*pion.SettingEngine)) (*Network, erro
 	settings.SetPrflxAcceptanceMinWait(0)
 	settings.SetSrflxAcceptanceMinWait(0)
 	settings.SetRelayAcceptanceMinWait(500 * time.Millisecond)
-	settings.SetSTUNGatherTimeout(gatherTimeout)
+	settings.SetSTUNGatherTimeout(maxGatherTimeout)
 	// ICE has verified the remote address, so DTLS needs no round trip for its cookie.
 	settings.SetDTLSInsecureSkipHelloVerify(true)
 	settings.DetachDataChannels()

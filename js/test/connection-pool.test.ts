@@ -63,6 +63,23 @@ test('an unreachable STUN server delays a description by 1.5 s', async () => {
   expect(reports).toEqual([{ type: 'description', link: 1, description: 'a=candidate:1' }]);
 });
 
+test('a candidate that a slow STUN server gave late lengthens the wait of later links', async () => {
+  const addCandidate = (connection: FakeConnection | undefined): void => {
+    if (connection) connection.localDescription = { sdp: 'a=candidate:2 typ srflx' };
+    connection?.dispatchEvent(Object.assign(new Event('icecandidate'), { candidate: { candidate: 'candidate:2 typ srflx' } }));
+  };
+  for (const link of [1, 2]) {
+    const connection = await openLink(link);
+    await vi.advanceTimersByTimeAsync(1700);
+    addCandidate(connection);
+    await vi.advanceTimersByTimeAsync(1700);
+  }
+  expect(reports).toEqual([
+    { type: 'description', link: 1, description: 'a=candidate:1' },
+    { type: 'description', link: 2, description: 'a=candidate:2 typ srflx' },
+  ]);
+});
+
 test('a constructor error fails links for a while, and then creation recovers', async () => {
   FakeConnection.isAtLimit = true;
   for (const link of [1, 2]) await openLink(link);

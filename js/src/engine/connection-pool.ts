@@ -1,12 +1,9 @@
 import { toError } from '../errors.ts';
 import { RateLimiter } from '../rate-limiter.ts';
 import { sendPacket, watchChannel } from './data-channel.ts';
+import { Gatherer } from './gatherer.ts';
 import type { LinkCommand, LinkReport } from './messages.ts';
 
-/** Gathering normally ends within a round trip to the STUN server, but waits 40 s for one that is unreachable. */
-const GATHERING_TIMEOUT_MS = 1500;
-/** The time without any candidate after which a connection fails. */
-const CANDIDATE_TIMEOUT_MS = 10_000;
 const CONSTRUCTOR_RETRY_DELAY_MS = 5000;
 
 // Chromium allows 500 connections per page and counts closed ones until garbage collection. The
@@ -32,6 +29,7 @@ type Post = (report: LinkReport, transfer?: Transferable[]) => void;
 /** Owns the RTCPeerConnections, which only the main thread can create. */
 export class ConnectionPool {
   private readonly connections = new Map<number, Connection>();
+  private readonly gatherer = new Gatherer();
   private constructorRetryTime = 0;
   private readonly configuration: RTCConfiguration;
   private readonly post: Post;
@@ -96,7 +94,7 @@ export class ConnectionPool {
 
     if (offer !== undefined) await peerConnection.setRemoteDescription({ type: 'offer', sdp: offer });
     await peerConnection.setLocalDescription();
-    const description = await gatherCandidates(peerConnection, signal);
+    const description = await this.gatherer.gather(peerConnection, signal);
     this.post({ type: 'description', link, description });
   }
 
@@ -126,30 +124,4 @@ export class ConnectionPool {
     connection.peerConnection.close();
     memoryPressure.set(connection.peerConnection, new ArrayBuffer(MEMORY_PRESSURE_BYTES));
   }
-}
-
-/** Resolves to the local description with its candidates, and rejects if it gets none. */
-function gatherCandidates(peerConnection: RTCPeerConnection, signal: AbortSignal): Promise<string> {
-  const timers: ReturnType<typeof setTimeout>[] = [];
-  return new Promise<string>((resolve, reject) => {
-    signal.throwIfAborted();
-    let isOverdue = false;
-    const check = (): void => {
-      const isComplete = peerConnection.iceGatheringState === 'complete';
-      if (!isComplete && !isOverdue) return;
-      const description = peerConnection.localDescription?.sdp ?? '';
-      if (description.includes('a=candidate:')) resolve(description);
-      else if (isComplete) reject(new Error('no ICE candidate'));
-    };
-    timers.push(
-      setTimeout(() => {
-        isOverdue = true;
-        check();
-      }, GATHERING_TIMEOUT_MS),
-      setTimeout(() => reject(new Error(`no ICE candidate after ${CANDIDATE_TIMEOUT_MS} ms`)), CANDIDATE_TIMEOUT_MS),
-    );
-    for (const type of ['icecandidate', 'icegatheringstatechange']) peerConnection.addEventListener(type, check, { signal });
-    signal.addEventListener('abort', () => reject(toError(signal.reason)));
-    check();
-  }).finally(() => timers.forEach(clearTimeout));
 }
