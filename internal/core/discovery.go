@@ -22,6 +22,8 @@ const (
 	prefixExact = 64
 	// prefixNeighbor asks the first router that receives the find.
 	prefixNeighbor = 65
+	// prefixUnreachable marks an unrequested answer from a router that could not dial the receiver.
+	prefixUnreachable = 66
 	// mergeFanOut is how many neighbors are introduced to a newly seen overlay.
 	mergeFanOut = 4
 )
@@ -127,6 +129,9 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	slices.Reverse(path)
 	peers = slices.DeleteFunc(peers, func(peer PeerID) bool { return peer == p.id || peer == 0 })
 	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
+	if prefixBits == prefixUnreachable && p.findUnreachable(responder) == nil {
+		p.addUnreachable(unreachablePeer{peer: responder, until: p.now + unreachableInterval})
+	}
 	hasMatch, isSettled := false, true
 	for _, peer := range peers {
 		if p.links.getUsable(peer) == nil && p.findUnreachable(peer) == nil {
@@ -134,10 +139,13 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 			isSettled = isSettled && value != needEssential
 		}
 		hasMatch = hasMatch || isInRegion(peer, key, prefixBits)
-		if peer == responder {
-			p.considerPeer(peer, path)
-		} else {
-			p.considerPeer(peer, append(slices.Clip(path), peer))
+		switch {
+		case peer != responder:
+			if peerPath := append(slices.Clip(path), peer); p.considerPeer(peer, peerPath) {
+				p.linkThroughRelay(peerPath, []PeerID{responder}, prefixBits != prefixUnreachable)
+			}
+		case p.considerPeer(peer, path):
+			p.linkThroughRelay(path, peers, prefixBits != prefixUnreachable)
 		}
 	}
 	switch {

@@ -73,6 +73,8 @@ type linkSetup struct {
 	signal *routed
 	// firstHop is the neighbor through which an open dial leaves.
 	firstHop *link
+	// relayTargets are the peers to link to through this link, once it is ready.
+	relayTargets []PeerID
 }
 
 // linkSet holds all links in creation order, with the keys in parallel slices
@@ -293,6 +295,7 @@ func (p *Peer) completeLink(l *link) {
 	if l.state != linkOpen || !l.hasHello || !l.HasClock() {
 		return
 	}
+	defer p.openRelayTargets(l, l.setup.relayTargets)
 	l.state, l.setup = linkReady, nil
 	l.MarkReady()
 	p.links.setupCount--

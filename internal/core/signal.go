@@ -71,15 +71,16 @@ func (p *Peer) noteFailedDial(l *link) {
 	if l.state >= linkConnecting {
 		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + unreachableInterval})
 	}
-	if value, _ := p.rateNeed(l.peer); value == needEssential && !l.isFromTracker {
+	if value, _ := p.rateNeed(l.peer); (value == needEssential && !l.isFromTracker) || len(l.setup.relayTargets) > 0 {
 		p.askNearRouters()
 	}
 }
 
-// considerPeer links to a router at the end of path if the table needs it.
-func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
+// considerPeer links to a router at the end of path if the table needs it. It reports
+// whether the link is essential and must be relayed, because no direct one is possible.
+func (p *Peer) considerPeer(peer PeerID, path []PeerID) (needsRelay bool) {
 	if p.links.getByPeer(peer) != nil {
-		return
+		return false
 	}
 	value, _ := p.rateNeed(peer)
 	reserve := reserveSlot
@@ -95,13 +96,10 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) {
 	case value == needNone || (unreachable != nil && unreachable.hasRefused):
 	case unreachable == nil && p.makeRoom(reserve):
 		p.dialAlongPath(peer, path, remoteReserve)
-	case value == needEssential && len(path) > 2 && !p.isInLargeBucket(peer):
-		if via := p.links.getUsable(path[len(path)-2]); via != nil {
-			if l := p.openRelayedLink(peer, via); l != nil {
-				l.isOfferer = true
-			}
-		}
+	default:
+		return value == needEssential && !p.isInLargeBucket(peer)
 	}
+	return false
 }
 
 // offerTerms precedes the description in an offer.

@@ -1,0 +1,68 @@
+package core
+
+import "slices"
+
+// Two routers that are essential to each other must have a link, or each is the closest router that
+// some routes reach, and a feed has two roots. Without a direct link they need a common neighbor. If
+// they have none, one of them dials a neighbor of the other: behind a symmetric NAT, the only
+// neighbors are routers that anyone can reach.
+
+// linkThroughRelay links to the peer at the end of path, which has direct links to neighbors.
+// If this peer can reach none of them and mayAskPeer, it asks that peer to try from its side.
+func (p *Peer) linkThroughRelay(path, neighbors []PeerID, mayAskPeer bool) {
+	if len(path) < 3 {
+		return
+	}
+	peer, lastHop := path[len(path)-1], path[len(path)-2]
+	// The last hop of a path may itself be a relayed link, so it is the last choice.
+	if neighbors = slices.DeleteFunc(slices.Clone(neighbors), func(other PeerID) bool { return other == peer }); len(neighbors) == 0 {
+		neighbors = []PeerID{lastHop}
+	}
+	var pending *link
+	for _, neighbor := range neighbors {
+		switch l := p.links.getByPeer(neighbor); {
+		case l == nil || l.via != nil:
+		case l.isUsable():
+			p.openRelayTargets(l, []PeerID{peer})
+			return
+		case l.setup != nil && pending == nil:
+			pending = l
+		}
+	}
+	index := slices.IndexFunc(neighbors, func(other PeerID) bool { return p.links.getByPeer(other) == nil && p.findUnreachable(other) == nil })
+	if pending == nil && index >= 0 && p.makeRoom(reserveEssential) {
+		relayPath := append(slices.Clone(path), neighbors[index])
+		pending = p.dialAlongPath(neighbors[index], relayPath[:slices.Index(relayPath, neighbors[index])+1], reserveEssential)
+	}
+	if pending != nil && !slices.Contains(pending.setup.relayTargets, peer) {
+		pending.setup.relayTargets = appendBounded(pending.setup.relayTargets, peer, maxRelayedLinks)
+	}
+	if mayAskPeer && p.role != roleLeaf && p.findUnreachable(peer) != nil {
+		p.sendOwnNeighbors(path)
+	}
+}
+
+// sendOwnNeighbors tells the peer at the end of path that it cannot be dialed, and which routers could relay.
+func (p *Peer) sendOwnNeighbors(path []PeerID) {
+	peer := path[len(path)-1]
+	var peers []PeerID
+	for _, r := range p.listClosest(uint64(peer), len(p.table.routers)) {
+		if r.link.via == nil && len(peers) < maxFoundPeers {
+			peers = append(peers, r.peer)
+		}
+	}
+	m := p.newRouted(msgFound, 0, encodeFound(uint64(peer), prefixUnreachable, append(peers, p.id)))
+	m.mode, m.path = routeAlongPath, path
+	p.forwardRouted(m)
+}
+
+// openRelayTargets starts a link through via to each of peers that has none.
+func (p *Peer) openRelayTargets(via *link, peers []PeerID) {
+	for _, peer := range peers {
+		if via.state == linkReady && p.links.getByPeer(peer) == nil {
+			if l := p.openRelayedLink(peer, via); l != nil {
+				l.isOfferer = true
+			}
+		}
+	}
+}
