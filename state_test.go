@@ -1,0 +1,76 @@
+package fetchmesh
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
+)
+
+// `fetchmesh peer` of release 0.1.0 wrote testdata/state-0.1.0/state.db, after it showed version 1079 of each source in sources.json.
+func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	var documents []json.RawMessage
+	text, err := os.ReadFile("testdata/state-0.1.0/sources.json")
+	if err != nil || json.Unmarshal(text, &documents) != nil || os.CopyFS(directory, os.DirFS("testdata/state-0.1.0")) != nil {
+		t.Fatalf("cannot load the fixture: %v", err)
+	}
+	for range 2 {
+		mesh := startMesh(t, Options{StateDirectory: directory})
+		var subscriptions []*Subscription[[]byte]
+		requestCounts := make([]atomic.Int64, len(documents))
+		for index, document := range documents {
+			lagging := FeedOptions[[]byte]{Fetch: replyWith(func() string {
+				requestCounts[index].Add(1)
+				return fmt.Sprintf(`{"version":1042,"price":1,"result":{"number":"0x412","timestamp":"0x6b000000","hash":"%064[1]d","parentHash":"%064[1]d"}}`, 0)
+			})}
+			subscriptions = append(subscriptions, subscribeFeed(t, mesh, parseFeed(t, string(document), lagging)))
+			staging := parseFeed(t, strings.Replace(string(document), "127.0.0.1:8100", "staging.test", 1), FeedOptions[[]byte]{Fetch: replyWith(func() string { return "" })})
+			if state := subscribeFeed(t, mesh, staging).State(); state.HasValue {
+				t.Errorf("source %d: another endpoint got the stored version %d", index, state.Version)
+			}
+		}
+		for index, subscription := range subscriptions {
+			meshtest.WaitUntil(t, "the lagging provider has answered", func() bool {
+				if state := subscription.State(); state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale {
+					t.Fatalf("source %d: got %+v, expected the stored version 1079, stale", index, state)
+				}
+				return requestCounts[index].Load() >= 2
+			})
+		}
+		mesh.Close()
+	}
+}
+
+func TestEpochSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	directory, startedAt := t.TempDir(), time.Now().UnixMilli()
+	var base atomic.Int64
+	base.Store(1000)
+	feed := parseFeed(t, `{"key":"k","scope":"private","url":"http://api.test","response":{"version":"v","publishedAt":"t"},"timing":{"mode":"declared","periodMs":500}}`,
+		FeedOptions[[]byte]{Fetch: replyWith(func() string {
+			count := (time.Now().UnixMilli() - startedAt) / 500
+			return fmt.Sprintf(`{"v":%d,"t":%d}`, base.Load()+count, startedAt+500*count)
+		})})
+	mesh := startMesh(t, Options{StateDirectory: directory})
+	subscription := subscribeFeed(t, mesh, feed)
+	if state := waitForStatus(t, subscription, StatusLive); state.Epoch != 0 {
+		t.Errorf("got epoch %d at the start", state.Epoch)
+	}
+	base.Store(0)
+	meshtest.WaitUntil(t, "the restarted numbering is shown", func() bool { return subscription.State().Version < 1000 })
+	mesh.Close()
+	before := subscription.State()
+	subscription = subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
+	for _, state := range []State[[]byte]{before, subscription.State(), waitForStatus(t, subscription, StatusLive)} {
+		if state.Epoch != 1 || state.Version < before.Version || state.Version >= 1000 {
+			t.Errorf("got epoch %d and version %d, expected epoch 1 from version %d on", state.Epoch, state.Version, before.Version)
+		}
+	}
+}
