@@ -70,6 +70,7 @@ type joinState struct {
 	// trackerAt is the connection timeout, or the earliest time of the next connection.
 	trackerAt   Time
 	connectedAt Time
+	reply       trackerReply
 	// These count the consecutive failures to reach the tracker, and to join through it.
 	trackerFailureCount, joinFailureCount int
 	swarmSize                             int // The tracker's last count; zero if unknown.
@@ -105,6 +106,9 @@ func (p *Peer) runJoin() {
 	isNeeded := len(p.table.routers) == 0 || p.hasLostMostRouters() || p.now < j.bootstrapUntil || (isLingering && j.tracker == trackerConnected)
 	if p.lacksWholeShare() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
+	}
+	if j.tracker == trackerConnected && j.reply.expire(p.now) {
+		p.disconnectTracker()
 	}
 	switch {
 	case !isNeeded:
@@ -280,13 +284,17 @@ func (p *Peer) announce() {
 		p.foundMesh()
 		return
 	case a.count >= 10 || (a.count >= 3 && a.answerCount >= 4):
+		// Behind a symmetric NAT most members cannot be reached, so the first failures are only bad draws.
 		j.joinFailureCount++
-		p.backOffTracker(min(time.Second<<min(3*j.joinFailureCount, 6), maxJoinBackoff))
+		p.backOffTracker(min(time.Second<<min(2*(j.joinFailureCount-1), 6), maxJoinBackoff))
 		return
 	case !p.store.IsEmpty() && j.swarmSize > minRushSize:
 		offerCount = holderOfferCount
 	case a.count > 0 && a.answerCount+a.candidateOfferCount == 0 && j.swarmSize > maxOfferCount:
 		offerCount = maxOfferCount
+	case a.answerCount > 0 && j.swarmSize <= bootstrapPeerCount:
+		// Answers gave no link. A small mesh may have just one member that this tab can reach.
+		offerCount = min(max(offerCount, j.swarmSize-1), maxOfferCount)
 	}
 	createdCount := 0
 	for ; createdCount < offerCount && p.hasLinkCapacity(reserveTracker); createdCount++ {
@@ -297,7 +305,7 @@ func (p *Peer) announce() {
 	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+createdCount
 	p.share.account.NoteOffers(createdCount)
 	if createdCount == 0 {
-		p.host.AnnounceToTracker(nil)
+		p.sendAnnounce(nil)
 	}
 }
 
@@ -311,6 +319,7 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 			j.recoveryEnd = p.now + maxTrackerBackoff*3/2
 			p.share.account.NoteDisruption(p.now)
 		}
+		j.reply.start(p.now - (j.trackerAt - trackerTimeout))
 		j.tracker, j.connectedAt, j.trackerFailureCount, j.attempts = trackerConnected, p.now, 0, joinAttempts{}
 		p.updateAllStatuses()
 		p.announce()
@@ -335,6 +344,7 @@ func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
 	if !p.beginCall(now) {
 		return
 	}
+	p.join.reply.observe(p.now)
 	p.join.swarmSize, p.join.swarmSizeAt = max(peerCount, 1), p.now
 	if peerCount <= 1 && p.join.joinedAt == 0 && p.now >= p.join.recoveryEnd && !p.options.IsReceiveOnly {
 		p.foundMesh()

@@ -72,7 +72,7 @@ func (p *Peer) flushOffers(isOverdue bool) {
 		return
 	}
 	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isFromTracker && l.peer == 0 && l.state == linkDescribing }) {
-		p.host.AnnounceToTracker(j.offers)
+		p.sendAnnounce(j.offers)
 		j.offers = nil
 	}
 }
