@@ -139,14 +139,11 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 			isSettled = isSettled && value != needEssential
 		}
 		hasMatch = hasMatch || isInRegion(peer, key, prefixBits)
-		switch {
-		case peer != responder:
-			if peerPath := append(slices.Clip(path), peer); p.considerPeer(peer, peerPath) {
-				p.linkThroughRelay(peerPath, []PeerID{responder}, prefixBits != prefixUnreachable)
-			}
-		case p.considerPeer(peer, path):
-			p.linkThroughRelay(path, peers, prefixBits != prefixUnreachable)
+		candidate := linkCandidate{path: path, neighbors: peers, hasAsked: prefixBits == prefixUnreachable}
+		if peer != responder {
+			candidate.path, candidate.neighbors = append(slices.Clip(path), peer), []PeerID{responder}
 		}
+		p.considerPeer(candidate)
 	}
 	switch {
 	case m.feed != 0:

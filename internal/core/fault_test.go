@@ -301,7 +301,7 @@ func TestSimultaneousDialsLeaveOneLink(t *testing.T) {
 			from.peer.removeLink(from.peer.links.getByPeer(to.peer.id))
 			from.callAfter(time.Duration(from.index*offset*20)*time.Millisecond, func(now Time) {
 				from.peer.beginCall(now)
-				from.peer.considerPeer(to.peer.id, []PeerID{from.peer.id, via.peer.id, to.peer.id})
+				from.peer.considerPeer(linkCandidate{path: []PeerID{from.peer.id, via.peer.id, to.peer.id}})
 				from.peer.finishCall()
 			})
 		}

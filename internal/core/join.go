@@ -292,7 +292,7 @@ func (p *Peer) announce() {
 		offerCount = holderOfferCount
 	case a.count > 0 && a.answerCount+a.candidateOfferCount == 0 && j.swarmSize > maxOfferCount:
 		offerCount = maxOfferCount
-	case a.answerCount > 0 && j.swarmSize <= bootstrapPeerCount:
+	case a.answerCount > 0 && j.swarmSize <= 2*bootstrapPeerCount:
 		// Answers gave no link. A small mesh may have just one member that this tab can reach.
 		offerCount = min(max(offerCount, j.swarmSize-1), maxOfferCount)
 	}

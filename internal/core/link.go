@@ -73,6 +73,8 @@ type linkSetup struct {
 	signal *routed
 	// firstHop is the neighbor through which an open dial leaves.
 	firstHop *link
+	// candidate is set for a dial that considerPeer made.
+	candidate *linkCandidate
 	// relayTargets are the peers to link to through this link, once it is ready.
 	relayTargets []PeerID
 }
@@ -220,6 +222,7 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 		l.hasFailed = true
 		p.noteSilentLink(l)
 		p.removeLink(l)
+		p.relayFailedDial(l)
 	}
 	p.finishCall()
 }
@@ -402,6 +405,7 @@ func (p *Peer) expireLinks() {
 		if l.state != linkClosed && l.setup != nil && p.now >= l.setup.expiresAt {
 			p.noteFailedDial(l)
 			p.closeLink(l)
+			p.relayFailedDial(l)
 		}
 	}
 }

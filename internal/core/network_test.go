@@ -78,11 +78,13 @@ type testTab struct {
 	sendDelay   time.Duration // Added to the latency of this tab's packets.
 	isStopped   bool
 	isOnTracker bool
-	remotes     map[LinkID]testEnd
-	descriptors map[FeedID]*Descriptor
-	values      map[FeedID]Value
-	gets        map[RequestID]*Record
-	events      []Event
+	// hasDeadTrackerSocket drops the announces until the tab connects again.
+	hasDeadTrackerSocket bool
+	remotes              map[LinkID]testEnd
+	descriptors          map[FeedID]*Descriptor
+	values               map[FeedID]Value
+	gets                 map[RequestID]*Record
+	events               []Event
 	// alterResponse replaces and delays the provider's responses to this tab.
 	alterResponse func(FetchResult) (FetchResult, time.Duration)
 }
@@ -267,11 +269,11 @@ func (tab *testTab) ConnectTracker() {
 	}
 }
 
-func (tab *testTab) DisconnectTracker() { tab.isOnTracker = false }
+func (tab *testTab) DisconnectTracker() { tab.isOnTracker, tab.hasDeadTrackerSocket = false, false }
 
 func (tab *testTab) AnnounceToTracker(offers []Signal) {
 	n := tab.network
-	if n.isTrackerDown {
+	if n.isTrackerDown || tab.hasDeadTrackerSocket {
 		return
 	}
 	others := slices.DeleteFunc(n.listRunning(), func(other *testTab) bool { return other == tab || !other.isOnTracker })

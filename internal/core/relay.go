@@ -7,9 +7,40 @@ import "slices"
 // they have none, one of them dials a neighbor of the other: behind a symmetric NAT, the only
 // neighbors are routers that anyone can reach.
 
-// linkThroughRelay links to the peer at the end of path, which has direct links to neighbors.
-// If this peer can reach none of them and mayAskPeer, it asks that peer to try from its side.
-func (p *Peer) linkThroughRelay(path, neighbors []PeerID, mayAskPeer bool) {
+// maxDirectSearchCount searches of a slot in a large bucket try direct links only: another router will probably do.
+const maxDirectSearchCount = maxOpenDials + 1
+
+// linkCandidate is a router that an answer to a search has named.
+type linkCandidate struct {
+	// path leads from this peer to the router.
+	path []PeerID
+	// neighbors have direct links to the router. They may include the router itself.
+	neighbors []PeerID
+	// hasAsked means that the answer came from sendOwnNeighbors, which must not be answered in kind.
+	hasAsked bool
+}
+
+func (c linkCandidate) getPeer() PeerID { return c.path[len(c.path)-1] }
+
+// hasExhaustedDials reports whether the searches of peer's slot keep finding routers that this peer cannot reach.
+func (p *Peer) hasExhaustedDials(peer PeerID) bool {
+	slot := p.getSlot(peer)
+	return p.findUnreachable(peer) != nil && slices.ContainsFunc(p.table.searches, func(s search) bool {
+		return s.slot/slotsPerBucket == slot/slotsPerBucket && s.attemptCount >= maxDirectSearchCount
+	})
+}
+
+// relayFailedDial follows the removal of l. A later search may never name the same router again.
+func (p *Peer) relayFailedDial(l *link) {
+	if l.setup != nil && l.setup.candidate != nil && p.findUnreachable(l.peer) != nil {
+		p.considerPeer(*l.setup.candidate)
+	}
+}
+
+// linkThroughRelay links to candidate through one of its neighbors. If this peer has
+// no link to any, it dials one, and asks the candidate to try the same from its side.
+func (p *Peer) linkThroughRelay(candidate linkCandidate) {
+	path, neighbors := candidate.path, candidate.neighbors
 	if len(path) < 3 {
 		return
 	}
@@ -37,7 +68,7 @@ func (p *Peer) linkThroughRelay(path, neighbors []PeerID, mayAskPeer bool) {
 	if pending != nil && !slices.Contains(pending.setup.relayTargets, peer) {
 		pending.setup.relayTargets = appendBounded(pending.setup.relayTargets, peer, maxRelayedLinks)
 	}
-	if mayAskPeer && p.role != roleLeaf && p.findUnreachable(peer) != nil {
+	if !candidate.hasAsked && p.role != roleLeaf && p.findUnreachable(peer) != nil {
 		p.sendOwnNeighbors(path)
 	}
 }

@@ -76,11 +76,11 @@ func (p *Peer) noteFailedDial(l *link) {
 	}
 }
 
-// considerPeer links to a router at the end of path if the table needs it. It reports
-// whether the link is essential and must be relayed, because no direct one is possible.
-func (p *Peer) considerPeer(peer PeerID, path []PeerID) (needsRelay bool) {
+// considerPeer links to a router if the table needs it.
+func (p *Peer) considerPeer(candidate linkCandidate) {
+	peer := candidate.getPeer()
 	if p.links.getByPeer(peer) != nil {
-		return false
+		return
 	}
 	value, _ := p.rateNeed(peer)
 	reserve := reserveSlot
@@ -95,11 +95,10 @@ func (p *Peer) considerPeer(peer PeerID, path []PeerID) (needsRelay bool) {
 	switch unreachable := p.findUnreachable(peer); {
 	case value == needNone || (unreachable != nil && unreachable.hasRefused):
 	case unreachable == nil && p.makeRoom(reserve):
-		p.dialAlongPath(peer, path, remoteReserve)
-	default:
-		return value == needEssential && !p.isInLargeBucket(peer)
+		p.dialAlongPath(peer, candidate.path, remoteReserve).setup.candidate = &candidate
+	case value == needEssential && (!p.isInLargeBucket(peer) || p.hasExhaustedDials(peer)):
+		p.linkThroughRelay(candidate)
 	}
-	return false
 }
 
 // offerTerms precedes the description in an offer.
