@@ -19,8 +19,8 @@ import (
 const (
 	// Min is the share under which a component sends no request: one of a version's eight.
 	Min = 1.0 / 8
-	// fullLevel is the level from which a share counts as 1, because the rest is under Min.
-	fullLevel = 0.9
+	// fullLevel is the level from which a share counts as 1, because the rest is under Min even with a sampling error.
+	fullLevel = 1 - Min/2
 	// maxDeficit bounds the magnitude of every deficit and transfer.
 	maxDeficit = 16
 	// deficitDecay is the part of a deficit within fullLevel that remains after one call of Decay.

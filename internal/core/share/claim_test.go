@@ -1,0 +1,136 @@
+package share
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// testComponent is represented by one router on the tracker. Components never link.
+type testComponent struct {
+	*Account
+	size float64
+}
+
+func newComponent(level, size float64) testComponent {
+	if level == 0 {
+		return testComponent{newAccount(State{}), size}
+	}
+	a := newAccount(grantedState)
+	a.RecordLoss(testStart, &Loss{LinkCount: 1000, LostCount: int(1000 * (1 - level)), RouterCount: math.Inf(1)})
+	return testComponent{a, size}
+}
+
+// runTracker lets each component send four offers every 2.5 s to random members, of which sleeperCount ignore them.
+// It returns when the first share rose to 1, or zero.
+func runTracker(seed uint64, duration time.Duration, sleeperCount int, components ...testComponent) (claimedAfter time.Duration) {
+	random, memberCount := rand.New(rand.NewPCG(seed, 0)), len(components)+sleeperCount
+	countedAt := wire.Time(0)
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Second / 2 {
+		now := testStart + elapsed
+		isAnnouncing := elapsed == 0 || elapsed%(5*time.Second/2) == time.Second
+		if isAnnouncing {
+			countedAt = now
+		}
+		for index, c := range components {
+			if c.ReviewClaim(now, Census{testStart, memberCount, countedAt, c.size}, random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
+				claimedAfter = elapsed
+			}
+			if !isAnnouncing {
+				continue
+			}
+			c.NoteOffers(4)
+			for _, position := range random.Perm(memberCount - 1)[:min(4, memberCount-1)] {
+				if position = (index + 1 + position) % memberCount; position < len(components) {
+					other := components[position]
+					other.Observe(now, c.Advertise(c.size), other.size)
+					c.Observe(now, other.Advertise(other.size), c.size)
+				}
+			}
+		}
+	}
+	return claimedAfter
+}
+
+func TestTimeToClaimFollowsTheEvidence(t *testing.T) {
+	afterOutage := newComponent(0, 1)
+	afterOutage.NoteDisruption(testStart)
+	for _, test := range []struct {
+		name             string
+		component        testComponent
+		sleeperCount     int
+		minTime, maxTime time.Duration
+	}{
+		{"alone", newComponent(0, 1), 0, RecountDelay, time.Second},
+		{"beside the socket of a crashed tab", newComponent(0, 1), 1, newMeshClaimTime, 4 * time.Second},
+		{"among four sleepers", newComponent(0, 1), 4, newMeshClaimTime, 10 * time.Second},
+		{"among 100 sleepers", newComponent(0, 1), 100, 3 * time.Minute, 4 * time.Minute},
+		{"after a tracker outage", afterOutage, 0, claimTime, claimTime + time.Second},
+		{"after a mass departure", newComponent(0.1, 300), 30, claimTime, claimTime + time.Second},
+	} {
+		if elapsed := runTracker(1, 5*time.Minute, test.sleeperCount, test.component); elapsed < test.minTime || elapsed > test.maxTime {
+			t.Errorf("%s: claimed after %v, expected %v to %v", test.name, elapsed, test.minTime, test.maxTime)
+		}
+	}
+}
+
+func TestComponentsThatCannotLinkSettleOnSharesOfAtMostOne(t *testing.T) {
+	type side struct{ level, size, expected float64 }
+	for name, sides := range map[string][]side{
+		"sides of a partition keep theirs":      {{0.7, 700, 0.7}, {0.3, 300, 0.3}},
+		"a side without a share does not claim": {{0.5, 50, 0.5}, {0.2, 20, 0.2}, {0.1, 10, 0}, {0, 1, 0}},
+		"lone tabs do not block a claim":        {{0.5, 50, 1}, {0, 1, 0}, {0, 1, 0}},
+		"a lone payer yields to a mesh":         {{1, 1, 0}, {0, 3, 1}},
+		"the smaller of two payers yields":      {{1, 10, 0}, {1, 100, 1}},
+	} {
+		for seed := range uint64(20) {
+			var components []testComponent
+			for index, s := range sides {
+				c := newComponent(s.level, s.size)
+				if s.level == 1 {
+					c.Inherit(testStart, State{Label: Label{Component: uint32(index + 1)}, Grant: uint32(index + 1)}, Limit{})
+				}
+				components = append(components, c)
+			}
+			runTracker(seed, 2*time.Minute, 0, components...)
+			for index, c := range components {
+				if value := c.GetState().GetShare(); math.Abs(value-sides[index].expected) > 0.01 {
+					t.Errorf("%s, seed %d: side %d has a share of %.2f, expected %v", name, seed, index, value, sides[index].expected)
+				}
+			}
+		}
+	}
+}
+
+func TestExactlyOneOfManyEqualComponentsClaims(t *testing.T) {
+	for seed := range uint64(100) {
+		for _, level := range []float64{0, 0.05} {
+			var components []testComponent
+			for range 12 {
+				components = append(components, newComponent(level, 1))
+			}
+			runTracker(seed, time.Minute, int(seed%5), components...)
+			sum := 0.0
+			for _, c := range components {
+				sum += c.GetState().GetShare()
+			}
+			if sum != 1 {
+				t.Errorf("seed %d, level %v: the shares add up to %v, expected 1", seed, level, sum)
+			}
+		}
+	}
+}
+
+func TestLossAbortsAnAttemptAndRenamesTheComponent(t *testing.T) {
+	c := newComponent(0.5, 10)
+	runTracker(1, claimTime-time.Second, 0, c)
+	previous, now := c.GetState().Label, testStart+claimTime+time.Second
+	c.RecordLoss(now, &Loss{LinkCount: 9, LostCount: 5})
+	c.ReviewClaim(now, Census{testStart, 1, now, c.size}, 77)
+	if state := c.GetState(); state.GetShare() > 0.26 || state.Component == previous.Component || !state.isAfter(previous) {
+		t.Errorf("got %+v after %+v, expected a share of 0.25 and a later label with another component", state, previous)
+	}
+}
