@@ -274,7 +274,7 @@ func (p *Peer) announce() {
 		if size > bootstrapPeerCount && !p.hasLostMostRouters() {
 			offerCount = 1
 		}
-		offerCount = min(max(offerCount, int(float64(j.swarmSize)/size/2)), maxOfferCount)
+		offerCount = min(max(offerCount, int(float64(j.swarmSize)/size)), maxOfferCount)
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
 	case j.joinedAt != 0 && p.now >= j.bootstrapUntil:
 		return
@@ -303,7 +303,9 @@ func (p *Peer) announce() {
 		p.host.CreateOffer(l.id)
 	}
 	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+createdCount
-	p.share.account.NoteOffers(createdCount)
+	if j.swarmSize > 1 {
+		p.share.account.NoteOffers(createdCount, j.swarmSize)
+	}
 	if createdCount == 0 {
 		p.sendAnnounce(nil)
 	}

@@ -60,6 +60,8 @@ type testNetwork struct {
 	requestTimes  []Time
 	contentBytes  int
 	isTrackerDown bool
+	// keepsStoppedTabs makes the tracker count stopped tabs and give them offers, as it does while their sockets stay open.
+	keepsStoppedTabs bool
 	// allowsNewEpochs lets a displayed version go down, together with a rise of its epoch.
 	allowsNewEpochs bool
 }
@@ -276,7 +278,9 @@ func (tab *testTab) AnnounceToTracker(offers []Signal) {
 	if n.isTrackerDown || tab.hasDeadTrackerSocket {
 		return
 	}
-	others := slices.DeleteFunc(n.listRunning(), func(other *testTab) bool { return other == tab || !other.isOnTracker })
+	others := slices.DeleteFunc(slices.Clone(n.tabs), func(other *testTab) bool {
+		return other == tab || !other.isOnTracker || (other.isStopped && !n.keepsStoppedTabs)
+	})
 	tab.isOnTracker = true
 	tab.callAfter(2*testLatency, func(now Time) { tab.peer.HandleTrackerCount(now, len(others)+1) })
 	for index, position := range n.random.Perm(len(others))[:min(len(others), len(offers))] {

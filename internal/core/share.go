@@ -245,7 +245,11 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
 	if p.role != roleRouter || isRejoining {
-		account.Inherit(p.now, other, share.Limit{Level: report.share, Until: p.now + report.limitTime})
+		limit := account.GetLimit()
+		if p.now+report.limitTime > limit.Until {
+			limit = share.Limit{Level: report.share, Until: p.now + report.limitTime}
+		}
+		account.Inherit(p.now, other, limit)
 		p.share.sample = linkSample{}
 	} else if account.Merge(p.now, other, p.getComponentSize()) {
 		p.share.exchangeCount = shareExchangeCount

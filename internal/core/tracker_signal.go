@@ -32,13 +32,13 @@ func (p *Peer) encodeSignal(description []byte) []byte {
 	return w.Bytes
 }
 
-// decodeSignal returns a nil description if the signal is invalid.
+// decodeSignal returns a zero header and no description if the signal is invalid.
 func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
-	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes {
+	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
 		return signalHeader{}, nil
 	}
 	return header, r.Bytes
@@ -82,7 +82,7 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 	if !p.beginCall(now) {
 		return
 	}
-	if header, description := p.decodeSignal(offer); description != nil {
+	if header, description := p.decodeSignal(offer); len(description) > 0 {
 		p.observeComponent(header.component)
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
 	}
@@ -110,6 +110,10 @@ func (p *Peer) answerTrackerOffer(offer trackerOffer) {
 	existing := p.links.getByPeer(offer.peer)
 	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
 	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.mayAdmitNewcomer() || !p.resolveGlare(offer.peer) {
+		if offer.isFromRouter && p.role == roleRouter && offer.component.Component != p.share.account.GetState().Component {
+			// The other component would take silence for a sleeping tab.
+			p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(nil)})
+		}
 		return
 	}
 	l := p.addLink(offer.peer, nil)
@@ -126,7 +130,7 @@ func (p *Peer) answerHeldOffers() {
 	p.join.heldOffers = nil
 }
 
-// HandleTrackerAnswer passes in the answer to an offer of this peer.
+// HandleTrackerAnswer passes in the answer to an offer of this peer. Without a description it is a refusal.
 func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	if !p.beginCall(now) {
 		return
@@ -134,11 +138,14 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	l := p.links.getByID(LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
 	p.observeComponent(header.component)
-	if description != nil && l != nil && l.isFromTracker && l.peer == 0 && l.state == linkAwaitingAnswer {
-		p.join.attempts.answerCount++
-		if p.assignPeer(l, answer.Peer) {
+	switch {
+	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
+	case len(description) > 0:
+		if p.join.attempts.answerCount++; p.assignPeer(l, answer.Peer) {
 			p.acceptAnswer(l, description)
 		}
+	case header.isFromRouter:
+		p.closeLink(l)
 	}
 	p.finishCall()
 }

@@ -19,9 +19,9 @@ const (
 	// RecountDelay separates the two counts that show a new mesh to be alone.
 	// The first tab at a tracker that has just restarted is not alone for long.
 	RecountDelay = 700 * time.Millisecond
-	// offersPerMember is how many offers a component sends in an attempt, per member that the tracker counts.
+	// minEvidence is the negative logarithm of the probability that all offers of an attempt miss one member of the tracker.
 	// Sleeping members answer none, so the number of offers and not the time decides whether a contender is found.
-	offersPerMember = 3
+	minEvidence = 5
 	// yieldDelay is the time for which two components try to merge before the lower ranked gives up its share.
 	yieldDelay = 6 * time.Second
 	// A component outranks another with rankFactor times fewer other members, whatever their labels.
@@ -75,8 +75,8 @@ type claim struct {
 	// splitComponent is the component at the last loss. The other side may still use that name.
 	splitComponent uint32
 	isContested    bool
-	// offerCount leaves out the lastOfferCount offers whose answers may be on their way.
-	offerCount, lastOfferCount int
+	// evidence is this peer's part of minEvidence. It leaves out the last announce, whose answers may be on their way.
+	evidence, lastEvidence float64
 	// These are the last times of a loss or tracker outage, of a foreign share, and of any contender.
 	disruptedAt, shareSeenAt, contenderSeenAt wire.Time
 	// superior is a component to which this one must yield, unless they merge.
@@ -87,7 +87,7 @@ type claim struct {
 func (a *Account) setLabel(now wire.Time, label Label) {
 	if c := &a.claim; label != a.state.Label {
 		a.state.Label = label
-		c.labelAt, c.isContested, c.offerCount, c.lastOfferCount = now, false, 0, 0
+		c.labelAt, c.isContested, c.evidence, c.lastEvidence = now, false, 0, 0
 	}
 }
 
@@ -99,10 +99,10 @@ func (a *Account) Advertise(size float64) Advertisement {
 // NoteDisruption records that other components may exist without being on the tracker yet.
 func (a *Account) NoteDisruption(now wire.Time) { a.claim.disruptedAt = now }
 
-// NoteOffers counts the offers of one announce.
-func (a *Account) NoteOffers(count int) {
-	c := &a.claim
-	c.offerCount, c.lastOfferCount = c.offerCount+c.lastOfferCount, count
+// NoteOffers counts the offers of one announce. The tracker gives them to different ones of its memberCount members.
+func (a *Account) NoteOffers(offerCount, memberCount int) {
+	c, missed := &a.claim, 1-float64(offerCount)/float64(max(memberCount-1, 1))
+	c.evidence, c.lastEvidence = c.evidence+c.lastEvidence, min(-math.Log(max(missed, 0)), minEvidence)
 }
 
 // HasContender reports whether a component that may claim before this one was seen lately.
@@ -170,13 +170,14 @@ func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (has
 		}
 	}
 	watchedSince := max(c.labelAt, census.ConnectedAt)
+	// A new mesh may be all that the tracker counts. Otherwise all its members are assumed to send offers.
+	isSearched := census.MemberCount == 1 || (s.IsNewMesh && census.Size >= float64(census.MemberCount)) || c.evidence*census.Size >= minEvidence
 	switch {
 	case s.Component == 0 || s.Component == c.splitComponent:
 		a.setLabel(now, Label{max(entropy, 1), s.Attempt + 1, isNewMesh})
 	case c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh):
 		a.setLabel(now, Label{s.Component, s.Attempt + 1, isNewMesh})
-	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay &&
-		float64(c.offerCount)*census.Size >= offersPerMember*(float64(census.MemberCount)-min(census.Size, float64(census.MemberCount))):
+	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay && isSearched:
 		a.setGrant(now, s.getGrant(), 0)
 	default:
 		return false

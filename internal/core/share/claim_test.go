@@ -42,7 +42,7 @@ func runTracker(seed uint64, duration time.Duration, sleeperCount int, component
 			if !isAnnouncing {
 				continue
 			}
-			c.NoteOffers(4)
+			c.NoteOffers(4, memberCount)
 			for _, position := range random.Perm(memberCount - 1)[:min(4, memberCount-1)] {
 				if position = (index + 1 + position) % memberCount; position < len(components) {
 					other := components[position]
@@ -67,11 +67,11 @@ func TestTimeToClaimFollowsTheEvidence(t *testing.T) {
 		{"alone", newComponent(0, 1), 0, RecountDelay, time.Second},
 		{"beside the socket of a crashed tab", newComponent(0, 1), 1, newMeshClaimTime, 4 * time.Second},
 		{"among four sleepers", newComponent(0, 1), 4, newMeshClaimTime, 10 * time.Second},
-		{"among 100 sleepers", newComponent(0, 1), 100, 3 * time.Minute, 4 * time.Minute},
+		{"among 100 sleepers", newComponent(0, 1), 100, 5 * time.Minute, 6 * time.Minute},
 		{"after a tracker outage", afterOutage, 0, claimTime, claimTime + time.Second},
 		{"after a mass departure", newComponent(0.1, 300), 30, claimTime, claimTime + time.Second},
 	} {
-		if elapsed := runTracker(1, 5*time.Minute, test.sleeperCount, test.component); elapsed < test.minTime || elapsed > test.maxTime {
+		if elapsed := runTracker(1, 7*time.Minute, test.sleeperCount, test.component); elapsed < test.minTime || elapsed > test.maxTime {
 			t.Errorf("%s: claimed after %v, expected %v to %v", test.name, elapsed, test.minTime, test.maxTime)
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	Min = 1.0 / 8
 	// fullLevel is the level from which a share counts as 1, because the rest is under Min even with a sampling error.
 	fullLevel = 1 - Min/2
+	// minLostFraction is under Min, so that most routers count a loss of Min although their samples vary.
+	minLostFraction = Min * 2 / 3
 	// maxDeficit bounds the magnitude of every deficit and transfer.
 	maxDeficit = 16
 	// deficitDecay is the part of a deficit within fullLevel that remains after one call of Decay.
@@ -234,7 +236,7 @@ type Loss struct {
 
 // IsSignificant reports whether the lost part may be large enough to pay. A smaller loss is churn.
 func (l *Loss) IsSignificant() bool {
-	return l.LostCount > 0 && float64(l.LostCount) >= Min*float64(l.LinkCount+1)
+	return l.LostCount > 0 && float64(l.LostCount) >= minLostFraction*float64(l.LinkCount+1)
 }
 
 // GetSurvivingFraction estimates the fraction of the routers that are on the sampling router's side.

@@ -176,11 +176,11 @@ func newAccount(state State) *Account {
 	return a
 }
 
-func TestLossUnderAnEighthIsChurn(t *testing.T) {
+func TestLossOfAPartTooSmallToPayIsChurn(t *testing.T) {
 	for _, test := range []struct {
 		linkCount, lostCount int
 		isSignificant        bool
-	}{{30, 3, false}, {30, 4, true}, {8, 1, false}, {7, 1, true}, {1, 1, true}, {0, 0, false}} {
+	}{{30, 2, false}, {30, 3, true}, {12, 1, false}, {7, 1, true}, {1, 1, true}, {0, 0, false}} {
 		if loss := (Loss{LinkCount: test.linkCount, LostCount: test.lostCount}); loss.IsSignificant() != test.isSignificant {
 			t.Errorf("%+v is significant: %t, expected %t", loss, loss.IsSignificant(), test.isSignificant)
 		}

@@ -1,0 +1,244 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// partition cuts all links between tabs for which getSide differs.
+func (n *testNetwork) partition(getSide func(*testTab) int) {
+	n.isCut = func(from, to *testTab) bool { return getSide(from) != getSide(to) }
+}
+
+// sumShares adds up the highest share of each side.
+func (n *testNetwork) sumShares(getSide func(*testTab) int) (sum float64) {
+	highest := make([]float64, len(n.tabs))
+	for _, tab := range n.listRunning() {
+		highest[getSide(tab)] = max(highest[getSide(tab)], tab.peer.GetStats().Share)
+	}
+	for _, value := range highest {
+		sum += value
+	}
+	return sum
+}
+
+func (n *testNetwork) requireShare(tabs []*testTab, low, high float64) {
+	n.t.Helper()
+	for _, tab := range tabs {
+		if value := tab.peer.GetStats().Share; value < low || value > high {
+			n.t.Fatalf("tab %d has a share of %.3f at %v, expected %v to %v", tab.index, value, n.now, low, high)
+		}
+	}
+}
+
+func (n *testNetwork) stopTracker() {
+	n.isTrackerDown = true
+	for _, tab := range n.tabs {
+		tab.isOnTracker = false
+		tab.call(tab.peer.HandleTrackerClosed)
+	}
+}
+
+func countPayers(tabs []*testTab) int {
+	return len(slices.DeleteFunc(slices.Clone(tabs), func(tab *testTab) bool { return tab.peer.GetStats().PaidRequestCount == 0 }))
+}
+
+func getTabIndex(tab *testTab) int { return tab.index }
+
+func TestNestedSplitsMultiplySharesAndMergingRestoresThem(t *testing.T) {
+	n := newTestNetwork(t, 120)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	for _, bounds := range [][]int{{14}, {7, 14}} {
+		getSide := func(tab *testTab) int {
+			side, _ := slices.BinarySearch(bounds, tab.index%20+1)
+			return side
+		}
+		n.partition(getSide)
+		n.run(8 * time.Second)
+		for range 40 {
+			if sum := n.sumShares(getSide); sum > 1.1 {
+				t.Fatalf("bounds %v: the shares add up to %.3f at %v, expected at most 1.1", bounds, sum, n.now)
+			}
+			n.run(time.Second)
+		}
+		fraction := float64(bounds[0]) / 20
+		n.requireShare(n.tabs[:bounds[0]], fraction-0.05, fraction+0.05)
+	}
+	n.isCut = nil
+	n.run(30 * time.Second)
+	n.requireShare(n.tabs, 1, 1)
+}
+
+func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
+	for _, isTrackerDown := range []bool{false, true} {
+		n := newTestNetwork(t, 100)
+		n.subscribeAll(newTestDescriptor("eth"))
+		if n.run(10 * time.Second); isTrackerDown {
+			n.stopTracker()
+		}
+		group := n.tabs[40:45]
+		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
+		n.run(4 * time.Second)
+		for range 60 {
+			n.requireShare(group, 0, 0)
+			n.run(time.Second)
+		}
+		n.requireShare(n.tabs[:40], 0.9, 1)
+	}
+}
+
+func TestLinksThatAnswerAgainRestoreTheShareWithoutATracker(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	n.stopTracker()
+	n.partition(func(tab *testTab) int { return tab.index % 12 })
+	n.run(10 * time.Second)
+	n.isCut = nil
+	n.run(20 * time.Second)
+	n.requireShare(n.tabs, 1, 1)
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestNewcomersAndLeavesTakeTheShareOfTheirSide(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	leaf := n.addTab(Options{IsMobile: true})
+	n.subscribeAll(newTestDescriptor("eth"))
+	n.run(10 * time.Second)
+	n.partition(func(tab *testTab) int { return tab.index % 2 })
+	n.run(10 * time.Second)
+	late := []*testTab{leaf, n.addTab(Options{}), n.addTab(Options{IsMobile: true})}
+	n.run(40 * time.Second)
+	n.requireShare(late, 0.4, 0.6)
+}
+
+func TestCrashesInASmallMeshLeaveFeedsLive(t *testing.T) {
+	for _, tabCount := range []int{3, 4, 6, 10} {
+		t.Run(fmt.Sprint(tabCount), func(t *testing.T) {
+			n := newTestNetwork(t, tabCount)
+			descriptor := newTestDescriptor("eth")
+			n.subscribeAll(descriptor)
+			n.run(10 * time.Second)
+			n.tabs[0].isStopped, n.tabs[1].isStopped = true, true
+			n.run(10 * time.Second)
+			for range 30 {
+				n.requireLive(n.listRunning(), descriptor)
+				n.run(time.Second)
+			}
+			n.requireShare(n.listRunning(), 1, 1)
+		})
+	}
+}
+
+func TestFeedsAreLiveSoonAfterNineTabsInTenCrash(t *testing.T) {
+	for _, tabCount := range []int{10, 100} {
+		n := newTestNetwork(t, tabCount)
+		n.keepsStoppedTabs = true
+		descriptor := newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(10 * time.Second)
+		for _, tab := range n.tabs[tabCount/10:] {
+			tab.isStopped = true
+		}
+		n.run(40 * time.Second)
+		n.requireLive(n.listRunning(), descriptor)
+	}
+}
+
+func TestAtMostOneOfTheTabsThatCannotLinkPays(t *testing.T) {
+	for seed := range uint64(20) {
+		n := newSeededTestNetwork(t, seed, 0)
+		n.partition(getTabIndex)
+		descriptor := newTestDescriptor("eth")
+		for range 12 {
+			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.run(time.Duration(seed%4) * 400 * time.Millisecond)
+		}
+		n.run(time.Minute)
+		for range 180 {
+			n.run(time.Second)
+			for _, tab := range n.tabs {
+				if status := tab.values[descriptor.ComputeID("test")].Status; tab.peer.GetStats().Share == 0 && status != StatusIsolated {
+					t.Fatalf("seed %d: tab %d is %v at %v, expected isolated", seed, tab.index, status, n.now)
+				}
+			}
+		}
+		if count := countPayers(n.tabs); count > 1 {
+			t.Errorf("seed %d: %d tabs paid, expected at most 1", seed, count)
+		}
+	}
+}
+
+func TestFirstTabYieldsItsShareIfNobodyCanLinkToIt(t *testing.T) {
+	for seed := range uint64(10) {
+		n := newSeededTestNetwork(t, seed, 1)
+		descriptor := newTestDescriptor("eth")
+		n.partition(func(tab *testTab) int { return min(tab.index, 1) })
+		n.grow(5)
+		n.subscribeAll(descriptor)
+		n.run(time.Minute)
+		n.requireShare(n.tabs[:1], 0, 0)
+		n.requireLive(n.tabs[1:], descriptor)
+	}
+}
+
+// newSleepingNetwork returns a mesh whose tabs, except the first awakeCount, sleep with their tracker sockets open.
+func newSleepingNetwork(t *testing.T, seed uint64, awakeCount, sleeperCount int) *testNetwork {
+	n := newSeededTestNetwork(t, seed, awakeCount)
+	n.keepsStoppedTabs = true
+	for range sleeperCount {
+		sleeper := n.addTab(Options{})
+		sleeper.isStopped, sleeper.isOnTracker = true, true
+	}
+	return n
+}
+
+func TestNewcomerGoesLiveAmongSleepingTabs(t *testing.T) {
+	for sleeperCount, timeout := range map[int]time.Duration{1: 12 * time.Second, 4: 16 * time.Second, 40: 70 * time.Second} {
+		for seed := range uint64(10) {
+			n := newSleepingNetwork(t, seed, 0, sleeperCount)
+			descriptor := newTestDescriptor("eth")
+			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.run(timeout)
+			n.requireLive(n.listRunning(), descriptor)
+		}
+	}
+}
+
+func TestNewcomerFindsTheOneAwakeTabAmongSleepingOnes(t *testing.T) {
+	for seed := range uint64(40) {
+		n := newSleepingNetwork(t, seed, 1, 40)
+		if seed%2 == 0 {
+			n.partition(getTabIndex)
+		}
+		newcomer := n.addTab(Options{})
+		for range 120 {
+			n.run(time.Second)
+			if stats := newcomer.peer.GetStats(); stats.Share > 0 && stats.LinkCount == 0 {
+				t.Fatalf("seed %d: the newcomer has a share of its own at %v", seed, n.now)
+			}
+		}
+		if seed%2 == 1 {
+			n.requireShare(n.listRunning(), 1, 1)
+		}
+	}
+}
+
+func TestTabsThatResumeTogetherHaveNoShareOfTheirOwn(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	n.subscribeAll(newTestDescriptor("eth"))
+	n.run(10 * time.Second)
+	paused := n.tabs[:8]
+	n.partition(func(tab *testTab) int { return min(tab.index/len(paused), 1) })
+	n.pauseTabs(40*time.Second, paused...)
+	for range 60 {
+		n.requireShare(paused, 0, 0)
+		n.run(time.Second)
+	}
+	n.requireShare(n.tabs[len(paused):], 1, 1)
+}
