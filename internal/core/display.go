@@ -178,7 +178,7 @@ func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
 	switch {
 	case p.now < staleAt:
 		return StatusLive, staleAt
-	case p.now-leaseAt > record.MaxContractDuration:
+	case lease.IsUnbounded(leaseAt, p.now):
 		return StatusUnconfirmed, 0
 	}
 	return StatusExpired, 0

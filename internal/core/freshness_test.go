@@ -112,8 +112,8 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 			n.respond = func(descriptor *Descriptor) FetchResult { return buildResult(n, descriptor) }
 			id := n.subscribeAll(descriptor)
 			n.run(time.Minute)
-			if live := n.requireNoOutdatedLiveValue(id, 10*time.Minute, getPeriodEnd(descriptor)); live < 0.75 {
-				t.Errorf("the feed was live for %.0f%% of the time, expected at least 75%%", 100*live)
+			if live := n.requireNoOutdatedLiveValue(id, 10*time.Minute, getPeriodEnd(descriptor)); live < 0.6 {
+				t.Errorf("the feed was live for %.0f%% of the time, expected at least 60%%", 100*live)
 			}
 		})
 	}
@@ -136,8 +136,8 @@ func TestEarlyPublicationShortensLaterLeases(t *testing.T) {
 	}
 	id := n.subscribeAll(descriptor)
 	n.run(time.Minute)
-	if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getReplacedAt); live < 0.75 {
-		t.Errorf("the feed was live for %.0f%% of the time, expected at least 75%%", 100*live)
+	if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getReplacedAt); live < 0.6 {
+		t.Errorf("the feed was live for %.0f%% of the time, expected at least 60%%", 100*live)
 	}
 }
 

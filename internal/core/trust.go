@@ -61,7 +61,8 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 		return e.record, false
 	}
 	context := lease.Observation{
-		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(),
+		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !f.isPrivate,
+		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(),
 	}
 	if e.shortlist.CountAvailable(p.now) > 1 {
 		context.Fetcher = p.id

@@ -37,6 +37,9 @@ type Observation struct {
 	Date, WallClock int64
 	// HasLaggingSibling means that another feed of the provider met a lagging replica within LagMemory.
 	HasLaggingSibling bool
+	// IsShared means that many tabs rely on the lease, and that a schedule repeats a request which gave none.
+	// A timed feed then allows for lagging replicas before it has seen one.
+	IsShared bool
 }
 
 // Evidence is what a feed's responses have shown. It passes from each fetcher to the next. Its zero value is no evidence.
@@ -91,6 +94,9 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	}
 	return verdict
 }
+
+// IsUnbounded reports whether leaseAt, an Evidence.LeaseAt, rests on no evidence at all.
+func IsUnbounded(leaseAt, now wire.Time) bool { return now-leaseAt > unknownAge/2 }
 
 // Adopt moves e from known on to adopted, a later record that was fetched without e and has a lease from leaseAt.
 func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Record, checkedAt, leaseAt, now wire.Time) {
@@ -230,7 +236,7 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	// An unchanged answer from as late as a request that found its version is not evidence of the phase.
 	limit := e.publishedBefore + e.maxDelay - e.minDelay - e.roundTrip
 	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
-	if o.HasLaggingSibling || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
+	if o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
 		// Any one response may lag, so a bound needs two.
 		after, confirmedAt = min(e.publishedAfter[1], limit-resolution/2), min(e.confirmedAt, e.CheckedAt)
 	}
@@ -246,6 +252,10 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	case !isTimed || max(e.publishedBefore-after, contract.Jitter+e.earliness) > maxCoveredWindow:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)
+	case o.IsShared && e.CheckedAt > earliest:
+		// The version is late, and the schedule asks again after a quarter of the jitter. The lease lasts until that
+		// answer is delivered, but never assumes a publication later than the earliest that was seen.
+		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, e.publishedBefore+interval+e.maxDelay-e.roundTrip-resolution))
 	}
 	e.LeaseAt = max(e.LeaseAt, earliest)
 }

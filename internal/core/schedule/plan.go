@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -95,9 +96,8 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		answer.Kind = AnswerOlder
 	}
 	p.pace.addRequest(o.Share)
-	isSample := contract.Timing == record.TimingSampled && o.Verdict == record.VerdictSame
 	switch {
-	case o.isNew() || isSample:
+	case o.isNew() || isSample(contract, o):
 		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), PublishedAfter: p.getPublishBound(o)}
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, o, answer.UpdateCount, ledger.getMeanInterval(), o.ServedAt-p.dueAt, ledger.getQuota(o.ServedAt, contract, o.Share).surplus+1)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
@@ -121,6 +121,11 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
 	}
 	return pooled
+}
+
+// isSample reports whether o counts as an update although it has no newer content. Behind caches many samples are older than the last.
+func isSample(contract *record.Contract, o *Observation) bool {
+	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && o.HasAge))
 }
 
 // countUpdates includes the versions that were overtaken, where the contract shows that version numbers count them.
@@ -194,7 +199,11 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 	case o.Verdict == record.VerdictHeld && p.confirmationCount < maxConfirmationCount:
 		p.confirmationCount++
 		return o.ServedAt
-	case !o.Verdict.IsAccepted():
+	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= probeSurplus:
+		// One response could be from a lagging replica, so it is not live yet.
+		p.confirmationCount++
+		return o.ServedAt + minRetryDelay
+	case !o.Verdict.IsAccepted() && !isSample(contract, o):
 		if p.overdueAt > o.ServedAt || (!p.hasVersion && p.lateCount == 0) {
 			// The response says nothing about the current version, so the request is repeated once.
 			if p.lateCount++; p.lateCount == 1 && p.hasVersion {

@@ -166,7 +166,9 @@ export class Evidence {
     if (maxInterval !== 0 && this.checkedAt > this.getLatestPublication(fetched, observation) + maxInterval) return;
     // If any one response may lag, a bound needs two.
     const mayLag = observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
-    const after = this.publishedAfter[mayLag ? 1 : 0];
+    // An unchanged answer from as late as a request that found its version is not evidence of the phase.
+    const limit = this.publishedBefore + this.maxDelay - this.minDelay - this.roundTrip;
+    const after = mayLag ? Math.min(this.publishedAfter[1], limit - RESOLUTION / 2) : Math.min(this.publishedAfter[0], limit);
     const confirmedAt = mayLag ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
     this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
     const interval = fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay);
