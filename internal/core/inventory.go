@@ -45,18 +45,18 @@ type inventoryState struct {
 	knownHolders []knownHolder
 }
 
-// requestInventory makes an inventory due now, and repeats it until a root answers.
+// requestInventory makes an inventory due now, and repeats it until a root answers. h may be nil.
 func (h *holding) requestInventory(now Time) {
-	h.confirmedRoot, h.inventoryDelay, h.maintainAt = 0, 0, min(h.maintainAt, now)
+	if h != nil {
+		h.confirmedRoot, h.inventoryDelay, h.maintainAt = 0, 0, min(h.maintainAt, now)
+	}
 }
 
 // resendInventories makes every inventory due, because those of an isolated peer reached nobody.
 func (p *Peer) resendInventories() {
 	for _, entry := range p.feeds.entries {
-		if h := entry.feed.holding; h != nil {
-			h.requestInventory(p.now)
-			p.scheduleFeed(entry.feed)
-		}
+		entry.feed.holding.requestInventory(p.now)
+		p.scheduleFeed(entry.feed)
 	}
 }
 
@@ -67,15 +67,16 @@ func (p *Peer) sendDueInventory(f *feed) {
 	if next == nil && f.root == nil {
 		p.reviewFeed(f)
 	}
+	if next == nil && len(h.knownHolders) > 0 && p.now-h.knownHolders[len(h.knownHolders)-1].seenAt <= knownHolderLifetime {
+		return
+	}
 	interval := inventoryInterval
 	switch {
-	case next == nil && h.inventoryLink == nil:
-		interval = neighborInventoryInterval
 	case next != h.inventoryLink:
 		interval, h.inventoryDelay = 0, 0
 	case h.confirmedRoot == 0:
 		interval = h.inventoryDelay
-	case h.confirmedRoot == next.peer:
+	case next == nil || h.confirmedRoot == next.peer:
 		interval = neighborInventoryInterval
 	}
 	if dueAt := h.inventoryAt + interval; p.now < dueAt {
@@ -87,8 +88,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	}
 	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(2*h.inventoryDelay, holderWatchInterval), inventoryInterval)
 	ids := h.history.ListIDs(p.now + inventoryCutoff)
-	isRootForOthers := len(h.knownHolders) > 0 && p.now-h.knownHolders[len(h.knownHolders)-1].seenAt <= knownHolderLifetime
-	if len(ids) == 0 || (next == nil && isRootForOthers) {
+	if len(ids) == 0 {
 		return
 	}
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}

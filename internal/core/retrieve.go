@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -12,16 +13,28 @@ import (
 // GetTimeout is the time after which a Get completes without a record.
 const GetTimeout = 30 * time.Second
 
-// An attempt travels toward the feed's id. Its cost is bounded: the root passes it to at most 2*maxAskedHolders peers and
+// An attempt travels toward the feed's id, and its cost is bounded: the root passes it to at most 2*maxAskedHolders peers and
 // routes it once more around itself, the root and the caller ask sweepCount neighbors each, and no other peer multiplies it.
+//
+// After a mass failure a route can end short of its key, in either direction. So every second attempt
+// starts with a random walk, which needs only a connected graph, and its answer returns along the same path.
 const (
-	// getRetryInterval grows by a quarter with each attempt, up to maxGetRetryInterval.
-	getRetryInterval    = 700 * time.Millisecond
-	maxGetRetryInterval = 4 * time.Second
-	maxAskedHolders     = 2
-	// From attempt sweepAttempt on, the caller and the root also ask each of their neighbors once, sweepCount at a time.
+	// getRetryInterval applies for getTimeLimit, which is the promised time, unless the peer is congested.
+	getRetryInterval     = time.Second
+	getTimeLimit         = 10 * time.Second
+	slowGetRetryInterval = 3 * time.Second
+	// getPollInterval applies to an attempt that waits for a link or a repair token.
+	getPollInterval = 200 * time.Millisecond
+	maxAskedHolders = 2
+	// A walk ends after maxWalkHops, or at a peer with minCompleteRouterCount routers, whose routes probably work.
+	minCompleteRouterCount = 3 * nearCount
+	maxWalkHops            = 8
+	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time, and each at most once in minSweepPeriod attempts.
 	sweepAttempt   = 2
 	sweepCount     = 6
+	minSweepPeriod = 8
+	// The retries of more than maxUrgentGets calls leave half of the repair tokens to the links and trees that they need.
+	maxUrgentGets  = 8
 	maxPendingGets = 256
 	// maxRecentAnswers bounds the answers of several packets that a holder remembers.
 	maxRecentAnswers = 32
@@ -36,7 +49,6 @@ type pendingGet struct {
 	descriptor   *Descriptor
 	version      uint64
 	attemptCount uint8
-	retryDelay   time.Duration
 	retryAt      Time
 	startedAt    Time
 }
@@ -64,34 +76,52 @@ func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID,
 	p.lastRequestID++
 	get := &pendingGet{
 		id: p.lastRequestID, feed: descriptor.ComputeID(p.options.Namespace), descriptor: descriptor,
-		version: version, retryDelay: getRetryInterval, startedAt: p.now,
+		version: version, startedAt: p.now,
 	}
 	p.gets = append(p.gets, get)
 	p.getAt, p.deadline = p.now, p.now
 	return get.id, nil
 }
 
-// retryGets completes what the peer can answer itself, and sends each due attempt.
+// retryGets completes what the peer can answer itself, and sends the due attempts, the longest overdue first.
 func (p *Peer) retryGets() {
 	p.getAt = never
+	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int { return cmp.Compare(a.retryAt, b.retryAt) })
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
-		f, expiresAt := p.feeds.get(get.feed), get.startedAt+GetTimeout
-		own := f.findVersion(get.version)
-		if (own != nil && (p.isUpToDate(f) || p.now-get.startedAt >= 2*getRetryInterval)) || p.now >= expiresAt {
+		f := p.feeds.get(get.feed)
+		own, age := f.findVersion(get.version), p.now-get.startedAt
+		isComplete := (own != nil && (p.isUpToDate(f) || age >= getRetryInterval)) || age >= GetTimeout
+		if isComplete {
 			p.host.CompleteGet(get.id, own)
-			return true
 		}
-		if p.now >= get.retryAt {
-			get.retryAt = p.now + getRetryInterval/2
-			if (f == nil || !f.isPrivate) && p.join.joinedAt != 0 && (get.attemptCount == 0 || p.takeRepairToken()) {
-				p.sendGet(get)
-				get.attemptCount++
-				get.retryAt, get.retryDelay = p.now+get.retryDelay, min(get.retryDelay*5/4, maxGetRetryInterval)
-			}
-		}
-		p.getAt = min(p.getAt, get.retryAt, expiresAt)
-		return false
+		return isComplete
 	})
+	isLinked := slices.ContainsFunc(p.links.all, (*link).isUsable)
+	for _, get := range p.gets {
+		switch f := p.feeds.get(get.feed); {
+		case !isLinked || (f != nil && f.isPrivate):
+			// The attempts so far may have reached nobody, so the next one is a first attempt again.
+			get.attemptCount, get.retryAt = 0, 0
+		case p.now >= get.retryAt && (get.attemptCount == 0 || p.transport.TakeRepairTokens(1, len(p.gets) > maxUrgentGets)):
+			p.sendGet(get)
+			p.scheduleRetry(get)
+		}
+		p.getAt = min(p.getAt, max(get.retryAt, p.now+getPollInterval), get.startedAt+GetTimeout)
+	}
+}
+
+// scheduleRetry follows an attempt, which serves every pending Get of its version.
+func (p *Peer) scheduleRetry(sent *pendingGet) {
+	sent.attemptCount++
+	for _, get := range p.gets {
+		if get.feed != sent.feed || get.version != sent.version {
+			continue
+		}
+		get.attemptCount, get.retryAt = sent.attemptCount, p.now+getRetryInterval
+		if get.retryAt >= get.startedAt+getTimeLimit || p.isCongested() {
+			get.retryAt = p.now + slowGetRetryInterval
+		}
+	}
 }
 
 // sendGet sends one attempt. Those after the first take random routes, in both directions.
@@ -103,18 +133,39 @@ func (p *Peer) sendGet(get *pendingGet) {
 	if m.isScattered = get.attemptCount > 0; m.isScattered && p.role != roleRouter {
 		m.origin = p.getAddress(p.random.Uint64())
 	}
-	p.forwardRouted(m)
+	if m.isScattered && get.attemptCount%2 == 0 {
+		m.path = []PeerID{p.id}
+	}
+	if !p.walkGet(m) {
+		p.forwardRouted(m)
+	}
 	p.sweepNeighbors(m, int(get.attemptCount))
 }
 
 // sweepNeighbors passes an attempt to its part of the neighbors. In a small mesh whose routes are broken, a holder is probably one of them.
 func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
-	start, links := (attemptCount-sweepAttempt)*sweepCount, p.links.all
-	for index := start; start >= 0 && index < min(start+sweepCount, len(links)) && !p.isCongested(); index++ {
-		if l := links[index]; l.isUsable() {
-			p.forwardGet(m, address{Peer: l.peer, Gateway: l.peer})
-		}
+	if attemptCount < sweepAttempt || p.isCongested() {
+		return
 	}
+	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() })
+	start := (attemptCount - sweepAttempt) % max((len(links)+sweepCount-1)/sweepCount, minSweepPeriod) * sweepCount
+	for _, l := range links[min(start, len(links)):min(start+sweepCount, len(links))] {
+		p.forwardGet(m, address{Peer: l.peer, Gateway: l.peer})
+	}
+}
+
+// walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
+func (p *Peer) walkGet(m *routed) bool {
+	r := wire.Reader{Bytes: m.payload}
+	r.GetUvarint()
+	if len(m.path) == 0 || m.excluded != 0 || len(p.table.routers) >= minCompleteRouterCount || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
+		return false
+	}
+	routers := slices.DeleteFunc(slices.Clone(p.table.routers), func(r router) bool { return r.isAvoided || slices.Contains(m.path, r.peer) })
+	if len(routers) > 0 {
+		p.sendRoutedOver(routers[p.drawIndex(len(routers))].link, m)
+	}
+	return len(routers) > 0
 }
 
 // findVersion returns the latest stored or relayed record of version, or nil. f may be nil.
@@ -159,12 +210,18 @@ func (p *Peer) answerGet(m *routed) bool {
 	return true
 }
 
-// answerFirstGet lets a peer on the route answer, and reports whether m ends here. A retry travels on, in case that answer was withheld.
-func (p *Peer) answerFirstGet(m *routed) bool {
-	if p.selectNextHop(m.key, m.excluded) == nil || !(m.isScattered || p.isUpToDate(p.feeds.getPublic(m.feed))) {
-		return false
+// interceptGet lets a peer on the route answer, and reports whether m needs no further routing.
+// A retry travels on, in case that answer was withheld.
+func (p *Peer) interceptGet(m *routed) bool {
+	isWalking := p.walkGet(m)
+	if !isWalking && p.selectNextHop(m.key, m.excluded) == nil {
+		return false // handleGet answers.
 	}
-	return p.answerGet(m) && !m.isScattered
+	if m.isScattered {
+		p.answerGet(m)
+		return isWalking
+	}
+	return p.isUpToDate(p.feeds.getPublic(m.feed)) && p.answerGet(m)
 }
 
 func (p *Peer) handleGet(m *routed, r *wire.Reader) {
@@ -173,21 +230,25 @@ func (p *Peer) handleGet(m *routed, r *wire.Reader) {
 		return
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
-	askedCount, routerCount := maxAskedHolders, nearCount
-	if isAnswered || m.excluded != 0 || p.isCongested() {
-		askedCount, routerCount = 1, replicaCount
-	} else if !m.isLocal {
-		p.sweepNeighbors(m, attemptCount)
-	}
-	var asked []address
-	for _, candidates := range [...][]address{p.listKnownHolders(m.feed, version), p.listNearRouters(m.feed, routerCount)} {
-		for index := range min(askedCount, len(candidates)) {
-			holder := candidates[(attemptCount*askedCount+index)%len(candidates)]
-			if holder.Peer != m.origin.Peer && !slices.Contains(asked, holder) {
-				asked = append(asked, holder)
-				p.forwardGet(m, holder)
-			}
+	askedCount := 1
+	if !isAnswered && m.excluded == 0 && !p.isCongested() {
+		askedCount = maxAskedHolders
+		if !m.isLocal {
+			p.sweepNeighbors(m, attemptCount)
 		}
+	}
+	asked := selectRoundRobin(p.listKnownHolders(m.feed, version), attemptCount, askedCount)
+	// A new root has not heard from the holders yet. They are most likely its closest neighbors.
+	if attemptCount >= sweepAttempt {
+		askedCount = 1
+	}
+	for _, r := range selectRoundRobin(p.listClosest(uint64(m.feed), replicaCount*askedCount), attemptCount, askedCount) {
+		if holder := (address{Peer: r.peer, Gateway: r.peer}); !slices.Contains(asked, holder) {
+			asked = append(asked, holder)
+		}
+	}
+	for _, holder := range asked {
+		p.forwardGet(m, holder)
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
 	if !isAnswered && m.isScattered && m.excluded == 0 && (m.isLocal || attemptCount%2 == 1) {
@@ -207,12 +268,12 @@ func (p *Peer) listKnownHolders(id FeedID, version uint64) (holders []address) {
 	return holders
 }
 
-// listNearRouters returns the likely holders among the neighbors of a root that has not heard from them yet.
-func (p *Peer) listNearRouters(id FeedID, count int) (routers []address) {
-	for _, r := range p.listClosest(uint64(id), count) {
-		routers = append(routers, address{Peer: r.peer, Gateway: r.peer})
+// selectRoundRobin returns up to count candidates, and the next ones for the next attempt.
+func selectRoundRobin[T any](candidates []T, attemptCount, count int) (selected []T) {
+	for index := range min(count, len(candidates)) {
+		selected = append(selected, candidates[(attemptCount*count+index)%len(candidates)])
 	}
-	return routers
+	return selected
 }
 
 // routeAroundSelf routes m toward its key from a random neighbor, on a route that does not pass this router.
@@ -224,8 +285,9 @@ func (p *Peer) routeAroundSelf(m routed) {
 }
 
 func (p *Peer) forwardGet(m *routed, holder address) {
-	forwarded := *m
-	p.forwardRouted(forwarded.addressTo(holder))
+	if forwarded := *m; holder.Peer != m.origin.Peer {
+		p.forwardRouted(forwarded.addressTo(holder))
+	}
 }
 
 func (p *Peer) handleGot(m *routed, _ *wire.Reader) {

@@ -30,9 +30,7 @@ type rootState struct {
 func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 	switch {
 	case !isRoot && f.root != nil:
-		if f.holding != nil {
-			f.holding.requestInventory(p.now)
-		}
+		f.holding.requestInventory(p.now)
 		if f.root, p.feeds.hasIdle = nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
@@ -43,6 +41,7 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 	case isRoot:
 		if p.selectReplicas(f) {
 			p.replicate(f)
+			f.holding.requestInventory(p.now)
 		}
 		f.root.actAt = p.now
 	}

@@ -36,7 +36,7 @@ type routed struct {
 	// stamp is when the origin sent the message, converted to each peer's clock.
 	// Times in the payload are relative to it.
 	stamp Time
-	// path is the whole route for routeAlongPath, and the route so far for a search.
+	// path is the whole route for routeAlongPath, and the route so far for a search or a Get that has one.
 	path    []PeerID
 	payload []byte
 	record  []byte
@@ -149,7 +149,7 @@ func (p *Peer) newReply(request *routed, kind messageType, payload []byte) *rout
 func (p *Peer) receiveRouted(m *routed) {
 	switch {
 	case m.kind == msgFind && m.mode == routeToKey && p.answerFind(m, false):
-	case m.kind == msgGet && m.mode == routeToKey && p.answerFirstGet(m):
+	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
 	case m.kind == msgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
 	case m.kind == msgShortcut && m.mode == routeToKey:
@@ -225,7 +225,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 	}
 	hop := *m
 	hop.hopCount++
-	if m.isSearch() && !slices.Contains(m.path, p.id) {
+	if (m.isSearch() || len(m.path) > 0 && m.kind == msgGet) && !slices.Contains(m.path, p.id) {
 		hop.path = append(slices.Clip(m.path), p.id)
 	}
 	if len(m.record) > 0 {
