@@ -232,7 +232,7 @@ func (f *feed) encodeRecord(announced *Record, hasContent bool) []byte {
 	return announced.Announcement
 }
 
-func decodeRoundReply(r *wire.Reader, stamp Time) roundReply {
+func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) roundReply {
 	reply := roundReply{confirmedID: uint32(r.GetUvarint())}
 	r.GetFlags(&reply.hasState, &reply.hasRound)
 	if reply.holderView = decodeHolderView(r); reply.hasState {
@@ -240,14 +240,14 @@ func decodeRoundReply(r *wire.Reader, stamp Time) roundReply {
 		reply.ledger.Decode(r, stamp)
 	}
 	if reply.hasRound {
-		reply.round.decode(r, stamp)
+		reply.round.decode(r, stamp, uncertainty)
 	}
 	return reply
 }
 
 // handleRound takes in a holder's reply. A reply that was not asked for is ignored.
 func (p *Peer) handleRound(m *routed, r *wire.Reader) {
-	reply, f := decodeRoundReply(r, m.stamp), p.feeds.getPublic(m.feed)
+	reply, f := decodeRoundReply(r, m.getUnbiasedStamp(), m.stampUncertainty), p.feeds.getPublic(m.feed)
 	if r.HasFailed || f == nil || f.election == nil || p.now-f.election.askedAt > 3*maxTransitSteps*p.getStep() {
 		return
 	}

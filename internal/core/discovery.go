@@ -258,7 +258,11 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			continue
 		}
 		s := p.getSearch(slot)
-		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) {
+		urgency := transport.UrgencyLow
+		if isBucketReady {
+			urgency = transport.UrgencyIdle
+		}
+		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) && p.takeDialTokens(urgency) {
 			allowance--
 			key, prefixBits := p.drawSlotKey(slot)
 			if p.isFrugal() {

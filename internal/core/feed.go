@@ -91,7 +91,7 @@ func (s *feedSet) getDeadline() Time {
 func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
 	index, _ := p.feeds.search(id)
 	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate), clock: computeClockKey(descriptor, isPrivate)}
-	f.status, f.deliveryDelay = StatusUnconfirmed, initialDeliveryDelay
+	f.status, f.deliveryDelay = StatusUnconfirmed, p.getBackupDelay()
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
 	p.feeds.hasIdle = true
 	return f

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func (n *testNetwork) listReadyLinks() (links []*link) {
@@ -111,5 +113,23 @@ func TestMeshFormsAndBuysEachUpdateOnceAtAnyLatency(t *testing.T) {
 		}
 		n.run(9*time.Second - n.now%descriptor.Contract.Period)
 		n.requireLive(n.tabs, descriptor)
+	}
+}
+
+func TestRoutedStampIsEarlyByItsUncertaintyFromADistantPeer(t *testing.T) {
+	n := newTestNetwork(t, 10)
+	distant := n.addTab(Options{})
+	distant.pathDelay = 200 * time.Millisecond
+	n.run(time.Minute)
+	receiver := n.findTab(distant.peer.table.routers[0].peer)
+	for _, tab := range []*testTab{distant, receiver} {
+		tab.call(tab.peer.HandleTimer)
+	}
+	sentAt, sent := receiver.peer.now, distant.peer.newRouted(msgFind, 0, nil).encode()
+	n.run(time.Second)
+	receiver.call(receiver.peer.HandleTimer)
+	m := receiver.peer.decodeRouted(sent.kind, &wire.Reader{Bytes: sent.head}, receiver.peer.links.getByPeer(distant.peer.id))
+	if m.stamp > sentAt || (m.getUnbiasedStamp()-sentAt).Abs() > 10*time.Millisecond {
+		t.Errorf("the stamp is off by %v and the unbiased one by %v, expected at most 0 and about 0", m.stamp-sentAt, m.getUnbiasedStamp()-sentAt)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
@@ -233,7 +234,8 @@ func (p *Peer) prepareToFetch(f *feed) {
 	}
 	for _, holder := range holders {
 		l := p.links.getByPeer(holder)
-		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks {
+		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks &&
+			p.takeDialTokens(transport.UrgencyIdle) {
 			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{Peer: holder, Gateway: holder}), offerTerms{reserve: reservePinned})
 		}
 		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {

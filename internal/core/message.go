@@ -85,7 +85,7 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 		p.handleStoreAck(from, r)
 	default:
 		if kind >= msgFind && kind < messageTypeCount {
-			if m := p.decodeRouted(kind, r, from.GetClockOffset()); m != nil {
+			if m := p.decodeRouted(kind, r, from); m != nil {
 				p.receiveRouted(m)
 			}
 		}

@@ -78,6 +78,7 @@ type testTab struct {
 	origin      Time // The network's time when this tab's clock read zero.
 	wakeAt      Time
 	sendDelay   time.Duration // Added to the latency of this tab's packets.
+	pathDelay   time.Duration // Added to the latency of the packets to and from this tab.
 	isStopped   bool
 	isOnTracker bool
 	// hasDeadTrackerSocket drops the announces until the tab connects again.
@@ -232,7 +233,7 @@ func (tab *testTab) Send(link LinkID, packet []byte) {
 	if n.onPacket != nil {
 		n.onPacket(tab, remote.tab, packet)
 	}
-	delay := max(0, testLatency+n.extraDelay+tab.sendDelay+time.Duration(n.random.Int64N(20)-10)*time.Millisecond)
+	delay := max(0, testLatency+n.extraDelay+tab.sendDelay+tab.pathDelay+remote.tab.pathDelay+time.Duration(n.random.Int64N(20)-10)*time.Millisecond)
 	remote.tab.callAfter(delay, func(now Time) { remote.tab.peer.HandlePacket(now, remote.link, packet) })
 }
 

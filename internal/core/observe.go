@@ -110,9 +110,10 @@ func (r *round) encode(w *wire.Writer, stamp Time) {
 	w.PutFlags(r.isPolling)
 }
 
-func (r *round) decode(source *wire.Reader, stamp Time) {
+func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duration) {
 	r.plan.Decode(source, stamp)
 	r.evidence.Decode(source, stamp)
+	r.evidence.Widen(uncertainty)
 	r.answeredAt = stamp - max(source.GetDuration(), 0)
 	r.responseTime = min(max(source.GetDuration(), 0), requestTimeout)
 	r.lead = min(max(source.GetDuration(), 0), time.Second)

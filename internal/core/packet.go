@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -10,6 +11,8 @@ import (
 
 const (
 	maxBodyBytes = transport.MaxBodyBytes
+	// dialTokenCount pays for the routed offer and answer, the handshake and the hellos.
+	dialTokenCount = 12
 	// relayHeaderBytes holds a type and the id of a relayed link's other end.
 	relayHeaderBytes = transport.MaxEnvelopeBytes
 )
@@ -51,7 +54,13 @@ func (p *Peer) isCongested() bool { return p.transport.IsCongested() }
 
 // takeRepairToken reports whether one repair subscription, repeated dial or retry
 // may be sent now. A caller that is refused tries again on a later timer.
-func (p *Peer) takeRepairToken() bool { return p.transport.TakeRepairTokens(1, false) }
+func (p *Peer) takeRepairToken() bool { return p.transport.TakeRepairTokens(1, transport.UrgencyHigh) }
+
+// takeDialTokens reports whether a search and a dial may start now. They are free while no link
+// is failing, because they then build a table and do not repair one.
+func (p *Peer) takeDialTokens(urgency transport.Urgency) bool {
+	return !slices.ContainsFunc(p.links.all, (*link).IsSilent) || p.transport.TakeRepairTokens(dialTokenCount, urgency)
+}
 
 // HandlePacket processes a packet, which is valid only during the call.
 func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {

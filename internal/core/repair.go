@@ -3,25 +3,39 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 // A parent is tested only when an update is overdue: first by a ping, which a
 // dead parent does not acknowledge, then by a repeated subscription and a backup
 // parent, which gets around one that withholds.
 const (
-	initialDeliveryDelay = 800 * time.Millisecond
-	maxDeliveryDelay     = 3 * time.Second
-	overdueMargin        = 250 * time.Millisecond
-	backupDelay          = 900 * time.Millisecond
-	maxRepairInterval    = 8 * time.Second
+	// Each of these delays is a multiple of the typical round trip, with a floor for the provider's own variance.
+	minOverdueMargin = 250 * time.Millisecond
+	minBackupDelay   = 900 * time.Millisecond
+	// minOutlierDelay is the floor of the delivery delay from which an update teaches nothing about the next.
+	minOutlierDelay = 3 * time.Second
+
+	maxRepairInterval = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
 	backupInterval   = 15 * time.Second
 	distrustInterval = 60 * time.Second
 )
 
+// getOverdueMargin returns how much later than usual an update may arrive before its parent is probed.
+func (p *Peer) getOverdueMargin() time.Duration {
+	return max(minOverdueMargin, p.transport.GetTypicalRoundTrip()*3/2)
+}
+
+// getBackupDelay returns the time in which a probe finds a failed parent, and an update crosses a tree.
+func (p *Peer) getBackupDelay() time.Duration {
+	return max(minBackupDelay, 5*p.transport.GetTypicalRoundTrip())
+}
+
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
 func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
-	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < maxDeliveryDelay {
+	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay()) {
 		if delay < f.deliveryDelay {
 			f.deliveryDelay += (delay - f.deliveryDelay) / 2
 		} else {
@@ -37,7 +51,7 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 		dueAt = p.now
 	}
 	dueAt = min(dueAt, max(f.notice.leaseAt, p.now)+2*maxRepairInterval)
-	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + overdueMargin
+	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + p.getOverdueMargin()
 }
 
 func (p *Peer) repairFeed(f *feed) {
@@ -47,11 +61,12 @@ func (p *Peer) repairFeed(f *feed) {
 	}
 	switch l := f.parent; {
 	case f.repairCount == 0:
-		if p.now-l.GetAckTime() > overdueMargin && (p.now-l.GetHeardTime() > overdueMargin || p.now-l.GetAckTime() > FreshnessBound) {
+		// A parent that is heard may still be slow, which only a round trip shows.
+		if margin := p.getOverdueMargin(); p.now-l.GetAckTime() > margin && (p.now-l.GetHeardTime() > margin || p.now-l.GetAckTime() > FreshnessBound) {
 			p.probeLink(l)
 		}
 	case p.isCongested() || !p.takeRepairToken():
-		f.repairAt = p.now + p.addJitter(backupDelay)
+		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
 		return
 	default:
 		p.sendSubscribe(f, l)
@@ -60,8 +75,16 @@ func (p *Peer) repairFeed(f *feed) {
 			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
 		}
 	}
-	f.repairAt = p.now + min(backupDelay<<min(f.repairCount, 4), maxRepairInterval)
+	f.repairAt = p.now + min(p.getBackupDelay()<<min(f.repairCount, 4), maxRepairInterval)
 	f.repairCount = min(f.repairCount+1, 100)
+}
+
+// takeParentChangeToken reports whether f may leave its parent now. Leaving one that still works can wait.
+func (p *Peer) takeParentChangeToken(f *feed) bool {
+	if f.parent.isUsable() && !f.parent.isAvoided(p.now) {
+		return p.transport.TakeRepairTokens(1, transport.UrgencyLow)
+	}
+	return p.takeRepairToken()
 }
 
 // selectBackup starts with the next closest neighbor, and later tries others. One that is

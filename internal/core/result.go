@@ -52,11 +52,11 @@ func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	return w.Bytes
 }
 
-func decodeResult(r *wire.Reader, stamp Time) *result {
+func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result {
 	received := &result{observation: decodeObservation(r, stamp)}
 	r.GetFlags(&received.isOvertaken)
 	received.deferral, received.contentBytes = min(r.GetDuration(), schedule.MaxRetryAfter), r.GetCount(1<<20)
-	received.round.decode(r, stamp)
+	received.round.decode(r, stamp, uncertainty)
 	received.observation.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
 	received.ledger.Decode(r, stamp)
@@ -177,7 +177,7 @@ func (p *Peer) completeRound(f *feed, fetcher PeerID, done *result) {
 func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
-	received := decodeResult(r, m.stamp)
+	received := decodeResult(r, m.getUnbiasedStamp(), m.stampUncertainty)
 	if f == nil || r.HasFailed {
 		return
 	}

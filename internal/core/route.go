@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -34,8 +35,9 @@ type routed struct {
 	excluded PeerID // A router that the route must not pass, or zero.
 	feed     FeedID
 	// stamp is when the origin sent the message, converted to each peer's clock.
-	// Times in the payload are relative to it.
-	stamp Time
+	// Times in the payload are relative to it. It errs early, and is unbiased with stampUncertainty added.
+	stamp            Time
+	stampUncertainty time.Duration
 	// path is the whole route for routeAlongPath, and the route so far for a search or a Get that has one.
 	path    []PeerID
 	payload []byte
@@ -47,6 +49,9 @@ func (m *routed) isSearch() bool {
 	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer || m.kind == msgShortcut)
 }
 
+// getUnbiasedStamp returns the stamp for state that travels on from peer to peer, in which a bias would accumulate.
+func (m *routed) getUnbiasedStamp() Time { return m.stamp + m.stampUncertainty }
+
 func (m *routed) encode() message {
 	w := wire.Writer{Bytes: make([]byte, 0, 56+8*len(m.path)+len(m.payload))}
 	hasGateway, hasKey := m.origin.Gateway != m.origin.Peer, m.key != uint64(m.feed)
@@ -54,6 +59,7 @@ func (m *routed) encode() message {
 	w.PutFlags(m.isScattered, hasGateway, hasKey, m.target != 0, m.feed != 0, m.excluded != 0)
 	w.PutByte(m.hopCount)
 	w.PutUint32(toStamp(m.stamp))
+	w.PutDuration(m.stampUncertainty)
 	w.PutUint64(uint64(m.origin.Peer))
 	for _, field := range [...]struct {
 		isPresent bool
@@ -69,13 +75,23 @@ func (m *routed) encode() message {
 }
 
 // decodeRouted returns a message that owns its memory, or nil if r is malformed.
-func (p *Peer) decodeRouted(kind messageType, r *wire.Reader, clockOffset uint32) *routed {
+// from is the link that delivered it, or nil if this peer encoded it.
+func (p *Peer) decodeRouted(kind messageType, r *wire.Reader, from *link) *routed {
 	r.Bytes = slices.Clone(r.Bytes)
 	m := &routed{kind: kind, mode: routeMode(r.GetByte())}
 	var hasGateway, hasKey, hasTarget, hasFeed, hasExcluded bool
 	r.GetFlags(&m.isScattered, &hasGateway, &hasKey, &hasTarget, &hasFeed, &hasExcluded)
 	m.hopCount = r.GetByte()
+	var clockOffset uint32
+	var uncertainty time.Duration
+	if from != nil {
+		// A slow link is likelier to have a queue than to be long.
+		if clockOffset = from.GetClockOffset(); !from.IsSlow() {
+			uncertainty = from.GetClockUncertainty()
+		}
+	}
 	m.stamp = min(p.fromStamp(r.GetUint32(), clockOffset), p.now)
+	m.stampUncertainty = min(max(r.GetDuration(), 0)+uncertainty, p.now-m.stamp)
 	m.origin.Peer = PeerID(r.GetUint64())
 	getOptional := func(isPresent bool, fallback uint64) uint64 {
 		if isPresent {
@@ -249,7 +265,7 @@ func (p *Peer) rerouteUnacknowledged(l *link) {
 		if kind < msgFind {
 			return false
 		}
-		if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, 0); m != nil {
+		if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, nil); m != nil {
 			if next, isDestination := p.selectRoute(m); isDestination || (next != nil && next != l) {
 				messages = append(messages, m)
 				return true

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -77,7 +78,7 @@ func (p *Peer) seekShortcut() {
 			}
 		}
 	}
-	if deepest == nil {
+	if deepest == nil || !p.takeDialTokens(transport.UrgencyIdle) {
 		return
 	}
 	ratio := uint32(maxShortcutRatio)

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// handoverInterval keeps the former parent while the new one starts to deliver.
-	handoverInterval = 1500 * time.Millisecond
 	// weightReportDelay batches the changes of a subtree's size.
 	weightReportDelay    = 1000 * time.Millisecond
 	parentHoldInterval   = 6 * time.Second
@@ -76,8 +74,7 @@ func (p *Peer) reviewFeed(f *feed) {
 		if best != f.parent && p.mayKeepParent(f) {
 			best = f.parent
 		}
-		// Leaving a parent that still works is optional.
-		if best != f.parent && best != nil && f.parent != nil && !p.transport.TakeRepairTokens(1, f.parent.isUsable() && !f.parent.isAvoided(p.now)) {
+		if best != f.parent && best != nil && f.parent != nil && !p.takeParentChangeToken(f) {
 			best = f.parent
 			p.scheduleReview(f, p.now+p.addJitter(tickInterval/2))
 		}
@@ -162,14 +159,15 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 	if parent != nil {
 		p.sendSubscribe(f, parent)
 		if f.repairAt == 0 {
-			f.repairAt = p.now + 2*initialDeliveryDelay
+			f.repairAt = p.now + 2*p.getBackupDelay()
 		}
 	}
 	if former == nil || former.state == linkClosed {
 		return
 	}
 	if parent != nil && f.backup == nil {
-		f.backup, f.backupUntil = former, p.now+handoverInterval
+		// The former parent stays while the new one starts to deliver.
+		f.backup, f.backupUntil = former, p.now+2*p.getBackupDelay()
 	} else {
 		p.sendUnsubscribe(f.id, former)
 	}

@@ -139,7 +139,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 	if l == f.parent && order > 0 {
 		f.depth = n.depth
 	}
-	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); isFirst || (order == 0 && p.now-f.acceptedAt < backupDelay) {
+	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); isFirst || (order == 0 && p.now-f.acceptedAt < p.getBackupDelay()) {
 		p.noteDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
@@ -147,7 +147,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		w.PutUint64(uint64(id))
 		w.PutRaw(record.Hash[:])
 		p.send(l, message{kind: msgPull, head: w.Bytes})
-		f.repairAt = p.now + 2*initialDeliveryDelay
+		f.repairAt = p.now + 2*p.getBackupDelay()
 		p.scheduleFeed(f)
 		return
 	}

@@ -59,3 +59,15 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 		e.publishedAfter[1] -= conversionAllowance
 	}
 }
+
+// Widen keeps the bounds true if the stamp with which e was decoded may be wrong by uncertainty.
+func (e *Evidence) Widen(uncertainty time.Duration) {
+	for _, earliest := range [...]*wire.Time{&e.LeaseAt, &e.CheckedAt, &e.confirmedAt, &e.publishedAfter[0], &e.publishedAfter[1]} {
+		if *earliest != 0 {
+			*earliest -= uncertainty
+		}
+	}
+	if e.publishedBefore != 0 {
+		e.publishedBefore += uncertainty
+	}
+}

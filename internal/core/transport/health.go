@@ -104,16 +104,18 @@ func (l *Link) getUnresponsiveTimeout() time.Duration {
 }
 
 // Probe tests l, unless a test is under way. The result is a change of its health or none.
-func (t *Transport) Probe(l *Link) {
-	if l.state == stateReady && l.waitingSince == 0 && t.sendProbe(l, false) {
+func (t *Transport) Probe(l *Link) { t.startProbing(l, UrgencyHigh) }
+
+func (t *Transport) startProbing(l *Link, urgency Urgency) {
+	if l.state == stateReady && l.waitingSince == 0 && t.sendProbe(l, urgency) {
 		t.scheduleCheck(l, l.waitingSince+l.GetRetryTimeout())
 	}
 }
 
 // sendProbe sends a ping if the window and the repair budget allow. Its sequence
 // number is its time, so that every answer is a sample of the round trip.
-func (t *Transport) sendProbe(l *Link, isOptional bool) bool {
-	if !t.HasRoom() || !t.TakeRepairTokens(1, isOptional) {
+func (t *Transport) sendProbe(l *Link, urgency Urgency) bool {
+	if !t.HasRoom() || !t.TakeRepairTokens(1, urgency) {
 		return false
 	}
 	header := [headerBytes]byte{byte(wire.MsgPing), l.encodeAttempt(attemptProbe)}
@@ -161,13 +163,13 @@ func (t *Transport) checkLink(l *Link) {
 	// A neighbor that is heard may have its acknowledgement queued behind other packets, but not for long.
 	silence := t.now - max(l.waitingSince, min(l.heardAt, l.waitingSince+2*unresponsiveTimeout))
 	isWitnessed := t.witnessedAt >= l.waitingSince
-	probeInterval, isProbeOptional := timeout, silence >= unresponsiveTimeout
-	if isProbeOptional {
-		probeInterval = max(timeout, min(silence/2, maxProbeInterval))
+	probeInterval, urgency := timeout, UrgencyHigh
+	if silence >= unresponsiveTimeout {
+		probeInterval, urgency = max(timeout, min(silence, maxProbeInterval)), UrgencyLow
 	}
 	l.checkAt = t.now + probeInterval
 	if t.now-l.probedAt >= probeInterval/2 {
-		t.sendProbe(l, isProbeOptional)
+		t.sendProbe(l, urgency)
 	}
 	if silence < timeout {
 		return
@@ -236,7 +238,7 @@ func (t *Transport) probeQuietLinks(count int, since wire.Time) {
 func (t *Transport) noteHeard(l *Link, kind wire.MessageType) {
 	l.heardAt = t.now
 	if l.isSilent && kind != wire.MsgAck && t.now-l.probedAt > 2*l.GetRetryTimeout() {
-		t.sendProbe(l, false)
+		t.sendProbe(l, UrgencyHigh)
 	}
 }
 
@@ -309,8 +311,8 @@ func (t *Transport) reviewLinks() {
 			reportCount++
 		}
 		isDoubtful := l.isSlow || l.isReportedSlow || l.lateSampleCount > 0 || l.roundTrip > base+lateMargin
-		if isDoubtful && t.now-l.ackedAt >= max(maxProbeInterval/2, l.roundTrip) && t.hasSpareRepairTokens() {
-			t.Probe(l)
+		if isDoubtful && t.now-l.ackedAt >= max(maxProbeInterval/2, l.roundTrip) {
+			t.startProbing(l, UrgencyIdle)
 		}
 	}
 	t.typicalRoundTrip, t.typicalBaseRoundTrip = getLowerMedian(roundTrips), getLowerMedian(baseRoundTrips)

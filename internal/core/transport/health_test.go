@@ -148,18 +148,19 @@ func TestPartitionIsFoundOnIdleLinksWithinTheRepairBudget(t *testing.T) {
 	}
 }
 
-func TestOptionalRepairLeavesHalfTheBudget(t *testing.T) {
+func TestEachUrgencyLeavesTokensToTheHigherOnes(t *testing.T) {
 	n, hub := newStar(0, testLatency)
-	countTokens := func(isOptional bool) (count int) {
-		for hub.TakeRepairTokens(1, isOptional) {
+	countTokens := func(urgency Urgency) (count int) {
+		for hub.TakeRepairTokens(1, urgency) {
 			count++
 		}
 		return count
 	}
-	if optionalCount, restCount := countTokens(true), countTokens(false); optionalCount != MaxRepairTokens/2 || restCount != MaxRepairTokens/2 {
-		t.Errorf("got %d optional tokens and %d others, expected %d each", optionalCount, restCount, MaxRepairTokens/2)
+	counts := [...]int{countTokens(UrgencyIdle), countTokens(UrgencyLow), countTokens(UrgencyHigh)}
+	if expected := [...]int{MaxRepairTokens / 4, MaxRepairTokens / 4, MaxRepairTokens / 2}; counts != expected {
+		t.Errorf("got %v tokens, expected %v", counts, expected)
 	}
-	if n.run(10 * RepairTokenInterval); countTokens(false) != 10 {
+	if n.run(10 * RepairTokenInterval); countTokens(UrgencyHigh) != 10 {
 		t.Error("the bucket did not gain 10 tokens in 10 intervals")
 	}
 }

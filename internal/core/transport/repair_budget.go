@@ -11,16 +11,25 @@ const (
 	MaxRepairTokens = 128
 )
 
-// TakeRepairTokens takes count tokens or none. Optional work leaves half the bucket to the rest.
-func (t *Transport) TakeRepairTokens(count int, isOptional bool) bool {
+// Urgency is the number of tokens that a kind of repair leaves to more urgent ones.
+type Urgency int
+
+// The urgencies.
+const (
+	// UrgencyHigh is for what restores delivery.
+	UrgencyHigh Urgency = 0
+	// UrgencyLow is for what can wait a few seconds.
+	UrgencyLow Urgency = MaxRepairTokens / 2
+	// UrgencyIdle is for optimizations, which wait until other repairs have ended.
+	UrgencyIdle Urgency = MaxRepairTokens * 3 / 4
+)
+
+// TakeRepairTokens takes count tokens or none, and reports which. A token pays for about one packet and its answer.
+func (t *Transport) TakeRepairTokens(count int, urgency Urgency) bool {
 	debtUntil := max(t.repairDebtUntil, t.now) + time.Duration(count)*RepairTokenInterval
-	if debtUntil-t.now > MaxRepairTokens*RepairTokenInterval || (isOptional && !t.hasSpareRepairTokens()) {
+	if debtUntil-t.now > time.Duration(MaxRepairTokens-urgency)*RepairTokenInterval {
 		return false
 	}
 	t.repairDebtUntil = debtUntil
 	return true
-}
-
-func (t *Transport) hasSpareRepairTokens() bool {
-	return t.repairDebtUntil-t.now < MaxRepairTokens/2*RepairTokenInterval
 }
