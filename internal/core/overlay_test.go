@@ -42,7 +42,7 @@ func TestShortcutsBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	}
 	n.listRoots(id)[0].isStopped = true
 	n.run(6 * time.Second)
-	n.requireLive(watchers, descriptor)
+	n.requireLive(slices.DeleteFunc(slices.Clone(watchers), func(tab *testTab) bool { return tab.isStopped }), descriptor)
 	for _, tab := range watchers {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
