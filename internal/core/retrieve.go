@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -102,7 +103,7 @@ func (p *Peer) retryGets() {
 		case !isLinked || (f != nil && f.isPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
-		case p.now >= get.retryAt && (get.attemptCount == 0 || p.transport.TakeRepairTokens(1, len(p.gets) > maxUrgentGets)):
+		case p.now >= get.retryAt && (get.attemptCount == 0 || p.transport.TakeRepairTokens(1, p.getRetryUrgency())):
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
@@ -305,4 +306,11 @@ func (p *Peer) handleGot(m *routed, _ *wire.Reader) {
 		}
 		return isFound
 	})
+}
+
+func (p *Peer) getRetryUrgency() transport.Urgency {
+	if len(p.gets) > maxUrgentGets {
+		return transport.UrgencyLow
+	}
+	return transport.UrgencyHigh
 }
