@@ -65,7 +65,7 @@ func (d *demo) sleep(duration time.Duration) {
 
 func (d *demo) injectDeparture() error {
 	d.mutex.Lock()
-	candidates := slices.Clone(d.peers)
+	candidates := slices.DeleteFunc(slices.Clone(d.peers), func(p *participant) bool { return p.StoppedAt != 0 })
 	d.mutex.Unlock()
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	departureCount := int(math.Ceil(departureFraction * float64(len(candidates))))

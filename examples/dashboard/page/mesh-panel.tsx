@@ -55,7 +55,7 @@ export function MeshPanel({ demo, stats, latencies, config: { tabName, providerU
               <b>{count}</b>
             </li>
           ))}
-          {departed.length > 0 && <li className="muted"><span>{departed.length} left</span><b>{sumCounts(departed, 'paidCount')}</b></li>}
+          {departed.length > 0 && <li className="muted"><span>{departed.length} departed</span><b>{sumCounts(departed, 'paidCount')}</b></li>}
         </ul>
       </section>
       <section className="panel">
