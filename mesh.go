@@ -46,8 +46,9 @@ type Options struct {
 	// ICEServers has no default. Without STUN only peers on one network can link.
 	ICEServers []ICEServer
 	// StateDirectory keeps the last value of each feed, so that it shows at once
-	// after a restart and no older one follows it. Only one Mesh can use a
-	// directory at a time. If it is empty, that holds only until Close.
+	// after a restart and no older one follows it, and the versions that the peer
+	// holds for the mesh. Only one Mesh can use a directory at a time. If it is
+	// empty, both are kept only until Close.
 	StateDirectory string
 	// BindAddress restricts links to one local address. The zero value means every interface.
 	BindAddress netip.Addr
