@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	findTimeout = 2 * time.Second
+	minFindTimeout = 2 * time.Second
 	// emptySlotInterval is the time between searches of a slot that had no router.
 	emptySlotInterval = 90 * time.Second
 	findSelfInterval  = 60 * time.Second
@@ -59,6 +59,11 @@ type discovery struct {
 
 // isTurbulent reports whether several links failed in the last seconds, as in a partition.
 func (d *discovery) isTurbulent(now Time) bool { return now-d.lostAt[2] < 10*time.Second }
+
+// getFindTimeout returns the time in which a routed message and its answer cross the overlay, with retransmissions.
+func (p *Peer) getFindTimeout() time.Duration {
+	return max(minFindTimeout, 10*p.transport.GetTypicalRoundTrip())
+}
 
 // sendFind looks for a router that shares prefixBits with key. The find never
 // returns to its origin, so it can test whether another router is closer.
@@ -170,12 +175,12 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 			p.table.foundDistance = p.distanceTo(peers[p.table.foundCount-1])
 		}
 		// Routers that join at the same time miss each other, so the lookup repeats until it finds nobody new.
-		if p.table.findSelfAt = p.now + p.addJitter(findTimeout*3/2); isSettled && p.role == roleRouter {
-			p.table.findSelfAt = p.now + p.addJitter(min(findSelfInterval, max(p.now-p.table.nearChangedAt, findTimeout)))
+		if p.table.findSelfAt = p.now + p.addJitter(p.getFindTimeout()*3/2); isSettled && p.role == roleRouter {
+			p.table.findSelfAt = p.now + p.addJitter(min(findSelfInterval, max(p.now-p.table.nearChangedAt, p.getFindTimeout())))
 		}
 	case prefixBits < prefixExact && !hasMatch:
 		s := p.getSearch(p.getSlot(PeerID(key)))
-		s.isEmpty, s.retryAt = true, p.now+min(findTimeout<<min(2*s.attemptCount, 8), p.addJitter(emptySlotInterval))
+		s.isEmpty, s.retryAt = true, p.now+min(p.getFindTimeout()<<min(2*s.attemptCount, 8), p.addJitter(emptySlotInterval))
 	}
 	p.invalidateTable()
 }
@@ -277,13 +282,13 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			} else {
 				p.sendFind(firstHop, key, prefixBits, 0)
 			}
-			s.retryAt = p.now + p.addJitter(min(findTimeout<<min(s.attemptCount/2, 8), emptySlotInterval))
+			s.retryAt = p.now + p.addJitter(min(p.getFindTimeout()<<min(s.attemptCount/2, 8), emptySlotInterval))
 			s.attemptCount = min(s.attemptCount+1, 32)
 		}
-		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.now+findTimeout/2))
+		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.now+p.getFindTimeout()/2))
 	}
 	// Routes go around a router that still lacks a bucket or two, so a slow link does not hold it up.
-	return isComplete && missingCount <= min(int((p.now-p.join.joinedAt)/findTimeout), 2)
+	return isComplete && missingCount <= min(int((p.now-p.join.joinedAt)/p.getFindTimeout()), 2)
 }
 
 func (p *Peer) seekNearRouters() {
@@ -296,17 +301,17 @@ func (p *Peer) seekNearRouters() {
 		for _, r := range t.routers[:min(3, len(t.routers))] {
 			p.sendFind(r.link, uint64(p.id), prefixNeighbor, 0)
 		}
-		t.findSelfAt = min(t.findSelfAt, p.now+findTimeout)
+		t.findSelfAt = min(t.findSelfAt, p.now+p.getFindTimeout())
 	}
 	if p.now >= t.findSelfAt {
-		t.findSelfAt = p.now + p.addJitter(findTimeout)
+		t.findSelfAt = p.now + p.addJitter(p.getFindTimeout())
 		p.findSelf(p.selectRandomRouter())
 	}
 	t.maintainAt = min(t.maintainAt, t.findSelfAt, cmp.Or(t.askNearAt, never))
 }
 
 func (p *Peer) askNearRouters() {
-	p.table.askNearAt = max(p.now, p.table.askedNearAt+findTimeout/2)
+	p.table.askNearAt = max(p.now, p.table.askedNearAt+p.getFindTimeout()/2)
 	p.invalidateTable()
 }
 
@@ -341,10 +346,10 @@ func (p *Peer) introduceRouter(l *link) {
 	isFirstInBucket = isFirstInBucket && getBucket(distance)+3 >= getBucket(t.nearDistance)
 	if isNear {
 		// A slot that was empty may have gained a router too.
-		t.nearChangedAt, t.findSelfAt = p.now, min(t.findSelfAt, p.now+4*findTimeout)
+		t.nearChangedAt, t.findSelfAt = p.now, min(t.findSelfAt, p.now+4*p.getFindTimeout())
 		for index := range t.searches {
 			if s := &t.searches[index]; s.isEmpty {
-				s.attemptCount, s.retryAt = min(s.attemptCount, 1), min(s.retryAt, p.now+2*findTimeout)
+				s.attemptCount, s.retryAt = min(s.attemptCount, 1), min(s.retryAt, p.now+2*p.getFindTimeout())
 			}
 		}
 	}
@@ -359,7 +364,7 @@ func (p *Peer) introduceRouter(l *link) {
 			p.sendRoutedOver(r.link, m)
 		}
 	}
-	if isNear && l.isEstablished && min(p.now-t.promotedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > findTimeout {
+	if isNear && l.isEstablished && min(p.now-t.promotedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > p.getFindTimeout() {
 		p.spreadMerge(l)
 	}
 }

@@ -203,7 +203,7 @@ func (p *Peer) markJoined() {
 		return
 	}
 	j.joinedAt, j.announceAt = p.now, p.now+mergeOfferInterval
-	p.table.findSelfAt = p.now + findTimeout
+	p.table.findSelfAt = p.now + p.getFindTimeout()
 	j.isDeferring = true
 	p.reviewRush()
 	if len(p.table.routers) > 0 {

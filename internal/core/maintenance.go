@@ -114,10 +114,10 @@ func (p *Peer) releaseSpareLinks() {
 func (p *Peer) updateRole(isTableComplete bool) {
 	age := p.now - p.join.joinedAt
 	switch {
-	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 20*time.Second):
+	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 10*p.getFindTimeout()):
 		p.setRole(roleRouter)
 	case p.role == roleJoining:
-		p.table.maintainAt = min(p.table.maintainAt, p.now+findTimeout/4)
+		p.table.maintainAt = min(p.table.maintainAt, p.now+p.getFindTimeout()/4)
 	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
 		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
 		p.restartTable(roleJoining)

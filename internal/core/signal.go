@@ -153,7 +153,7 @@ func (p *Peer) sendDescription(l *link, description []byte) {
 	}
 	l.state, l.setup.expiresAt = linkConnecting, p.now+p.getConnectTimeout()+time.Second
 	if l.isOfferer {
-		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.now+max(answerTimeout, 2*connectRoundTripCount*p.transport.GetTypicalRoundTrip())
+		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.now+max(answerTimeout, 2*p.getFindTimeout())
 	}
 	if l.isFromTracker {
 		p.sendTrackerDescription(l, description)
