@@ -1,42 +1,27 @@
 // Links between different browsers, through STUN and TURN, and over a slow uplink.
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
-import { createServer, type AddressInfo } from 'node:net';
 import { networkInterfaces } from 'node:os';
-import { join } from 'node:path';
 import { test } from 'node:test';
 import type { Page } from 'puppeteer-core';
 import { createNetworkEmulator, firefoxPath, launchChromium, launchFirefox, trackConnections } from './harness/browser.ts';
 import { assertSafety, waitForAgreement, waitForSharedValue, waitForUpdates } from './harness/checks.ts';
+import { startCoturnAt, TURN_USER, turnserverPath } from './harness/coturn.ts';
 import { startMockDeployment } from './harness/deployment.ts';
 import { startJsonProvider } from './harness/json-provider.ts';
 import type { Tab } from './harness/peers.ts';
-import { findExecutable, skipIfMissing, startProcess } from './harness/process.ts';
-import { createTemporaryDirectory, type Scope } from './harness/scope.ts';
+import { skipIfMissing } from './harness/process.ts';
+import type { Scope } from './harness/scope.ts';
 import { waitUntil } from './harness/wait.ts';
 
 const KEY = 'mock/0';
-const TURN_USER = { username: 'e2e', credential: randomBytes(12).toString('hex') };
-const turnserverPath = findExecutable('turnserver');
 const coturnOptions = { skip: skipIfMissing('coturn', turnserverPath) };
 
 /** Starts coturn and returns its HOST:PORT. Chromium does not use an ICE server on a loopback address. */
-async function startCoturn(scope: Scope): Promise<string> {
+function startCoturn(scope: Scope): Promise<string> {
   const address = Object.values(networkInterfaces()).flat().find((entry) => entry?.family === 'IPv4' && !entry.internal)?.address;
   assert.ok(address, 'the machine has no IPv4 address other than loopback');
-  const reservation = createServer();
-  await new Promise<void>((resolve) => reservation.listen(0, address, resolve));
-  const { port } = reservation.address() as AddressInfo;
-  await new Promise((resolve) => reservation.close(resolve));
-  const directory = createTemporaryDirectory();
-  const coturn = startProcess(scope, turnserverPath ?? 'turnserver', [
-    ...['-n', '--no-cli', '--no-tls', '--no-dtls', '--no-tcp', '--relay-threads=1', '--log-file=stdout'],
-    ...[`--listening-ip=${address}`, `--relay-ip=${address}`, `--listening-port=${port}`],
-    ...['--lt-cred-mech', '--realm=e2e', `--user=${TURN_USER.username}:${TURN_USER.credential}`],
-    ...[`--pidfile=${join(directory, 'pid')}`, `--db=${join(directory, 'db')}`],
-  ]);
-  await coturn.waitForOutput(/Total General servers/);
-  return `${address}:${port}`;
+  return startCoturnAt(scope, address);
 }
 
 /** Returns the types of the candidates in the remote descriptions of a tab's connected links. */

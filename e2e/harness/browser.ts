@@ -1,4 +1,6 @@
 import { once } from 'node:events';
+import { writeFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { getInstalledBrowsers } from '@puppeteer/browsers';
 import puppeteer, { type Browser, type Page } from 'puppeteer-core';
@@ -30,6 +32,8 @@ export interface ChromiumOptions {
   /** A profile to reuse. The default is a new one. */
   profileDirectory?: string;
   extraArguments?: string[];
+  /** Runs the browser, for example in another network namespace. */
+  commandPrefix?: string[];
   /** Default true. DevTools then keeps a copy of every response in the renderer, and reports each request on the main thread. */
   isNetworkInspected?: boolean;
 }
@@ -40,8 +44,14 @@ export interface ChromiumOptions {
  */
 export async function launchChromium(scope: Scope, options: ChromiumOptions = {}): Promise<Browser> {
   if (!chromiumPath) throw new Error('Chromium not found: install it, or set CHROMIUM_PATH');
+  let executablePath = chromiumPath;
+  if (options.commandPrefix) {
+    executablePath = join(createTemporaryDirectory(), 'chromium');
+    writeFileSync(executablePath, `#!/bin/sh\nexec ${options.commandPrefix.join(' ')} '${chromiumPath}' "$@"\n`, { mode: 0o755 });
+  }
   const browser = await puppeteer.launch({
-    executablePath: chromiumPath,
+    executablePath,
+    pipe: options.commandPrefix !== undefined,
     networkEnabled: options.isNetworkInspected ?? true,
     userDataDir: options.profileDirectory ?? createTemporaryDirectory(),
     // A killed Chromium leaves its temporary files behind.

@@ -78,10 +78,10 @@ export class Deployment {
     return tab;
   }
 
-  startNativePeers(count: number, peerOptions: PeerOptions = {}): NativePeer[] {
+  startNativePeers(count: number, peerOptions: PeerOptions & { commandPrefix?: string[] } = {}): NativePeer[] {
     return Array.from({ length: count }, () => {
       const name = `native-${this.nextPeerNumber++}`;
-      const peer = new NativePeer(this.scope, name, this.buildConfig(name, peerOptions));
+      const peer = new NativePeer(this.scope, name, this.buildConfig(name, peerOptions), peerOptions.commandPrefix);
       this.peers.push(peer);
       return peer;
     });

@@ -74,12 +74,12 @@ type PeerLine = Omit<ObservedState, 'epoch' | 'version'> & PeerStats & { event: 
 export class NativePeer extends Peer {
   readonly process: ManagedProcess;
 
-  constructor(scope: Scope, name: string, { options, sources }: PageConfig) {
+  constructor(scope: Scope, name: string, { options, sources }: PageConfig, commandPrefix: string[] = []) {
     super(name);
     const { namespace, trackers, iceServers, receiveOnly } = options;
     const configPath = join(createTemporaryDirectory(), 'peer.json');
     writeFileSync(configPath, JSON.stringify({ namespace, trackers, iceServers, receiveOnly, sources, stateDirectory: 'state' }));
-    this.process = startProcess(scope, CLI_PATH, ['peer', configPath, '--stats-interval', '500ms']);
+    this.process = startProcess(scope, 'env', [...commandPrefix, CLI_PATH, 'peer', configPath, '--stats-interval', '500ms']);
   }
 
   get isRunning(): boolean {
