@@ -7,8 +7,8 @@ import "slices"
 // they have none, one of them dials a neighbor of the other: behind a symmetric NAT, the only
 // neighbors are routers that anyone can reach.
 
-// maxDirectSearchCount searches of a slot in a large bucket try direct links only: another router will probably do.
-const maxDirectSearchCount = maxOpenDials + 1
+// maxFailedDialCount routers of a large bucket are tried before one gets a relayed link: another will probably do.
+const maxFailedDialCount = 3
 
 // linkCandidate is a router that an answer to a search has named.
 type linkCandidate struct {
@@ -22,11 +22,21 @@ type linkCandidate struct {
 
 func (c linkCandidate) getPeer() PeerID { return c.path[len(c.path)-1] }
 
-// hasExhaustedDials reports whether the searches of peer's slot keep finding routers that this peer cannot reach.
+// hasExhaustedDials reports whether peer is one of several unreachable routers in a bucket that has no link.
+// Dials in progress do not count as links here, because they are likely to fail too.
 func (p *Peer) hasExhaustedDials(peer PeerID) bool {
-	slot := p.getSlot(peer)
-	return p.findUnreachable(peer) != nil && slices.ContainsFunc(p.table.searches, func(s search) bool {
-		return s.slot/slotsPerBucket == slot/slotsPerBucket && s.attemptCount >= maxDirectSearchCount
+	if p.role == roleLeaf || p.findUnreachable(peer) == nil {
+		return false
+	}
+	isInBucket := func(other PeerID) bool { return getBucket(p.distanceTo(other)) == getBucket(p.distanceTo(peer)) }
+	failedCount := 0
+	for _, u := range p.table.unreachable {
+		if p.now < u.until && !u.hasRefused && isInBucket(u.peer) {
+			failedCount++
+		}
+	}
+	return failedCount >= maxFailedDialCount && !slices.ContainsFunc(p.links.all, func(l *link) bool {
+		return l.state >= linkOpen && isInBucket(l.peer) && l.fillsSlot()
 	})
 }
 

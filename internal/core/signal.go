@@ -93,10 +93,13 @@ func (p *Peer) considerPeer(candidate linkCandidate) {
 		remoteReserve = reserveSlot
 	}
 	switch unreachable := p.findUnreachable(peer); {
-	case value == needNone || (unreachable != nil && unreachable.hasRefused):
+	case unreachable != nil && unreachable.hasRefused:
+	case p.hasExhaustedDials(peer):
+		p.linkThroughRelay(candidate)
+	case value == needNone:
 	case unreachable == nil && p.makeRoom(reserve):
 		p.dialAlongPath(peer, candidate.path, remoteReserve).setup.candidate = &candidate
-	case value == needEssential && (!p.isInLargeBucket(peer) || p.hasExhaustedDials(peer)):
+	case value == needEssential && !p.isInLargeBucket(peer):
 		p.linkThroughRelay(candidate)
 	}
 }
