@@ -96,7 +96,7 @@ func TestModuleOutsideTheCheckoutSharesFetches(t *testing.T) {
 func TestPythShapedExample(t *testing.T) {
 	t.Parallel()
 	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != "/v2/updates/price/latest" || request.URL.Query().Get("ids[]") != "e62d" {
+		if request.URL.Path != "/v2/updates/price/latest" || request.URL.Query().Get("ids[]") != "e62d" || request.Header.Get("Authorization") != "Bearer YOUR_KEY" {
 			http.NotFound(writer, request)
 			return
 		}
@@ -117,19 +117,19 @@ func TestPythShapedExample(t *testing.T) {
 
 func TestCoinGeckoShapedExample(t *testing.T) {
 	t.Parallel()
-	var requestCount atomic.Int64
+	updatedAt := time.Now().Unix()
 	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if coin := request.URL.Query().Get("ids"); coin == "unknown" || request.Header.Get("x-cg-pro-api-key") != "YOUR_KEY" {
 			fmt.Fprint(writer, `{"status":{"error_code":10010,"error_message":"invalid request"}}`)
 		} else {
-			fmt.Fprintf(writer, `{%q:{"usd":67187.3358936566,"last_updated_at":%d}}`, coin, requestCount.Add(1))
+			fmt.Fprintf(writer, `{%q:{"usd":67187.3358936566,"last_updated_at":%d}}`, coin, updatedAt)
 		}
 	}))
 	document := strings.Replace(readCodeBlock(t, "sources.md", "coingecko.example"), "https://coingecko.example", url, 1)
 	mesh, feed := startMesh(t, Options{}), parseFeed(t, document, FeedOptions[any]{Parameters: map[string]string{"coin": "bitcoin"}})
 	state := waitForStatus(t, subscribeFeed(t, mesh, feed), StatusLive)
 	direct, err := FetchDirect(t.Context(), mesh, feed)
-	if expected := `{"usd":67187.3358936566}`; err != nil || string(state.Content) != expected || string(direct.Content) != expected {
+	if expected := `{"usd":67187.3358936566}`; err != nil || string(state.Content) != expected || string(direct.Content) != expected || state.Version != uint64(updatedAt*1000) {
 		t.Errorf("got %s and %s, error %v", state.Content, direct.Content, err)
 	}
 	unknown := parseFeed(t, document, FeedOptions[any]{Parameters: map[string]string{"coin": "unknown"}})

@@ -28,9 +28,8 @@ not called. The browser build found it at 65 KB, and `Get` with `ParseString` av
 
 ## Identity
 
-URLs and headers are left out of the descriptor, since they hold credentials and differ between peers that should share. The
-cost is that two sources with one key and different paths would mix. Hashing the response layout into the identity would catch
-part of that, but would also split peers whose providers wrap the same content differently, so the key carries a version instead.
+Release 0.1.0 left URLs and the response layout out of the descriptor, since they hold credentials and differ between peers that
+should share. That mixed the data of different endpoints; [feed-identity.md](feed-identity.md) has the replacement.
 
 Every placeholder must appear in the feed's name, with a reserved character between neighbors. Otherwise `{a}-{b}` gives
 ("x-y", "z") and ("x", "y-z") one name, and a peer would show another wallet's balance.

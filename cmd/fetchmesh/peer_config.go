@@ -13,10 +13,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
+	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/fetchmesh/fetchmesh"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
@@ -103,6 +105,10 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 	if options.Namespace == "" || options.Namespace != strings.TrimSpace(options.Namespace) {
 		return nil, fmt.Errorf(`namespace is %q, expected the deployment's name with no space around it, such as "shop-production"`, options.Namespace)
 	}
+	// Such a name looks like another one, and would form a mesh of its own.
+	if strings.ContainsFunc(options.Namespace, unicode.IsControl) || !norm.NFC.IsNormalString(options.Namespace) {
+		return nil, fmt.Errorf("namespace is %+q, expected no control characters, and accents in their composed form (NFC)", options.Namespace)
+	}
 	if len(options.Trackers) == 0 {
 		return nil, errors.New("trackers is missing: first contact needs at least one ws:// or wss:// URL")
 	}
@@ -127,7 +133,7 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 }
 
 func decodeConfigFile(input io.Reader) (*configFile, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxConfigBytes+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), maxConfigBytes+1))
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,8 @@ func TestConfigErrorsNameTheirCause(t *testing.T) {
 		{`"trackers"`, `“trackers”`, "line 4"},
 		{`"state",`, `7,`, "stateDirectory has the wrong type number"},
 		{`"shop-production"`, `" shop"`, "no space around it"},
+		{`"shop-production"`, `"cafe\u0301"`, "composed form"},
+		{`"shop-production"`, `"shop\u0000"`, "no control characters"},
 		{`wss://`, `https://`, "expected ws://"},
 		{`API_KEY`, `FETCHMESH_UNSET`, "FETCHMESH_UNSET is not set"},
 		{`"scope": "public",`, ``, `sources[0]: source "balances/v1": scope is missing`},
