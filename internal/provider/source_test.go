@@ -39,9 +39,9 @@ func TestParseSourceExplainsErrorsOfTheText(t *testing.T) {
 	const url = `"url":"https://api.test/?key=SECRET"`
 	for members, expected := range map[string]string{
 		`"key":"k","scope":"private","scope":"public",` + url:                    "scope appears twice",
-		httpBase + `"url":"/prices"`:                              "url is relative",
+		httpBase + `"url":"/prices"`:                                             "url is relative",
 		httpBase + `"feed":"` + strings.Repeat("x", MaxSourceBytes) + `",` + url: "expected at most 131072",
-		httpBase + url + `}{`: "not valid JSON",
+		httpBase + url + `}{`:                                                    "not valid JSON",
 	} {
 		_, err := ParseSource([]byte("{" + members + "}"))
 		if err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "SECRET") {

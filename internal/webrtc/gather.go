@@ -3,6 +3,7 @@ package webrtc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pion "github.com/pion/webrtc/v4"
@@ -16,14 +17,15 @@ const (
 	delayLifetime = 5 * time.Minute
 )
 
-// gatherer ends the wait for candidates. A server that is down looks like a slow one until that answers, so
-// a link keeps gathering after its description has left, and a late candidate lengthens the wait of later links.
-// js/src/engine/gatherer.ts has the same rule.
+// gatherer ends the wait for candidates. Host candidates alone are useless behind a NAT, so a link waits long for its first
+// candidate from a server, unless the last such wait failed. It then waits for the other servers as long as
+// they have been seen to take: it keeps gathering after its description has left. js/src/engine/gatherer.ts has the same rule.
 type gatherer struct {
 	mutex sync.Mutex
 	// serverDelay is the longest recent time to a server's candidate, seen at observedAt.
-	serverDelay time.Duration
-	observedAt  time.Time
+	serverDelay    time.Duration
+	observedAt     time.Time
+	areServersDown atomic.Bool
 }
 
 func (g *gatherer) observeDelay(delay time.Duration) {
@@ -43,18 +45,31 @@ func (g *gatherer) getTimeout() time.Duration {
 // gather sets the local description, and returns when it has its candidates.
 func (g *gatherer) gather(ctx context.Context, connection *pion.PeerConnection, local pion.SessionDescription) error {
 	startedAt := time.Now()
+	firstWait, endFirstWait := context.WithTimeout(ctx, maxGatherTimeout)
+	defer endFirstWait()
 	connection.OnICECandidate(func(candidate *pion.ICECandidate) {
 		if candidate != nil && candidate.Typ != pion.ICECandidateTypeHost {
 			g.observeDelay(time.Since(startedAt))
+			g.areServersDown.Store(false)
+			endFirstWait()
 		}
 	})
 	isComplete := pion.GatheringCompletePromise(connection)
 	if err := connection.SetLocalDescription(local); err != nil {
 		return err
 	}
+	if !g.areServersDown.Load() {
+		select {
+		case <-isComplete:
+		case <-firstWait.Done():
+		}
+		if time.Since(startedAt) >= maxGatherTimeout {
+			g.areServersDown.Store(true)
+		}
+	}
 	select {
 	case <-isComplete:
-	case <-time.After(g.getTimeout()):
+	case <-time.After(g.getTimeout() - time.Since(startedAt)):
 	case <-ctx.Done():
 	}
 	return ctx.Err()

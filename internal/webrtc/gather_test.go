@@ -33,7 +33,7 @@ func startSlowSTUNServer(t *testing.T, delay time.Duration) string {
 	return "stun:" + socket.LocalAddr().String()
 }
 
-func TestALateCandidateLengthensTheWaitOfLaterLinks(t *testing.T) {
+func TestTheFirstOfferHasTheCandidateOfASlowServer(t *testing.T) {
 	t.Parallel()
 	network, err := NewNetwork(Options{
 		BindAddress: netip.MustParseAddr("127.0.0.1"), Logger: slog.New(slog.DiscardHandler),
@@ -43,12 +43,9 @@ func TestALateCandidateLengthensTheWaitOfLaterLinks(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(network.Wait)
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
-		link, handler := newEndpoint()
-		t.Cleanup(network.Offer(handler).Close)
-		if offer, _ := sdp.Expand(receive(t, link.descriptions, "the offer")); strings.Contains(offer, "192.0.2.1 4000 typ srflx") {
-			return
-		}
+	link, handler := newEndpoint()
+	t.Cleanup(network.Offer(handler).Close)
+	if offer, err := sdp.Expand(receive(t, link.descriptions, "the offer")); !strings.Contains(offer, "192.0.2.1 4000 typ srflx") {
+		t.Errorf("got the offer %q, error %v", offer, err)
 	}
-	t.Error("no offer has the server's candidate")
 }

@@ -55,29 +55,40 @@ test('the page relays packets if a channel cannot be transferred, and drops them
   expect(channel.send.mock.calls).toEqual([[packet]]);
 });
 
-test('an unreachable STUN server delays a description by 1.5 s', async () => {
-  await openLink(1);
-  await vi.advanceTimersByTimeAsync(1499);
+async function expectDescriptionAfter(delayMs: number, description: string): Promise<void> {
+  await vi.advanceTimersByTimeAsync(delayMs - 1);
   expect(reports).toEqual([]);
   await vi.advanceTimersByTimeAsync(1);
-  expect(reports).toEqual([{ type: 'description', link: 1, description: 'a=candidate:1' }]);
+  expect(reports.splice(0)).toMatchObject([{ type: 'description', description }]);
+}
+
+function addCandidateAfter(delayMs: number, connection: FakeConnection | undefined, type: string): void {
+  setTimeout(() => {
+    if (connection) connection.localDescription = { sdp: `a=candidate:2 typ ${type}` };
+    connection?.dispatchEvent(Object.assign(new Event('icecandidate'), { candidate: { candidate: `candidate:2 typ ${type}` } }));
+  }, delayMs);
+}
+
+test('an unreachable STUN server delays the first description by 6 s, and later ones by 1.5 s', async () => {
+  for (const [link, delayMs] of [6000, 1500, 1500].entries()) {
+    await openLink(link);
+    await expectDescriptionAfter(delayMs, 'a=candidate:1');
+  }
 });
 
-test('a candidate that a slow STUN server gave late lengthens the wait of later links', async () => {
-  const addCandidate = (connection: FakeConnection | undefined): void => {
-    if (connection) connection.localDescription = { sdp: 'a=candidate:2 typ srflx' };
-    connection?.dispatchEvent(Object.assign(new Event('icecandidate'), { candidate: { candidate: 'candidate:2 typ srflx' } }));
-  };
-  for (const link of [1, 2]) {
+test('the first description has the candidate of a slow STUN server', async () => {
+  addCandidateAfter(1700, await openLink(1), 'srflx');
+  await expectDescriptionAfter(1700, 'a=candidate:2 typ srflx');
+});
+
+test('a late candidate of a second server lengthens the wait of later links', async () => {
+  for (const [link, delayMs, type] of [[1, 1500, 'srflx'], [2, 4000, 'relay']] as const) {
     const connection = await openLink(link);
-    await vi.advanceTimersByTimeAsync(1700);
-    addCandidate(connection);
-    await vi.advanceTimersByTimeAsync(1700);
+    addCandidateAfter(50, connection, 'srflx');
+    addCandidateAfter(2000, connection, 'relay');
+    await expectDescriptionAfter(delayMs, `a=candidate:2 typ ${type}`);
+    await vi.advanceTimersByTimeAsync(500);
   }
-  expect(reports).toEqual([
-    { type: 'description', link: 1, description: 'a=candidate:1' },
-    { type: 'description', link: 2, description: 'a=candidate:2 typ srflx' },
-  ]);
 });
 
 test('a constructor error fails links for a while, and then creation recovers', async () => {

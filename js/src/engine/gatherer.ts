@@ -9,13 +9,15 @@ const DELAY_LIFETIME_MS = 300_000;
 const CANDIDATE_TIMEOUT_MS = 10_000;
 
 /**
- * Ends the wait for candidates. A server that is down looks like a slow one until that answers, so a connection is
- * observed after its description has left, and a late candidate lengthens the wait of later connections.
+ * Ends the wait for candidates. Host candidates alone are useless behind a NAT, so a connection waits long for its first
+ * candidate from a server, unless the last such wait failed. It then waits for the other servers as long as they
+ * have been seen to take: it is observed after its description has left.
  */
 export class Gatherer {
   /** The longest recent time to a server's candidate, seen at `observedAt`. */
   private serverDelayMs = 0;
   private observedAt = 0;
+  private areServersDown = false;
 
   /** Resolves to the local description with its candidates, and rejects if it gets none. */
   gather(peerConnection: RTCPeerConnection, signal: AbortSignal): Promise<string> {
@@ -24,9 +26,10 @@ export class Gatherer {
     return new Promise<string>((resolve, reject) => {
       signal.throwIfAborted();
       let isOverdue = false;
+      let hasServerCandidate = false;
       const check = (): void => {
         const isComplete = peerConnection.iceGatheringState === 'complete';
-        if (!isComplete && !isOverdue) return;
+        if (!isComplete && !(isOverdue && (hasServerCandidate || this.areServersDown))) return;
         const description = peerConnection.localDescription?.sdp ?? '';
         if (description.includes('a=candidate:')) resolve(description);
         else if (isComplete) reject(new Error('no ICE candidate'));
@@ -36,11 +39,18 @@ export class Gatherer {
         check();
       };
       const handleCandidate = ({ candidate }: RTCPeerConnectionIceEvent): void => {
-        if (/ typ (srflx|relay)/.test(candidate?.candidate ?? '')) this.observeDelay(performance.now() - startedAt);
+        if (/ typ (srflx|relay)/.test(candidate?.candidate ?? '')) {
+          [hasServerCandidate, this.areServersDown] = [true, false];
+          this.observeDelay(performance.now() - startedAt);
+        }
         check();
       };
       timers.push(
         setTimeout(handleTimeout, Math.min(Math.max(2 * this.serverDelayMs, MIN_TIMEOUT_MS), MAX_TIMEOUT_MS)),
+        setTimeout(() => {
+          this.areServersDown = !hasServerCandidate;
+          check();
+        }, MAX_TIMEOUT_MS),
         setTimeout(() => reject(new Error(`no ICE candidate after ${CANDIDATE_TIMEOUT_MS} ms`)), CANDIDATE_TIMEOUT_MS),
       );
       peerConnection.addEventListener('icecandidate', handleCandidate, { signal });

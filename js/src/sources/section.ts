@@ -20,7 +20,7 @@ export class Section {
   private readonly prefix: string;
 
   constructor(members: Record<string, unknown>, prefix: string) {
-    for (const key of Object.keys(members)) if (members[key] === null) delete members[key];
+    for (const key of Object.keys(members)) if (members[key] === null) Reflect.deleteProperty(members, key);
     this.members = members;
     this.prefix = prefix;
   }
