@@ -16,7 +16,6 @@ const (
 	emptySlotInterval = 90 * time.Second
 	findSelfInterval  = 60 * time.Second
 	searchesPerRouter = 5
-	splitInterval     = 90 * time.Second
 	maxFoundPeers     = 8
 	// prefixExact in a find asks for the closest router, not the first one in a region.
 	prefixExact = 64
@@ -49,16 +48,11 @@ type discovery struct {
 	askNearAt   Time
 	askedNearAt Time
 	// lostAt holds the last times at which a link became unresponsive, latest first.
-	lostAt [12]Time
-	// splitUntil is set when a fifth of the links fail together, which suggests a partition.
-	splitUntil  Time
+	lostAt      [12]Time
 	nearLostAt  Time
 	mergedAt    Time
 	unreachable []unreachablePeer
 }
-
-// isTurbulent reports whether several links failed in the last seconds, as in a partition.
-func (d *discovery) isTurbulent(now Time) bool { return now-d.lostAt[2] < 10*time.Second }
 
 // getFindTimeout returns the time in which a routed message and its answer cross the overlay, with retransmissions.
 func (p *Peer) getFindTimeout() time.Duration {
@@ -227,7 +221,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket
 			if p.role == roleJoining {
 				soughtCount = max(soughtCount, foundBucket*slotsPerBucket)
-			} else if p.isFrugal() {
+			} else if p.hasLowLinkTarget() {
 				soughtCount = max(soughtCount, getBucket(distances[HolderCount-1])*slotsPerBucket)
 			}
 		}
@@ -245,7 +239,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		}
 	}
 	for _, s := range t.searches {
-		if !s.isEmpty && !isFilled[s.slot] && (!p.isFrugal() || !isFilled[s.slot^1]) && p.now < s.retryAt {
+		if !s.isEmpty && !isFilled[s.slot] && (!p.hasLowLinkTarget() || !isFilled[s.slot^1]) && p.now < s.retryAt {
 			allowance--
 		}
 	}
@@ -259,7 +253,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			continue
 		}
 		// A newcomer's searches and offers all pass through its first few neighbors, so it starts with one per bucket.
-		if p.isFrugal() && (isFilled[slot^1] || slot&1 == 1) {
+		if p.hasLowLinkTarget() && (isFilled[slot^1] || slot&1 == 1) {
 			continue
 		}
 		s := p.getSearch(slot)
@@ -270,7 +264,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) && p.takeDialTokens(urgency) {
 			allowance--
 			key, prefixBits := p.drawSlotKey(slot)
-			if p.isFrugal() {
+			if p.hasLowLinkTarget() {
 				prefixBits-- // Either slot of the bucket will do.
 			}
 			firstHop := p.selectNextHop(key, 0)
@@ -320,9 +314,6 @@ func (p *Peer) noteLostRouter(l *link) {
 	if l.GetHealth() == transport.HealthUnresponsive && l.state == linkReady {
 		copy(p.table.lostAt[1:], p.table.lostAt[:])
 		p.table.lostAt[0] = p.now
-		if index := min(max(2, len(p.links.all)/5), len(p.table.lostAt)-1); p.now-p.table.lostAt[index] < 15*time.Second {
-			p.table.splitUntil = p.now + splitInterval
-		}
 	}
 	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance {
 		p.table.nearLostAt = p.now

@@ -81,7 +81,7 @@ func (p *Peer) blendLocalEstimate() {
 	g, t := &p.gossip, &p.table
 	local := float64(t.nearDistance) / math.MaxUint64 / nearSpacingCount
 	switch {
-	case g.spacing != 0 && p.isFrugal(): // In a rush the table lags behind the mesh; see noteGrowth.
+	case g.spacing != 0 && p.hasLowLinkTarget(): // In a join burst the table lags behind the mesh; see noteGrowth.
 	case len(t.routers) < nearCount:
 		g.spacing = 1 / float64(len(t.routers)+1)
 	case g.spacing == 0:
@@ -92,9 +92,9 @@ func (p *Peer) blendLocalEstimate() {
 }
 
 // noteGrowth raises the estimate at once when nearCount routers were found within distance.
-// In a rush the mesh doubles faster than averaging follows.
+// In a join burst the mesh doubles faster than averaging follows.
 func (p *Peer) noteGrowth(distance uint64) {
-	if local := float64(distance) / math.MaxUint64 / (nearCount - 1); local < p.gossip.spacing && p.isInRush() {
+	if local := float64(distance) / math.MaxUint64 / (nearCount - 1); local < p.gossip.spacing && p.isInJoinBurst() {
 		p.gossip.spacing = blendGeometrically(p.gossip.spacing, local, 0.75)
 	}
 }

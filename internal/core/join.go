@@ -39,12 +39,12 @@ const (
 	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
 	founderCount = 0.8
 
-	maxRushNewcomers = 4
-	reserveRush      = 10
-	minRushSize      = 100
-	// rushRouterCount routers carry all feeds with capacity to spare.
-	rushRouterCount = 3000
-	maxDeferral     = 25 * time.Second
+	maxBurstNewcomers = 4
+	reserveBurst      = 10
+	minBurstSize      = 100
+	// ampleRouterCount routers carry all feeds with capacity to spare.
+	ampleRouterCount = 3000
+	maxDeferral      = 25 * time.Second
 )
 
 type trackerState uint8
@@ -85,7 +85,7 @@ type joinState struct {
 	bootstrapUntil  Time
 	bootstrapDrawAt Time
 	bootstrapTicket float64
-	// isDeferring holds back this newcomer's own subscriptions; see reviewRush.
+	// isDeferring holds back this newcomer's own subscriptions; see reviewDeferral.
 	isDeferring bool
 	isFallback  bool
 }
@@ -93,7 +93,7 @@ type joinState struct {
 func (p *Peer) runJoin() {
 	j := &p.join
 	if j.isDeferring {
-		p.reviewRush()
+		p.reviewDeferral()
 	}
 	if j.joinedAt != 0 && len(p.table.routers) == 0 && !p.hasRouterLink() && !p.mayStayAlone() {
 		p.restartJoin()
@@ -205,7 +205,7 @@ func (p *Peer) markJoined() {
 	j.joinedAt, j.announceAt = p.now, p.now+mergeOfferInterval
 	p.table.findSelfAt = p.now + p.getFindTimeout()
 	j.isDeferring = true
-	p.reviewRush()
+	p.reviewDeferral()
 	if len(p.table.routers) > 0 {
 		j.joinFailureCount = 0
 	}
@@ -288,7 +288,7 @@ func (p *Peer) announce() {
 		j.joinFailureCount++
 		p.backOffTracker(min(time.Second<<min(2*(j.joinFailureCount-1), 6), maxJoinBackoff))
 		return
-	case !p.store.IsEmpty() && j.swarmSize > minRushSize:
+	case !p.store.IsEmpty() && j.swarmSize > minBurstSize:
 		offerCount = holderOfferCount
 	case a.count > 0 && a.answerCount+a.candidateOfferCount == 0 && j.swarmSize > maxOfferCount:
 		offerCount = maxOfferCount

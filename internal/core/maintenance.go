@@ -28,11 +28,11 @@ func (p *Peer) maintainTable() {
 			joiningCount++
 		}
 	}
-	if joiningCount >= crowdedJoiningCount || p.isInRush() {
-		p.table.frugalUntil = p.now + joinInterval
+	if joiningCount >= crowdedJoiningCount || p.isInJoinBurst() {
+		p.table.lowLinkTargetUntil = p.now + joinInterval
 	}
-	if p.now < p.table.frugalUntil {
-		p.table.maintainAt = p.table.frugalUntil
+	if p.now < p.table.lowLinkTargetUntil {
+		p.table.maintainAt = p.table.lowLinkTargetUntil
 	}
 	p.releaseSpareLinks()
 	p.advertiseCapacity()
@@ -44,8 +44,8 @@ func (p *Peer) maintainTable() {
 // again. Old routers fill up, because every newcomer links to routers before it.
 func (p *Peer) advertiseCapacity() {
 	reserve := reserveFull
-	if p.isFrugal() {
-		reserve = reserveFullInRush
+	if p.hasLowLinkTarget() {
+		reserve = reserveFullInBurst
 	}
 	if p.table.isFull {
 		reserve += reserveHysteresis

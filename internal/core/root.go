@@ -7,10 +7,10 @@ import (
 
 const (
 	// rootProbeCount lookups through distant neighbors must find no closer router before a root calls for volunteers.
-	rootProbeCount    = 2
-	rootProbeRetry    = 600 * time.Millisecond
-	rushProbeInterval = 2500 * time.Millisecond
-	rootProbeInterval = 20 * time.Second
+	rootProbeCount     = 2
+	rootProbeRetry     = 600 * time.Millisecond
+	burstProbeInterval = 2500 * time.Millisecond
+	rootProbeInterval  = 20 * time.Second
 )
 
 // rootState is kept by the router closest to a feed. It is the top of the feed's tree, and the
@@ -57,7 +57,7 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	key := uint64(f.id)
-	return p.isFrugal() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
+	return p.hasLowLinkTarget() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
 	}))
 }
@@ -79,10 +79,10 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
 	p.scheduleFeed(f)
 }
 
-// getRootProbeInterval is short in a rush, when a closer router appears every few seconds.
+// getRootProbeInterval is short in a join burst, when a closer router appears every few seconds.
 func (p *Peer) getRootProbeInterval() time.Duration {
-	if p.isFrugal() {
-		return rushProbeInterval
+	if p.hasLowLinkTarget() {
+		return burstProbeInterval
 	}
 	return rootProbeInterval
 }

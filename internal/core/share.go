@@ -152,6 +152,10 @@ func (p *Peer) announceShare() {
 // exchangeShare waits for the reply before the next exchange: averages with an outdated value overshoot.
 func (p *Peer) exchangeShare() {
 	s := &p.share
+	if s.sample.isOpen() {
+		s.exchangeAt = s.sample.endAt
+		return
+	}
 	if s.exchangeCount--; p.role != roleRouter || len(p.table.routers) == 0 {
 		s.exchangeCount = 0
 		return
@@ -194,18 +198,21 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 	if p.mergeShare(l, report); r.HasFailed || p.role != roleRouter || l.declaredRole != roleRouter {
 		return
 	}
-	switch kind {
-	case shareRequest:
+	if hasRecentLoss {
+		p.checkNeighborLoss()
+	}
+	switch {
+	case kind == shareRequest && s.sample.isOpen():
+		// A deficit that still lacks this router's loss would raise the neighbor's share.
+		p.sendShare(l, shareReply, 0)
+	case kind == shareRequest:
 		p.sendShare(l, shareReply, s.account.Average(report.state))
-	case shareReply:
+	case kind == shareReply:
 		s.account.AddTransfer(report.state.Grant, transfer)
 		s.exchangeAt = min(s.exchangeAt, p.now+shareExchangeInterval)
 	}
 	if math.Abs(transfer) > share.Tolerance {
 		s.exchangeCount = shareExchangeCount
-	}
-	if hasRecentLoss {
-		p.checkNeighborLoss()
 	}
 	p.announceShare()
 }

@@ -61,7 +61,7 @@ func (f *feed) estimateLeafDepth() uint8 {
 
 // seekShortcut asks for an ancestor in this router's deepest tree.
 func (p *Peer) seekShortcut() {
-	if p.role != roleRouter || p.isFrugal() || p.isCongested() || p.now-p.table.promotedAt < shortcutDelay ||
+	if p.role != roleRouter || p.hasLowLinkTarget() || p.isCongested() || p.now-p.table.promotedAt < shortcutDelay ||
 		!p.hasLinkCapacity(reserveShortcutAnswer) {
 		return
 	}

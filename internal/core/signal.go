@@ -10,14 +10,14 @@ import (
 
 // Each purpose leaves this many links free, so that the essential ones always fit.
 const (
-	reserveEssential  = 0
-	reservePinned     = 3
-	reserveSlot       = 6
-	reserveTracker    = 6
-	reserveFull       = 8
-	reserveFullInRush = 20
-	reserveHysteresis = 5
-	reserveFind       = 12
+	reserveEssential   = 0
+	reservePinned      = 3
+	reserveSlot        = 6
+	reserveTracker     = 6
+	reserveFull        = 8
+	reserveFullInBurst = 20
+	reserveHysteresis  = 5
+	reserveFind        = 12
 
 	answerTimeout       = 4 * time.Second
 	unreachableInterval = 60 * time.Second
@@ -51,7 +51,7 @@ func (p *Peer) addUnreachable(entry unreachablePeer) {
 
 // makeRoom reports whether a link fits. For an essential one it closes a link that only the other side needs.
 func (p *Peer) makeRoom(reserve int) bool {
-	if reserve == reserveEssential && !p.hasLinkCapacity(reserve) && !p.isFrugal() {
+	if reserve == reserveEssential && !p.hasLinkCapacity(reserve) && !p.hasLowLinkTarget() {
 		if index := slices.IndexFunc(p.links.all, func(l *link) bool {
 			return l.state == linkReady && l.via == nil && p.distanceTo(l.peer) > p.table.nearDistance &&
 				(l.isSpare || l.role != roleRouter) && (l.role == roleLeaf || p.isInLargeBucket(l.peer))
@@ -203,7 +203,7 @@ func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	answer := p.newAnswer(m, terms)
 	if value, _ := p.rateNeed(peer); value == needEssential {
 		reserve = reserveEssential
-	} else if reserve == reserveSlot && p.isFrugal() {
+	} else if reserve == reserveSlot && p.hasLowLinkTarget() {
 		reserve = reserveFind
 	}
 	if p.role == roleLeaf || !p.makeRoom(reserve) {
@@ -246,7 +246,7 @@ func (p *Peer) assignPeer(l *link, peer PeerID) bool {
 func (p *Peer) acceptAnswer(l *link, description []byte) {
 	if len(description) == 0 {
 		p.addUnreachable(unreachablePeer{peer: l.peer, until: p.now + refusalInterval, hasRefused: true})
-		s := p.getSearch(p.getSlot(l.peer) &^ compareBools(p.isFrugal(), false))
+		s := p.getSearch(p.getSlot(l.peer) &^ compareBools(p.hasLowLinkTarget(), false))
 		s.retryAt = min(s.retryAt, p.now+transport.InitialRoundTrip*time.Duration(s.attemptCount/2))
 		p.closeLink(l)
 		return

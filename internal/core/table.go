@@ -23,7 +23,7 @@ const (
 	implausibleBuckets = 2
 	maxDistance        = math.MaxUint64
 
-	// crowdedJoiningCount joining neighbors at once show a rush.
+	// crowdedJoiningCount joining neighbors at once show a join burst.
 	crowdedJoiningCount = 5
 
 	// maintenanceDelay batches the link changes that arrive together.
@@ -44,8 +44,8 @@ type table struct {
 	hasChanged bool
 	maintainAt Time
 	// nearDistance is the distance of the last of the nearCount nearest routers.
-	nearDistance uint64
-	frugalUntil  Time
+	nearDistance       uint64
+	lowLinkTargetUntil Time
 	// isFull asks the neighbors whose links this peer does not need to replace them.
 	isFull     bool
 	promotedAt Time
@@ -204,10 +204,10 @@ const (
 	needEssential
 )
 
-// isFrugal reports whether the peer keeps to one link per bucket for now. In a
-// rush the routers' free links limit how fast the mesh can grow.
-func (p *Peer) isFrugal() bool {
-	return p.role == roleJoining || (p.role == roleRouter && p.now < p.table.frugalUntil)
+// hasLowLinkTarget reports whether the peer keeps to one link per bucket for now. In a
+// join burst the routers' free links limit how fast the mesh can grow.
+func (p *Peer) hasLowLinkTarget() bool {
+	return p.role == roleJoining || (p.role == roleRouter && p.now < p.table.lowLinkTargetUntil)
 }
 
 // rateNeed returns the need for a link to peer, and the number of other links in its slot.
@@ -237,9 +237,9 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		}
 	}
 	switch {
-	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < nearCount && !p.isFrugal())):
+	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < nearCount && !p.hasLowLinkTarget())):
 		return needEssential, slotLinkCount
-	case slotLinkCount == 0 && !p.isFrugal():
+	case slotLinkCount == 0 && !p.hasLowLinkTarget():
 		return needSlot, 0
 	}
 	return needNone, slotLinkCount

@@ -30,7 +30,7 @@ const (
 	// spreadTime bounds the time in which a state reaches all routers of a component.
 	spreadTime = 4 * time.Second
 	// mergeTimePerDoubling of a component's size is the time that its overlay takes to merge with another.
-	mergeTimePerDoubling = 2 * time.Second
+	mergeTimePerDoubling = 3 * time.Second
 	// MaxLimitTime bounds the duration of a Limit.
 	MaxLimitTime = 20 * mergeTimePerDoubling
 	// Tolerance is the difference of deficits under which two routers agree.
