@@ -58,8 +58,8 @@ type link struct {
 	isSpare, isRemoteSpare bool
 	// pinnedUntil keeps a shortlist member's link to a holder.
 	pinnedUntil Time
-	// shortcutFeed is the feed for which this peer dialed the link past its parent, or zero.
-	shortcutFeed FeedID
+	// usedUntil keeps a link between a placed child and its parent.
+	usedUntil Time
 	// distrustedUntil is set when the neighbor sent an invalid record.
 	distrustedUntil Time
 	setup           *linkSetup // Nil once the link is ready.
@@ -305,6 +305,9 @@ func (p *Peer) completeLink(l *link) {
 	p.mergeEstimates(l, &wire.Reader{Bytes: l.greeting}, false)
 	l.greeting = nil
 	p.invalidateTable()
+	if hackLeaf > 0 && p.role == roleJoining && p.join.joinedAt == 0 && p.estimatePeerCount() > 300 && (uint64(p.id)>>1)%100 >= uint64(hackLeaf) {
+		p.setRole(roleLeaf)
+	} //HACK
 	if l.role == roleRouter {
 		p.rebuildRouters()
 		p.markJoined()
@@ -313,6 +316,7 @@ func (p *Peer) completeLink(l *link) {
 			p.findSelf(l)
 		}
 	}
+	p.greetNeighbor(l)
 }
 
 // closeLink ends l from this side.

@@ -78,7 +78,7 @@ func (p *Peer) releaseSpareLinks() {
 		if l.via == nil && !p.isUnwanted(l) {
 			rank += 2
 		}
-		if !l.isRemoteSpare || p.isShortcut(l) {
+		if !l.isRemoteSpare || p.isDataLink(l) {
 			rank++
 		}
 		return rank
@@ -95,7 +95,7 @@ func (p *Peer) releaseSpareLinks() {
 		l := r.link
 		isNear := p.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance
 		isRelay := len(p.links.all) > p.links.directCount && slices.ContainsFunc(p.links.all, func(other *link) bool { return other.via == l })
-		isSpare := keepers[p.getSlot(l.peer)] != l && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isShortcut(l) && !p.isReplicaLink(l)
+		isSpare := keepers[p.getSlot(l.peer)] != l && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)
 		if isSpare && (l.isRemoteSpare || p.role == roleLeaf) {
 			released = append(released, l)
 		} else if isSpare != l.isSpare {

@@ -13,6 +13,9 @@ const (
 	msgShare
 	msgSubscribe
 	msgUnsubscribe
+	msgReport
+	msgSlotQuery
+	msgSlotOffer
 	msgUpdate
 	msgPull
 	msgCall
@@ -33,7 +36,8 @@ const (
 	msgCopy
 	msgGet
 	msgGot
-	msgShortcut
+	msgSearch
+	msgSlot
 	messageTypeCount
 )
 
@@ -41,8 +45,9 @@ const (
 func MessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
+		"report", "slot_query", "slot_offer",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "inventory", "want", "copy", "get", "got", "shortcut",
+		"round", "publish", "stored", "announce", "result", "inventory", "want", "copy", "get", "got", "search", "slot",
 	}
 }
 
@@ -73,6 +78,12 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 		p.handleSubscribe(from, r)
 	case msgUnsubscribe:
 		p.handleUnsubscribe(from, r)
+	case msgReport:
+		p.handleReport(from, r)
+	case msgSlotQuery:
+		p.handleSlotQuery(from, r)
+	case msgSlotOffer:
+		p.handleSlotOffer(from, r)
 	case msgUpdate:
 		p.handleUpdate(from, r)
 	case msgPull:
@@ -126,7 +137,7 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleGet(m, r)
 	case msgGot:
 		p.handleGot(m, r)
-	case msgShortcut:
-		p.handleShortcut(m, r)
+	case msgSlot:
+		p.handleSlot(m, r)
 	}
 }

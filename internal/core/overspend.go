@@ -36,8 +36,8 @@ func (p *Peer) overspend(f *feed) {
 	for _, m := range e.shortlist.ListMembers() {
 		recipients = append(recipients, m.Address)
 	}
-	for _, c := range f.children {
-		recipients = append(recipients, address{Peer: c.link.peer, Gateway: p.id})
+	for _, c := range f.node.ListChildren() {
+		recipients = append(recipients, address{Peer: c.Peer, Gateway: p.id})
 	}
 	for _, recipient := range slices.DeleteFunc(recipients, func(a address) bool { return a.Peer == p.id }) {
 		state, list, _ := p.getSentState(f, recipient)

@@ -59,6 +59,8 @@ type Peer struct {
 	gossip             gossipState
 	share              shareState
 	fetcher            fetcherState
+	uplinkLoad         float64
+	uplinkLoadAt       Time
 	steps              stepState
 	caps               requestCaps
 	gets               []*pendingGet
@@ -180,7 +182,7 @@ func (p *Peer) GetStats() Stats {
 		f := entry.feed
 		if f.isWatched {
 			stats.WatchedFeedCount++
-		} else if len(f.children) > 0 {
+		} else if f.hasChildren() {
 			stats.RelayedFeedCount++
 		}
 		if f.holding != nil {
@@ -284,7 +286,8 @@ func (p *Peer) runTick() {
 	p.runJoin()
 	p.tickShare()
 	p.runGossip()
-	p.seekShortcut()
+	p.releaseIdleLinks()
+	p.runPlacement()
 	p.expireFetches()
 	p.removeIdleFeeds()
 }

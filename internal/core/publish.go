@@ -67,7 +67,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 		p.reviewFeed(f)
 	}
 	if !p.isLiteral() || received.Compare(f.record) <= 0 {
-		n.callLevel, n.depth = p.computeCallLevel(f), 0
+		n.callLevel = p.computeCallLevel(f)
 		p.acceptAnnouncement(f, received, n, OriginPeer)
 	}
 	if received.HasContent {
@@ -97,7 +97,13 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 	if origin == OriginPeer {
 		p.sampleUpdateClock(f, announced, n.checkedAt)
 	}
-	p.acceptUpdate(f, announced, n, nil, origin)
+	if origin == OriginPeer {
+		f.depth, f.directUntil = 0, max(n.dueAt, p.now)+FreshnessBound
+		f.node.SetArrival(0)
+		p.scheduleReview(f, p.now+reportDelay)
+	}
+	// A fetcher's own subtree gets the update early, which says nothing about its slots.
+	p.acceptUpdate(f, announced, n, nil, origin, p.now-f.node.GetArrival())
 }
 
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.

@@ -19,8 +19,9 @@ const (
 
 	maxRepairInterval = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
-	backupInterval   = 15 * time.Second
-	distrustInterval = 60 * time.Second
+	backupInterval    = 15 * time.Second
+	maxBackupWinCount = 2
+	distrustInterval  = 60 * time.Second
 )
 
 // getOverdueMargin returns how much later than usual an update may arrive before its parent is probed.
@@ -104,9 +105,22 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 	switch {
 	case f.backup == nil:
 	case l == f.parent:
-		p.setBackup(f, nil, 0)
+		if isFirst {
+			f.backupWinCount = 0
+		}
+		if !f.mustKeepRoute() {
+			p.setBackup(f, nil, 0)
+		}
+	case f.isPlaced() && isFirst && f.repairCount > 1 && f.backupWinCount > 0:
+		// The placed parent withholds, or gets its updates from this peer's own subtree.
+		p.dropPlacement(f, true)
+	case f.isPlaced() && f.repairCount <= 1 && f.mustKeepRoute():
+	case f.isPlaced() && isFirst && f.repairCount <= 1:
+		if f.backupWinCount++; f.backupWinCount > maxBackupWinCount {
+			p.dropPlacement(f, true)
+		}
 	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.id) < p.getProgressLimit(uint64(f.id))):
-		f.backupUntil = p.now + backupInterval
+		f.backupUntil, f.backupWinCount = p.now+backupInterval, f.backupWinCount+1
 		f.starvedAt = p.now
 	}
 }

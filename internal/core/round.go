@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -24,7 +25,7 @@ func (v *holderView) encode(w *wire.Writer) {
 }
 
 func decodeHolderView(r *wire.Reader) holderView {
-	return holderView{r.GetPeers(HolderCount), uint32(r.GetCount(maxWeight))}
+	return holderView{r.GetPeers(HolderCount), uint32(r.GetCount(tree.MaxWeight))}
 }
 
 // electionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.

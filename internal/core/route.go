@@ -46,7 +46,7 @@ type routed struct {
 
 // isSearch reports whether m looks for a router to link to. It records its path for the reply, and never returns to its origin.
 func (m *routed) isSearch() bool {
-	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer || m.kind == msgShortcut)
+	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer)
 }
 
 // getUnbiasedStamp returns the stamp for state that travels on from peer to peer, in which a bias would accumulate.
@@ -168,8 +168,8 @@ func (p *Peer) receiveRouted(m *routed) {
 	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
 	case m.kind == msgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
-	case m.kind == msgShortcut && m.mode == routeToKey:
-		p.routeShortcutQuery(m)
+	case m.kind == msgSearch:
+		p.routeSearch(m)
 	default:
 		p.forwardRouted(m)
 	}
@@ -262,7 +262,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 func (p *Peer) rerouteUnacknowledged(l *link) {
 	var messages []*routed
 	p.transport.Reclaim(&l.Link, func(kind messageType, body []byte) bool {
-		if kind < msgFind {
+		if kind < msgFind || kind == msgSearch {
 			return false
 		}
 		if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, nil); m != nil {

@@ -112,10 +112,12 @@ type offerTerms struct {
 	// prefixBits and role are set in an open dial.
 	prefixBits int
 	role       role
+	// isForSlot asks for a link to a parent, which need not be a router.
+	isForSlot bool
 }
 
 func decodeOfferTerms(r *wire.Reader) offerTerms {
-	return offerTerms{r.GetUvarint(), int(r.GetByte()), int(r.GetByte()), role(r.GetByte())}
+	return offerTerms{r.GetUvarint(), int(r.GetByte()), int(r.GetByte()), role(r.GetByte()), r.GetByte() != 0}
 }
 
 // dial starts a link whose offer travels in signal. peer is zero for an open dial.
@@ -126,6 +128,7 @@ func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	w := newWriter()
 	w.PutUvarint(uint64(l.id))
 	w.PutRaw([]byte{byte(terms.reserve), byte(terms.prefixBits), byte(terms.role)})
+	w.PutFlags(terms.isForSlot)
 	signal.payload = w.Bytes
 	p.host.CreateOffer(l.id)
 	return l
@@ -201,17 +204,20 @@ func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 		return
 	}
 	answer := p.newAnswer(m, terms)
-	if value, _ := p.rateNeed(peer); value == needEssential {
+	if value, _ := p.rateNeed(peer); value == needEssential && !terms.isForSlot {
 		reserve = reserveEssential
 	} else if reserve == reserveSlot && p.hasLowLinkTarget() {
 		reserve = reserveFind
 	}
-	if p.role == roleLeaf || !p.makeRoom(reserve) {
+	if (p.role == roleLeaf && (!terms.isForSlot || !p.mayServeChildren())) || !p.makeRoom(reserve) {
 		p.forwardRouted(answer)
 		return
 	}
 	l := p.addLink(peer, nil)
 	l.setup.signal = answer
+	if terms.isForSlot {
+		l.usedUntil = p.now + idleLinkTimeout
+	}
 	p.host.AcceptOffer(l.id, r.Bytes)
 }
 

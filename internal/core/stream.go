@@ -10,10 +10,9 @@ import (
 // announcement in the first has been verified. forwardUpdate releases the last one.
 func (p *Peer) startStream(from *link, a *transport.Assembly) {
 	r := &wire.Reader{Bytes: a.GetFirstFragment()}
-	id := FeedID(r.GetUint64())
-	n := p.getNotice(r, from.GetClockOffset())
+	id, n, last := p.getUpdateHead(from, r)
 	f := p.feeds.getPublic(id)
-	if r.HasFailed || f == nil || from != f.parent || len(f.children) == 0 || p.faults.RewriteRecord != nil {
+	if r.HasFailed || f == nil || from != f.parent || !f.hasChildren() || p.faults.RewriteRecord != nil {
 		return
 	}
 	announcement, err := p.options.VerifyRecord(id, f.descriptor, record.CutAnnouncement(r.Bytes))
@@ -21,13 +20,12 @@ func (p *Peer) startStream(from *link, a *transport.Assembly) {
 		return
 	}
 	var w wire.Writer
-	w.PutUint64(uint64(id))
-	putNotice(&w, &n)
+	putUpdateHead(&w, f, &n, last.originAt)
 	w.PutRaw(r.Bytes)
 	var recipients []*transport.Link
-	for _, c := range f.children {
-		if c.link != from && c.link.isUsable() {
-			recipients = append(recipients, &c.link.Link)
+	for _, c := range f.node.ListChildren() {
+		if c.Link != from && c.Link.isUsable() {
+			recipients = append(recipients, &c.Link.Link)
 		}
 	}
 	p.transport.Stream(a, msgUpdate, id, w.Bytes, recipients)

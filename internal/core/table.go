@@ -17,7 +17,7 @@ import (
 const (
 	slotsPerBucket = 2
 	slotCount      = 64 * slotsPerBucket
-	leafSlotCount  = 4
+	leafSlotCount  = 2
 	nearCount      = 5
 	// A bucket more than implausibleBuckets above that of the last near router holds 20 or more on average.
 	implausibleBuckets = 2
@@ -58,7 +58,7 @@ func getBucket(distance uint64) int { return min(bits.LeadingZeros64(distance), 
 
 func (p *Peer) getSlot(peer PeerID) int {
 	if p.role == roleLeaf {
-		return int(peer >> 62)
+		return int(peer >> 63)
 	}
 	distance := p.distanceTo(peer)
 	bucket := getBucket(distance)
@@ -68,7 +68,7 @@ func (p *Peer) getSlot(peer PeerID) int {
 // drawSlotKey returns a random key in slot, and the length of the prefix that all its keys share.
 func (p *Peer) drawSlotKey(slot int) (key uint64, prefixBits int) {
 	if p.role == roleLeaf {
-		return uint64(slot)<<62 | p.random.Uint64()>>2, 2
+		return uint64(slot)<<63 | p.random.Uint64()>>1, 1
 	}
 	prefixBits = slot/slotsPerBucket + 2
 	return uint64(p.id) ^ uint64(2|slot&1)<<(64-prefixBits) ^ p.random.Uint64()>>prefixBits, prefixBits

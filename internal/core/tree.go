@@ -1,126 +1,138 @@
 package core
 
 import (
-	"slices"
+	"math/bits"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
-	// weightReportDelay batches the changes of a subtree's size.
-	weightReportDelay    = 1000 * time.Millisecond
-	parentHoldInterval   = 6 * time.Second
-	maxLargeProgressBits = 6
-	maxWeight            = 1 << 24
+	// reportDelay batches the changes of a subtree.
+	reportDelay = 300 * time.Millisecond
+	// minReplicaWeight is the number of watchers from which the replicas serve subtrees of their own.
+	minReplicaWeight   = 6
+	parentHoldInterval = 6 * time.Second
 )
 
-// child is a neighbor that subscribed through this peer.
-type child struct {
-	link *link
-	// weight estimates the watchers in the child's subtree. It is zero for a backup subscription.
-	weight uint32
-}
-
-// subscription is a peer's position in a feed's tree. The parent of a router is
-// closer to the feed than the router, so the tree has no loop.
+// subscription is a peer's position in a feed's tree. Its parent is either placed, that is
+// chosen by its slot, or the next hop of the route to the feed's id.
 type subscription struct {
+	node        tree.Node[*link]
 	parent      *link
 	parentSince Time
+	placement
 	// backup is a second parent, kept until backupUntil or until the parent delivers.
-	backup         *link
-	backupUntil    Time
-	bypassed       PeerID  // The failed parent that the last subscriber named, or zero.
-	children       []child // Heaviest first.
-	reportedWeight uint32
-	repairCount    uint8
-	repairAt       Time
-	starvedAt      Time // When the parent last failed to deliver.
-	acceptedAt     Time // When the last update was new.
-	reviewAt       Time
+	backup      *link
+	backupUntil Time
+	bypassed    PeerID // The failed parent that the last subscriber named, or zero.
+	// backupWinCount counts the consecutive updates that the backup delivered before the parent.
+	backupWinCount uint8
+	// reported and reportedFlags are what the parent knows of this subtree.
+	reported      tree.Report
+	reportedFlags childFlags
+	repairCount   uint8
+	repairAt      Time
+	starvedAt     Time // When the parent last failed to deliver.
+	acceptedAt    Time // When the last update was new.
+	reviewAt      Time
+	// directUntil is how long the peer expects its next update straight from a fetcher.
+	directUntil Time
 	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
 	deliveryDelay time.Duration
-	// depth is the number of hops from a holder that the parent's last update took.
+	// frontier is the slot that a new watcher gets, as the root last said, or zero.
+	frontier   time.Duration
+	popularity uint8 // As in hop.
+	// depth is the number of hops from a holder.
 	depth uint8
-	// shortcut is the link to an ancestor, and shortcutAt the earliest time of the next query for one.
-	shortcut   *link
-	shortcutAt Time
 }
 
-func (f *feed) isCarried() bool { return f.isWatched || len(f.children) > 0 }
+// childFlags are the flags of a tree.Child.
+type childFlags struct{ isPlaced, needsRoute, isHolder bool }
+
+func (f *feed) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
+
+func (f *feed) isCarried() bool { return f.isWatched || f.hasChildren() }
 
 // isLarge reports whether f's content takes several packets.
 func (f *feed) isLarge() bool { return f.record != nil && len(f.record.Encoded) > maxBodyBytes }
 
-// sumWeights returns the gossiped number of watchers in f's subtree.
+// sumWeights returns the reported number of watchers in f's subtree.
 func (f *feed) sumWeights() uint32 {
-	var weight uint32
 	if f.isWatched {
-		weight = 1
+		return f.node.SumWeights() + 1
 	}
-	for _, c := range f.children {
-		weight += c.weight
-	}
-	return min(weight, maxWeight)
+	return f.node.SumWeights()
 }
 
-// reviewFeed brings f's parent, root role and reported weight in line with the table.
+// reviewFeed brings f's parent, root role and report in line with the links.
 func (p *Peer) reviewFeed(f *feed) {
 	defer p.scheduleFeed(f)
-	var best *link
+	var route *link
 	if !p.isBuyingAlone(f) {
-		best = p.selectParent(f)
-		if best != f.parent && p.mayKeepParent(f) {
-			best = f.parent
-		}
-		if best != f.parent && best != nil && f.parent != nil && !p.takeParentChangeToken(f) {
-			best = f.parent
-			p.scheduleReview(f, p.now+p.addJitter(tickInterval/2))
-		}
+		route = p.selectNextHop(uint64(f.id), 0)
 	}
-	isCarried := len(f.children) > 0 || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
-	isRoot := !p.isBuyingAlone(f) && best == nil && p.role == roleRouter
+	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
+	if p.now < f.directUntil && !isCarried && f.countWatchers() >= minReplicaWeight {
+		isCarried = true
+		p.scheduleReview(f, f.directUntil)
+	}
+	isRoot := !p.isBuyingAlone(f) && route == nil && p.role == roleRouter
 	p.reviewMembership(f)
 	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil))
+	best := p.selectParent(f, route)
 	if !isCarried {
-		best, f.repairAt, p.feeds.hasIdle = nil, 0, true
+		best, f.repairAt, f.placement, p.feeds.hasIdle = nil, 0, placement{}, true
 		p.setBackup(f, nil, 0)
 	}
-	if f.backup != nil && (f.backup.state == linkClosed || p.now >= f.backupUntil) {
+	if f.backup != nil && (f.backup.state == linkClosed || (p.now >= f.backupUntil && !f.mustKeepRoute())) {
 		p.setBackup(f, nil, 0)
 	}
-	weight := f.sumWeights()
 	if best != f.parent {
 		p.changeParent(f, best)
-	} else if best != nil && (weight >= 2*f.reportedWeight || 2*weight <= f.reportedWeight) && (weight != f.reportedWeight) {
-		p.sendSubscribe(f, best)
+	} else if best != nil {
+		p.sendReport(f)
 	}
-	if f.backup != nil {
+	if f.root != nil {
+		f.depth = 0
+		f.node.SetArrival(0)
+		f.frontier, f.popularity = p.buildReport(f).GetFrontier(), uint8(bits.Len32(f.sumWeights()))
+	}
+	if f.mustKeepRoute() && route != nil && route != f.parent && (f.backup == nil || (f.backup != route && p.now >= f.backupUntil)) {
+		p.setBackup(f, route, p.now+2*p.getBackupDelay())
+	}
+	if f.backup != nil && p.now < f.backupUntil {
 		p.scheduleReview(f, f.backupUntil)
 	}
 }
 
-// selectParent returns the neighbor closest to f. For content of several packets
-// it passes over those that are very much closer: they would otherwise serve
-// nearly all their neighbors, one copy after another.
-func (p *Peer) selectParent(f *feed) *link {
-	key := uint64(f.id)
-	closest := p.selectNextHop(key, 0)
-	if closest == nil || !f.isLarge() || p.role != roleRouter {
-		return closest
-	}
-	if l := f.shortcut; l != nil && l.isUsable() && !l.isAvoided(p.now) && uint64(l.peer)^key < uint64(p.id)^key {
+// mustKeepRoute reports whether the peer needs the route beside its placed parent, which may be below one of its children.
+func (f *feed) mustKeepRoute() bool { return f.isPlaced() && f.node.NeedsRoute() }
+
+// selectParent returns the placed parent while it works, and otherwise one on the route.
+func (p *Peer) selectParent(f *feed, route *link) *link {
+	switch l := f.placed; {
+	case l == nil || l.state < linkReady && l.state != linkClosed:
+	case p.isHolding(f) || p.isBuyingAlone(f) || !f.isHub():
+		p.dropPlacement(f, false)
+	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.now < l.distrustedUntil:
+		p.dropPlacement(f, l.state != linkClosed || l != f.parent)
+	case !l.isAvoided(p.now) || route == nil:
 		return l
 	}
-	best, distance := closest, uint64(p.id)^key
-	floor := distance >> maxLargeProgressBits
-	for _, r := range p.table.routers {
-		if d := uint64(r.peer) ^ key; d < distance && d >= floor && !r.isAvoided && d < (uint64(p.id)^key)/2 {
-			best, distance = r.link, d
-		}
+	if route == f.parent || route == nil || f.parent == nil {
+		return route
 	}
-	return best
+	if !f.reportedFlags.isPlaced && p.mayKeepParent(f) {
+		return f.parent
+	}
+	if !f.reportedFlags.isPlaced && !p.takeParentChangeToken(f) {
+		p.scheduleReview(f, p.now+p.addJitter(tickInterval/2))
+		return f.parent
+	}
+	return route
 }
 
 // mayKeepParent reports whether f stays with a working parent for now, although a
@@ -131,7 +143,7 @@ func (p *Peer) mayKeepParent(f *feed) bool {
 		uint64(l.peer)^uint64(f.id) >= p.getProgressLimit(uint64(f.id)) {
 		return false
 	}
-	if p.role == roleJoining {
+	if p.role != roleRouter {
 		return true
 	}
 	changeAt := max(f.parentSince+parentHoldInterval, p.table.promotedAt+time.Duration(uint64(f.id)%uint64(parentHoldInterval)))
@@ -152,7 +164,12 @@ func (p *Peer) scheduleReview(f *feed, at Time) {
 
 func (p *Peer) changeParent(f *feed, parent *link) {
 	former := f.parent
-	f.parent, f.parentSince, f.depth, f.shortcutAt = parent, p.now, 0, 0
+	f.parent, f.parentSince, f.backupWinCount = parent, p.now, 0
+	if f.isPlaced() {
+		f.node.SetArrival(f.placedSlot)
+	} else if parent == nil {
+		f.node.ClearArrival()
+	}
 	if parent == f.backup {
 		f.backup = nil
 	}
@@ -184,23 +201,57 @@ func (p *Peer) setBackup(f *feed, backup *link, until Time) {
 	}
 }
 
+// encodeChild writes what l should know of this peer as its child. A backup is told of no watchers and no slots.
+func (p *Peer) encodeChild(w *wire.Writer, f *feed, l *link) {
+	report, flags := tree.Report{Arrival: tree.NoSlot, MeanArrival: tree.NoSlot, BestSlot: tree.NoSlot}, p.getChildFlags(f, l)
+	if l == f.parent {
+		report = p.buildReport(f)
+		f.reported, f.reportedFlags = report, flags
+	}
+	w.PutUint64(uint64(f.id))
+	w.PutFlags(flags.isPlaced, flags.needsRoute, flags.isHolder)
+	report.Encode(w)
+}
+
+func (p *Peer) getChildFlags(f *feed, l *link) childFlags {
+	return childFlags{isPlaced: l == f.placed, needsRoute: l != f.placed && f.node.HasPlacedDescendant(), isHolder: p.isHolding(f)}
+}
+
+func decodeChild(l *link, r *wire.Reader) (FeedID, tree.Child[*link]) {
+	id, child := FeedID(r.GetUint64()), tree.Child[*link]{Link: l, Peer: l.peer}
+	r.GetFlags(&child.IsPlaced, &child.NeedsRoute, &child.IsHolder)
+	child.Report = tree.DecodeReport(r)
+	return id, child
+}
+
+// sendReport tells the parent of a change in this subtree that is large enough to matter.
+func (p *Peer) sendReport(f *feed) {
+	if p.buildReport(f).Supersedes(f.reported, f.frontier) || p.getChildFlags(f, f.parent) != f.reportedFlags {
+		w := newWriter()
+		p.encodeChild(&w, f, f.parent)
+		p.send(f.parent, message{kind: msgReport, head: w.Bytes})
+	}
+}
+
+func (p *Peer) handleReport(l *link, r *wire.Reader) {
+	id, child := decodeChild(l, r)
+	if f := p.feeds.getPublic(id); f != nil && !r.HasFailed && f.node.FindChild(l) != nil {
+		f.node.SetChild(child)
+		p.noteChildChange(f)
+	}
+}
+
 // sendSubscribe is the standing pull: it asks l for everything newer than what
 // the peer has, now and from now on. Repeating it tests the parent.
 func (p *Peer) sendSubscribe(f *feed, l *link) {
-	var weight uint32
-	if l == f.parent {
-		weight = f.sumWeights()
-		f.reportedWeight = weight
-	}
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	w.PutUint64(uint64(f.id))
-	w.PutUvarint(uint64(weight))
+	p.encodeChild(&w, f, l)
 	// A backup is told which parent failed, in case it has the same one. A peer that
 	// serves only backups takes none by itself, so it passes that id on to its parent.
 	var bypassed PeerID
 	if l != f.parent && f.parent != nil {
 		bypassed = f.parent.peer
-	} else if weight == 0 {
+	} else if f.sumWeights() == 0 {
 		bypassed = f.bypassed
 	}
 	w.PutFlags(f.record != nil, f.proof != nil, bypassed != 0)
@@ -216,7 +267,7 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 }
 
 func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
-	id, weight := FeedID(r.GetUint64()), uint32(r.GetCount(maxWeight))
+	id, child := decodeChild(l, r)
 	var hasRecord, hasProof, isBypass bool
 	var known record.Position
 	var checkedAt Time
@@ -229,25 +280,24 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || p.role != roleRouter || (weight == 0 && p.isCongested()) {
+	if r.HasFailed || (p.role != roleRouter && (!child.IsPlaced || !p.mayServeChildren())) || (child.Weight == 0 && !child.IsHolder && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
 	if f == nil {
 		return
 	}
-	f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
-	index := slices.IndexFunc(f.children, func(c child) bool { return c.weight < weight })
-	if index < 0 {
-		index = len(f.children)
+	f.node.SetChild(child)
+	if child.IsPlaced && f.placed == l && p.id > l.peer {
+		// The two have chosen each other.
+		p.dropPlacement(f, true)
 	}
-	f.children = slices.Insert(f.children, index, child{l, weight})
 	if f.proof != nil && !p.transport.IsUpdatePending(&l.Link, id) {
 		order := f.record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
-			p.sendUpdate(f, l, p.buildUpdate(f, true))
+			p.sendUpdate(f, l, p.buildCatchUp(f, true))
 		} else if order == 0 && (!hasProof || f.notice.checkedAt > checkedAt+confirmationSpacing) {
-			p.sendUpdate(f, l, p.buildUpdate(f, false))
+			p.sendUpdate(f, l, p.buildCatchUp(f, false))
 		}
 	}
 	f.bypassed = bypassed
@@ -263,17 +313,16 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 // removeChild ends all subscriptions of a closed link.
 func (p *Peer) removeChild(l *link) {
 	for _, entry := range p.feeds.entries {
-		f := entry.feed
-		f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
+		entry.feed.node.RemoveChild(l)
 	}
 	p.table.hasChanged = true
 }
 
 func (p *Peer) noteChildChange(f *feed) {
-	if f.parent == nil || f.reportedWeight == 0 || !f.isCarried() {
+	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() || (f.mustKeepRoute() && f.backup == nil) {
 		p.reviewFeed(f)
 	} else {
-		p.scheduleReview(f, p.now+weightReportDelay)
+		p.scheduleReview(f, p.now+reportDelay)
 		p.scheduleFeed(f)
 	}
 }
@@ -286,7 +335,7 @@ func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
 
 func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
 	if f := p.feeds.getPublic(FeedID(r.GetUint64())); f != nil {
-		f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
+		f.node.RemoveChild(l)
 		p.noteChildChange(f)
 	}
 }

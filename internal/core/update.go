@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -14,8 +15,9 @@ const (
 	confirmationSpacing = 150 * time.Millisecond
 	// duplicateWeight is the subtree size from which a one-packet update is sent
 	// twice, so that one lost packet does not delay the whole subtree.
-	duplicateWeight = 12
 )
+
+var duplicateWeight = tune("DUP", 12)
 
 // notice is the unsigned part of an update, restated by each hop in its own clock.
 type notice struct {
@@ -30,8 +32,6 @@ type notice struct {
 	failure Status
 	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
 	callLevel election.CallLevel
-	// depth is the number of hops from a holder.
-	depth uint8
 }
 
 func putNotice(w *wire.Writer, n *notice) {
@@ -40,7 +40,6 @@ func putNotice(w *wire.Writer, n *notice) {
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
 	w.PutByte(byte(n.failure))
 	w.PutByte(byte(n.callLevel))
-	w.PutByte(n.depth)
 }
 
 func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
@@ -49,7 +48,7 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
-	n.failure, n.callLevel, n.depth = getFailure(r), election.CallLevel(r.GetByte()), min(r.GetByte(), maxHops)+1
+	n.failure, n.callLevel = getFailure(r), election.CallLevel(r.GetByte())
 	return n
 }
 
@@ -70,11 +69,40 @@ func encodeWithContent(proof, record *Record) []byte {
 	return slices.Concat(proof.Announcement, record.Encoded[len(record.Announcement):])
 }
 
-// buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
-func (p *Peer) buildUpdate(f *feed, hasContent bool) message {
-	w := wire.Writer{Bytes: make([]byte, 0, 24)}
+// hop is the part of an update that describes the tree.
+type hop struct {
+	// originAt is when the holders had the update. For a copy sent later, it is now less the sender's usual arrival time.
+	originAt Time
+	frontier time.Duration
+	// popularity is the number of bits in the feed's watcher count.
+	popularity uint8
+	// depth is the sender's number of hops from a holder.
+	depth uint8
+}
+
+// putUpdateHead writes what precedes the record of an update.
+func putUpdateHead(w *wire.Writer, f *feed, n *notice, originAt Time) {
 	w.PutUint64(uint64(f.id))
-	putNotice(&w, &f.notice)
+	putNotice(w, n)
+	w.PutDuration(originAt - n.checkedAt)
+	tree.PutTime(w, f.frontier)
+	w.PutRaw([]byte{f.popularity, f.depth})
+}
+
+func (p *Peer) getUpdateHead(l *link, r *wire.Reader) (FeedID, notice, hop) {
+	id, n := FeedID(r.GetUint64()), p.getNotice(r, l.GetClockOffset())
+	return id, n, hop{originAt: n.checkedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), maxHops)}
+}
+
+// buildCatchUp is buildUpdate for one child that asks for the latest version.
+func (p *Peer) buildCatchUp(f *feed, hasContent bool) message {
+	return p.buildUpdate(f, hasContent, p.now-f.node.GetArrival()-time.Duration(len(f.node.ListChildren()))*p.getCopyTime(f))
+}
+
+// buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
+func (p *Peer) buildUpdate(f *feed, hasContent bool, originAt Time) message {
+	w := wire.Writer{Bytes: make([]byte, 0, 32)}
+	putUpdateHead(&w, f, &f.notice, originAt)
 	encoded := f.proof.Announcement
 	if hasContent {
 		encoded = encodeWithContent(f.proof, f.record)
@@ -90,38 +118,41 @@ func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
 }
 
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
-func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool) {
+func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt Time) {
 	var streamed []*transport.Link
 	if isNewVersion && source != nil {
 		streamed = p.transport.AcceptStream()
 	}
-	if len(f.children) == 0 {
+	children := f.node.ListChildren()
+	if len(children) == 0 {
 		return
 	}
-	isStanding := p.options.Config.Delivery == DeliveryStandingPull
-	m := p.buildUpdate(f, isNewVersion && isStanding)
+	m := p.buildUpdate(f, isNewVersion && !p.isLiteral(), originAt)
 	var buffer [64]uint16
 	sequences := buffer[:0]
-	for _, c := range f.children {
+	for _, c := range children {
 		var sequence uint16
-		if c.link != source && c.link.isUsable() && !slices.Contains(streamed, &c.link.Link) {
-			sequence = p.sendUpdate(f, c.link, m)
+		if c.Link != source && c.Link.isUsable() && !slices.Contains(streamed, &c.Link.Link) && !c.IsHolder {
+			sequence = p.sendUpdate(f, c.Link, m)
 		}
 		sequences = append(sequences, sequence)
 	}
-	if !isStanding || m.size() > maxBodyBytes {
-		return
-	}
-	for index, c := range f.children {
-		if c.weight >= duplicateWeight && sequences[index] != 0 && p.transport.HasRoom() {
-			p.transport.SendDuplicate(&c.link.Link, m.toTransport(), sequences[index])
+	isSmall := m.size() <= maxBodyBytes
+	for index, c := range children {
+		switch {
+		case c.IsHolder && c.Link != source && c.Link.isUsable() && isSmall:
+			// A holder has its own copy, unless that was lost.
+			p.sendUpdate(f, c.Link, m)
+		case c.IsHolder && c.Link != source && c.Link.isUsable():
+			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
+		case isSmall && !p.isLiteral() && c.Weight >= uint32(duplicateWeight) && sequences[index] != 0 && p.transport.HasRoom():
+			p.transport.SendDuplicate(&c.Link.Link, m.toTransport(), sequences[index])
 		}
 	}
 }
 
 func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
-	id := FeedID(r.GetUint64())
-	n := p.getNotice(r, l.GetClockOffset())
+	id, n, last := p.getUpdateHead(l, r)
 	if r.HasFailed {
 		return
 	}
@@ -136,8 +167,8 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		return
 	}
 	order := record.Compare(f.record)
-	if l == f.parent && order > 0 {
-		f.depth = n.depth
+	if l == f.parent && order >= 0 {
+		p.noteHop(f, last, record.HasContent || !f.isLarge())
 	}
 	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); isFirst || (order == 0 && p.now-f.acceptedAt < p.getBackupDelay()) {
 		p.noteDelivery(f, l, isFirst)
@@ -146,26 +177,39 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		w := wire.Writer{}
 		w.PutUint64(uint64(id))
 		w.PutRaw(record.Hash[:])
-		p.send(l, message{kind: msgPull, head: w.Bytes})
+		if !p.isHolding(f) || p.isLiteral() || f.isStarved(p.now) {
+			p.send(l, message{kind: msgPull, head: w.Bytes})
+		}
 		f.repairAt = p.now + 2*p.getBackupDelay()
 		p.scheduleFeed(f)
 		return
 	}
 	p.sampleUpdateClock(f, record, n.checkedAt)
-	p.acceptUpdate(f, record, n, l, OriginPeer)
+	p.acceptUpdate(f, record, n, l, OriginPeer, last.originAt)
+}
+
+// noteHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
+func (p *Peer) noteHop(f *feed, last hop, isSample bool) {
+	if f.frontier, f.popularity = last.frontier, last.popularity; p.isHolding(f) {
+		return
+	}
+	if f.depth = last.depth + 1; isSample && p.now-last.originAt < tree.NoSlot {
+		f.node.AddArrivalSample(p.now - last.originAt)
+	}
+	p.scheduleReview(f, p.now+reportDelay)
 }
 
 // handlePull sends the content with the requested hash, or the newer one that replaced it.
 func (p *Peer) handlePull(l *link, r *wire.Reader) {
 	f := p.feeds.getPublic(FeedID(r.GetUint64()))
 	if r.GetRaw(len(Record{}.Hash)); !r.HasFailed && f != nil && f.proof != nil && !p.transport.IsUpdatePending(&l.Link, f.id) {
-		p.sendUpdate(f, l, p.buildUpdate(f, true))
+		p.sendUpdate(f, l, p.buildCatchUp(f, true))
 	}
 }
 
 // acceptUpdate takes in a verified record: a newer version with its content, a
 // later confirmation, or news of the next request. It forwards and displays what is new.
-func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, origin Origin) {
+func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, origin Origin, originAt Time) {
 	order := record.Compare(f.record)
 	isLater := f.proof == nil || record.AsOf > f.proof.AsOf || (record.AsOf == 0 && n.checkedAt > f.notice.checkedAt+confirmationSpacing)
 	previousDueAt := f.notice.dueAt
@@ -187,7 +231,7 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	}
 	f.acceptedAt = p.now
 	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
-		p.forwardUpdate(f, source, order > 0)
+		p.forwardUpdate(f, source, order > 0, originAt)
 	}
 	p.updateDisplay(f, origin)
 	p.scheduleRepair(f, previousDueAt)

@@ -169,9 +169,9 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 	w := wire.Writer{}
 	w.PutUint64(uint64(f.id))
 	w.PutRaw([]byte{byte(level), byte(failure)})
-	for _, c := range f.children {
-		if c.weight > 0 && c.link.isUsable() {
-			p.send(c.link, message{kind: msgCall, head: w.Bytes})
+	for _, c := range f.node.ListChildren() {
+		if c.Weight > 0 && c.Link.isUsable() {
+			p.send(c.Link, message{kind: msgCall, head: w.Bytes})
 		}
 	}
 	if f.record == nil && f.notice.failure != failure {
@@ -187,7 +187,7 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 
 func (p *Peer) handleCall(l *link, r *wire.Reader) {
 	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
-	if !r.HasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
 		p.spreadCall(f, level, failure)
 		p.scheduleFeed(f)
 	}

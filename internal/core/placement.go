@@ -1,0 +1,232 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A subscription first follows the overlay, which needs no new link. In the background
+// the watcher then takes an early slot at a neighbor, or searches the tree for one and links to it.
+var (
+	// reuseSlack is how much later than the frontier, in percent, a slot may be if it needs no new link.
+	reuseSlack = tune("REUSE", 12)
+	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
+	queryRatio = tune("QUERY", 60)
+	lateSlack  = tune("LATE", 35)
+	minGain    = tune("GAIN", 15)
+)
+
+const (
+	minConcurrentSearches = 4
+	searchTimeout         = 3 * time.Second
+	maxSearchInterval     = 2 * time.Minute
+	// lateSubtreeDelay lets a late subtree move as one, before its watchers search by themselves.
+	lateSubtreeDelay = 20 * time.Second
+	maxQueriedFeeds  = 100
+	// reserveParent links stay free for the overlay and the election when a peer links to a parent.
+	reserveParent = 4
+)
+
+// placement is the state of a peer's search for a better parent in one feed.
+type placement struct {
+	// placed is the link to the parent that the peer chose by its slot, or nil. It may still be opening.
+	placed     *link
+	placedSlot time.Duration
+	// searchAt is the earliest time of the next search, and searchingUntil the timeout of the last.
+	searchAt, searchingUntil Time
+	searchCount              uint8
+	// lateSince is when the peer's subtree was first seen to be late, or zero.
+	lateSince Time
+	// hasQueried means that the neighbors have been asked for a slot.
+	hasQueried bool
+	excluded   []PeerID
+}
+
+// isPlaced reports whether f comes from the parent that the peer chose.
+func (f *feed) isPlaced() bool { return f.parent != nil && f.parent == f.placed }
+
+// isHub reports whether the peer has a lasting part in f's tree, unlike a relay on somebody's route.
+func (f *feed) isHub() bool { return f.isWatched || f.node.HasPlacedChild() }
+
+func addPercent(value time.Duration, percent int) time.Duration {
+	return value * time.Duration(100+percent) / 100
+}
+
+// needsParent reports whether f should be taken off its route: a leaf always relieves its router.
+func (p *Peer) needsParent(f *feed) bool {
+	return f.placed == nil && f.parent != nil && f.isHub() && !p.isHolding(f) && (p.role == roleLeaf || f.isLate(reuseSlack))
+}
+
+// isLate reports whether f's subtree gets its updates more than percent after the frontier.
+func (f *feed) isLate(percent int) bool {
+	mean := f.node.BuildReport(f.isWatched, tree.NoSlot).MeanArrival
+	if f.hasChildren() {
+		mean = mean * 11 / 10
+	}
+	return f.frontier != 0 && mean < tree.NoSlot && mean > addPercent(f.frontier, percent)
+}
+
+// runPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
+// few watchers go first, because the parents that they find are likely to have the popular ones too.
+func (p *Peer) runPlacement() {
+	if p.join.joinedAt == 0 || p.role == roleJoining {
+		return
+	}
+	var due, unqueried []*feed
+	openCount := 0
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if !f.isHub() || f.parent == nil {
+			continue
+		}
+		if f.placed != nil && f.placed.state == linkClosed {
+			p.dropPlacement(f, f.placed != f.parent)
+		}
+		needsParent := p.needsParent(f)
+		if !f.isPlaced() || !f.isLate(lateSlack) || p.isHolding(f) {
+			f.lateSince = 0
+		} else if f.lateSince == 0 {
+			f.lateSince = p.now
+		}
+		isLate := f.lateSince != 0 && p.now-f.lateSince >= lateSubtreeDelay/time.Duration(min(f.sumWeights()+1, 20))*2
+		switch {
+		case p.now < f.searchingUntil || (f.placed != nil && f.placed.state < linkReady):
+			openCount++
+		case needsParent && !f.hasQueried && f.proof != nil && p.isWorthQuery(f):
+			f.hasQueried, unqueried = true, append(unqueried, f)
+			if f.hasChildren() {
+				due = append(due, f)
+			}
+		case (needsParent || isLate) && p.now >= f.searchAt && f.proof != nil:
+			due = append(due, f)
+		}
+	}
+	for _, l := range p.links.all {
+		p.querySlots(l, unqueried)
+	}
+	slices.SortStableFunc(due, func(a, b *feed) int {
+		return cmp.Or(cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
+	})
+	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
+		if p.hasLinkCapacity(reserveParent+openCount) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+			p.searchParent(f)
+			openCount++
+		}
+	}
+}
+
+// isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
+func (p *Peer) isWorthQuery(f *feed) bool {
+	return float64(uint64(1)<<f.popularity)*float64(queryRatio) >= p.estimateTabCount() || !p.hasLinkCapacity(reserveParent)
+}
+
+func (p *Peer) estimateTabCount() float64 { return p.estimatePeerCount() * 10 }
+
+// dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
+func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
+	if hasFailed {
+		f.excluded = appendBounded(f.excluded, f.placed.peer, 3)
+	} else {
+		f.searchAt, f.searchCount = 0, 0
+	}
+	f.placed, f.hasQueried, f.searchingUntil = nil, false, 0
+	p.scheduleReview(f, p.now)
+	p.scheduleFeed(f)
+}
+
+func (p *Peer) searchParent(f *feed) {
+	report := f.node.BuildReport(f.isWatched, tree.NoSlot)
+	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.hasChildren(), Limit: tree.NoSlot, Excluded: f.excluded}
+	if report.Arrival < tree.NoSlot {
+		// The subtree takes as long to spread an update wherever it is.
+		search.Target = f.frontier - max(report.MeanArrival-report.Arrival, 0)
+		if f.placed != nil || p.role != roleLeaf {
+			search.Limit = report.Arrival - f.frontier*time.Duration(minGain)/100
+		}
+	}
+	f.searchingUntil = p.now + max(searchTimeout, 12*p.transport.GetTypicalRoundTrip())
+	f.searchAt = p.now + p.addJitter(min(searchTimeout<<min(f.searchCount, 6), maxSearchInterval))
+	f.searchCount = min(f.searchCount+1, 100)
+	w := newWriter()
+	search.Encode(&w)
+	m := p.newRouted(msgSearch, f.id, w.Bytes)
+	if next, _ := p.selectRoute(m); next != nil {
+		p.sendRoutedOver(next, m)
+	}
+}
+
+// handleSlot links to the peer that granted a slot.
+func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
+	slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed)
+	if r.HasFailed || f == nil || p.now >= f.searchingUntil || m.origin.Peer == p.id {
+		return
+	}
+	f.searchingUntil = 0
+	l := p.links.getByPeer(m.origin.Peer)
+	switch {
+	case l != nil && l.via == nil:
+	case l != nil || p.findUnreachable(m.origin.Peer) != nil:
+		f.excluded = appendBounded(f.excluded, m.origin.Peer, 3)
+		return
+	case !p.hasLinkCapacity(reserveEssential):
+		return
+	default:
+		offer := p.newRouted(msgOffer, f.id, nil)
+		l = p.dial(m.origin.Peer, offer.addressTo(m.origin), offerTerms{reserve: reserveParent, isForSlot: true})
+	}
+	p.place(f, l, slot)
+}
+
+func (p *Peer) place(f *feed, l *link, slot time.Duration) {
+	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
+	l.usedUntil = p.now + idleLinkTimeout
+	if l == f.parent {
+		p.sendSubscribe(f, l)
+	}
+	p.reviewFeed(f)
+}
+
+// greetNeighbor moves the feeds that waited for l to it, and asks it for slots in the others.
+func (p *Peer) greetNeighbor(l *link) {
+	var feeds []*feed
+	for _, entry := range p.feeds.entries {
+		if f := entry.feed; f.placed == l {
+			p.reviewFeed(f)
+		} else if f.hasQueried && p.needsParent(f) {
+			feeds = append(feeds, f)
+		}
+	}
+	p.querySlots(l, feeds)
+}
+
+func (p *Peer) querySlots(l *link, feeds []*feed) {
+	if len(feeds) == 0 || !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) {
+		return
+	}
+	w := newWriter()
+	// A peer that has no link to spare takes any slot.
+	w.PutFlags(!p.hasLinkCapacity(reserveParent))
+	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
+		w.PutUint64(uint64(f.id))
+	}
+	p.transport.SendOnce(&l.Link, message{kind: msgSlotQuery, head: w.Bytes}.toTransport())
+}
+
+// handleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
+func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
+	for len(r.Bytes) > 0 {
+		f, slot, depth := p.feeds.getPublic(FeedID(r.GetUint64())), tree.GetTime(r), r.GetByte()
+		if r.HasFailed || f == nil || f.parent == nil || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.peer) {
+			continue
+		}
+		if isBetter := p.needsParent(f) || (f.placed != nil && slot < addPercent(f.placedSlot, -reuseSlack) && p.now-f.parentSince < searchTimeout); isBetter &&
+			(!f.hasChildren() || (depth < f.depth && slot <= f.node.GetArrival())) {
+			p.place(f, l, slot)
+		}
+	}
+}

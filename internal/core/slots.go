@@ -1,0 +1,186 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+var (
+	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
+	reserveChild   = tune("RCHILD", 14)
+	reserveSubtree = tune("RSUB", 6)
+	// youthPenalty, in percent of a hop, applies to a new tab, which is about three times as likely to leave as one of settledAge.
+	youthPenalty = tune("YOUTH", 30)
+)
+
+const (
+	settledAge = 20 * time.Minute
+	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
+	reservationTimeout = 6 * time.Second
+	idleLinkTimeout    = 8 * time.Second
+	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
+	updateOverheadBytes = 110
+	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
+	maxUplinkLoad = 0.4
+)
+
+// mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
+func (p *Peer) mayServeChildren() bool {
+	return p.role == roleRouter || (!p.options.IsMobile && !p.options.IsReceiveOnly)
+}
+
+// isHolding reports whether the peer gets f's updates straight from the fetchers.
+func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.now < f.directUntil }
+
+// getCopyTime returns how long one copy of f's update occupies the uplink.
+func (p *Peer) getCopyTime(f *feed) time.Duration {
+	size := updateOverheadBytes
+	if f.record != nil {
+		size += len(f.record.Encoded) * 108 / 100
+	}
+	return time.Duration(float64(size) / p.getUplinkRate() * float64(time.Second))
+}
+
+func (p *Peer) getUplinkRate() float64 { return 125_000 }
+
+// getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
+func (p *Peer) getUplinkLoad(added *feed) float64 {
+	getLoad := func(f *feed) float64 { return float64(p.getCopyTime(f)) / float64(f.getUpdateInterval()) }
+	if p.now-p.uplinkLoadAt >= tickInterval {
+		p.uplinkLoad, p.uplinkLoadAt = 0, p.now
+		for _, entry := range p.feeds.entries {
+			if count := len(entry.feed.node.ListChildren()); count > 0 {
+				p.uplinkLoad += float64(count) * getLoad(entry.feed)
+			}
+		}
+	}
+	return p.uplinkLoad + getLoad(added)
+}
+
+// getUpdateInterval returns about the time between f's updates.
+func (f *feed) getUpdateInterval() time.Duration {
+	if period := f.descriptor.Contract.Period; period != 0 {
+		return period
+	}
+	return max(f.notice.dueAt-f.notice.checkedAt, f.descriptor.Contract.MinInterval, time.Second)
+}
+
+func (p *Peer) getCosts(f *feed) tree.Costs {
+	hopTime := p.transport.GetTypicalRoundTrip() / 2
+	youth := 1 - min(float64(p.now-p.startedAt)/float64(settledAge), 1)
+	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
+	if !p.isHolding(f) {
+		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
+	}
+	return costs
+}
+
+// computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
+func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
+	reserve := reserveChild
+	if weight > 1 || p.isHolding(f) {
+		reserve = reserveSubtree
+	}
+	isServing := p.isHolding(f) || (f.isHub() && f.parent != nil && (f.isPlaced() || p.role == roleRouter))
+	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
+		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now))) || p.getUplinkLoad(f) > maxUplinkLoad {
+		return tree.NoSlot
+	}
+	return f.node.ComputeSlot(weight, p.getCosts(f), p.now)
+}
+
+func (p *Peer) buildReport(f *feed) tree.Report {
+	return f.node.BuildReport(f.isWatched, p.computeSlot(f, 1, false))
+}
+
+// routeSearch passes a search for a parent one step on, or grants it a slot.
+func (p *Peer) routeSearch(m *routed) {
+	r := &wire.Reader{Bytes: m.payload}
+	search, f := tree.DecodeSearch(r), p.feeds.getPublic(m.feed)
+	if r.HasFailed {
+		return
+	}
+	// A subtree's search starts at the top, because the first peer on its route could be below it.
+	if search.Phase == tree.PhaseRoute && (f == nil || (f.root == nil && (!f.isPlaced() || search.HasChildren || m.origin.Peer == p.id))) {
+		if next, _ := p.selectRoute(m); next != nil {
+			p.sendRoutedOver(next, m)
+		}
+		return
+	}
+	if f == nil || m.origin.Peer == p.id {
+		return
+	}
+	at := tree.Situation{
+		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
+		OwnSlot: p.computeSlot(f, search.Weight, p.links.getUsable(m.origin.Peer) != nil),
+	}
+	if search.Phase == tree.PhaseDescend {
+		// The parent has raised its estimate for this subtree, and is told if that was wrong.
+		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
+		p.noteChildChange(f)
+	}
+	w := newWriter()
+	action, child := f.node.Route(&search, at)
+	search.Encode(&w)
+	switch m.payload = w.Bytes; action {
+	case tree.ActionGrant:
+		f.node.Reserve(m.origin.Peer, search.Weight, p.now+reservationTimeout, p.now)
+		grant := newWriter()
+		tree.PutTime(&grant, at.OwnSlot-at.Costs.Penalty)
+		p.sendToPeer(m.origin, msgSlot, f.id, grant.Bytes, nil)
+		p.noteChildChange(f)
+	case tree.ActionClimb:
+		f.reported.BestSlot = search.SenderSlot
+		p.sendRoutedOver(f.parent, m)
+	case tree.ActionDescend:
+		p.sendRoutedOver(child.Link, m)
+	}
+}
+
+// handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link.
+func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
+	var takesAnySlot bool
+	var w wire.Writer
+	for r.GetFlags(&takesAnySlot); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; {
+		f := p.feeds.getPublic(FeedID(r.GetUint64()))
+		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
+			continue
+		}
+		slot := p.computeSlot(f, 1, true)
+		if penalty := p.getCosts(f).Penalty; slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)) {
+			w.PutUint64(uint64(f.id))
+			tree.PutTime(&w, slot-penalty)
+			w.PutByte(f.depth)
+		}
+	}
+	if len(w.Bytes) > 0 {
+		p.send(l, message{kind: msgSlotOffer, head: w.Bytes})
+	}
+}
+
+// isDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
+func (p *Peer) isDataLink(l *link) bool { return p.now < l.usedUntil }
+
+// releaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
+func (p *Peer) releaseIdleLinks() {
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if f.placed != nil {
+			f.placed.usedUntil = p.now + idleLinkTimeout
+		}
+		for _, c := range f.node.ListChildren() {
+			if c.IsPlaced {
+				c.Link.usedUntil = p.now + idleLinkTimeout
+			}
+		}
+	}
+	isIdle := func(l *link) bool {
+		return p.role == roleLeaf && l.state == linkReady && l.declaredRole == roleLeaf && !p.isDataLink(l)
+	}
+	for index := slices.IndexFunc(p.links.all, isIdle); index >= 0; index = slices.IndexFunc(p.links.all, isIdle) {
+		p.closeLink(p.links.all[index])
+	}
+}
