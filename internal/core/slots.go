@@ -120,8 +120,9 @@ func (p *Peer) routeSearch(m *routed) {
 	if search.Phase == tree.PhaseDescend {
 		// The parent has raised its estimate for this subtree, and is told if that was wrong.
 		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
-		p.noteChildChange(f)
 	}
+	p.scheduleReview(f, p.now+reportDelay)
+	p.scheduleFeed(f)
 	w := newWriter()
 	action, child := f.node.Route(&search, at)
 	search.Encode(&w)
@@ -131,7 +132,6 @@ func (p *Peer) routeSearch(m *routed) {
 		grant := newWriter()
 		tree.PutTime(&grant, at.OwnSlot-at.Costs.Penalty)
 		p.sendToPeer(m.origin, msgSlot, f.id, grant.Bytes, nil)
-		p.noteChildChange(f)
 	case tree.ActionClimb:
 		f.reported.BestSlot = search.SenderSlot
 		p.sendRoutedOver(f.parent, m)
