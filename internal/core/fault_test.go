@@ -204,7 +204,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).children[0].link.peer)
+	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).node.ListChildren()[0].Peer)
 	relay.peer.SetFaults(Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})

@@ -98,7 +98,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	if f.root != nil {
 		f.depth = 0
 		f.node.SetArrival(0)
-		f.frontier, f.popularity = p.buildReport(f).GetFrontier(), uint8(bits.Len32(f.sumWeights()))
+		f.frontier, f.popularity = f.node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.sumWeights()))
 	}
 	if f.mustKeepRoute() && route != nil && route != f.parent && (f.backup == nil || (f.backup != route && p.now >= f.backupUntil)) {
 		p.setBackup(f, route, p.now+2*p.getBackupDelay())

@@ -57,16 +57,6 @@ func (r Report) Supersedes(sent Report, frontier time.Duration) bool {
 		(isSlotUseful && (r.BestSlot-sent.BestSlot).Abs() > tolerance)
 }
 
-// GetFrontier returns about the slot that a search of the whole tree finds, from the root's report.
-// Most watchers of a wide tree are in its last level, so that is a little after their mean.
-func (r Report) GetFrontier() time.Duration {
-	frontier := r.MeanArrival * 11 / 10
-	if r.BestSlot < NoSlot {
-		frontier = max(frontier, r.BestSlot)
-	}
-	return frontier
-}
-
 // Child is a neighbor that subscribed through this peer, over a link of type L.
 type Child[L comparable] struct {
 	Link L
@@ -244,6 +234,27 @@ func (n *Node[L]) BuildReport(isWatched bool, ownSlot time.Duration) Report {
 		report.MeanArrival = sum / time.Duration(measuredCount)
 	}
 	return report
+}
+
+// ComputeFrontier returns, at the root, about the slot that a search finds. The earliest slot of the
+// whole tree would be too early, because the next search takes it. So this is the mean over the subtrees.
+func (n *Node[L]) ComputeFrontier(ownSlot time.Duration) time.Duration {
+	var sum, weight time.Duration
+	for _, c := range n.children {
+		if c.BestSlot < NoSlot {
+			sum, weight = sum+time.Duration(c.Weight)*c.BestSlot, weight+time.Duration(c.Weight)
+		}
+	}
+	report := n.BuildReport(false, ownSlot)
+	// Most watchers of a wide tree are in its last level, so that ends a little after their mean.
+	frontier := report.MeanArrival * 11 / 10
+	if weight > 0 {
+		frontier = min(frontier, sum/weight)
+	}
+	if report.BestSlot < NoSlot {
+		frontier = max(frontier, report.BestSlot)
+	}
+	return frontier
 }
 
 // CheckInvariants returns an error unless the children are distinct and heaviest first.
