@@ -54,7 +54,11 @@ func (p *Peer) buildEnvelope(f *feed, header envelope, body []byte) []byte {
 		putDescriptor(&w, f.descriptor)
 	}
 	if header.isForHolder || header.isRelayed {
-		p.getHolderView(f).encode(&w)
+		view := *p.getHolderView(f)
+		if header.isForHolder && !header.isRelayed {
+			view.tops = nil
+		}
+		view.encode(&w)
 	}
 	return append(w.Bytes, body...)
 }
@@ -83,7 +87,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 		p.reviewFeed(f)
 	}
 	if header.isRelayed {
-		e.holderView = header.holderView
+		p.setHolderView(f, header.holderView)
 	} else if header.isForHolder && f.membership == nil {
 		e.watcherCount = header.watcherCount
 	}
@@ -94,7 +98,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 func (p *Peer) getHolderView(f *feed) *holderView {
 	e := f.election
 	if f.root != nil {
-		e.holderView = holderView{holders: append([]PeerID{p.id}, p.listOtherHolders(f)...), watcherCount: f.sumWeights()}
+		p.setHolderView(f, holderView{append([]PeerID{p.id}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
 	}
 	return &e.holderView
 }

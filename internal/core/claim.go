@@ -260,7 +260,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	e, own := f.election, f.membership
 	e.repliedAt = p.now
 	if len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer {
-		e.holderView = reply.holderView
+		p.setHolderView(f, reply.holderView)
 	}
 	if !m.isLocal && (own != nil || e.isHolder) {
 		p.mergeReply(f, &reply)

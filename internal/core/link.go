@@ -60,6 +60,8 @@ type link struct {
 	pinnedUntil Time
 	// usedUntil keeps a link between a placed child and its parent.
 	usedUntil Time
+	// isForSlot marks a link that was dialed for a tree.
+	isForSlot bool
 	// distrustedUntil is set when the neighbor sent an invalid record.
 	distrustedUntil Time
 	setup           *linkSetup // Nil once the link is ready.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	memberTerm = 2 * time.Minute
+	memberTerm = 4 * time.Minute
 	// minHedgeDelay and hedgeFactor, times the usual response time, bound how long one request holds up the other members.
 	minHedgeDelay = 1300 * time.Millisecond
 	hedgeFactor   = 3
@@ -19,7 +19,7 @@ const (
 	reregistrationDelay = time.Minute
 	// popularWeight is the number of watchers from which a member also links to the replicas.
 	popularWeight  = 32
-	maxPinnedLinks = 12
+	maxPinnedLinks = 24
 	pinInterval    = 30 * time.Second
 )
 
@@ -229,18 +229,24 @@ func (p *Peer) prepareToFetch(f *feed) {
 	e := f.election
 	p.preconnect(f)
 	holders := e.holders
-	if f.countWatchers() < popularWeight && !f.isStarved(p.now) {
+	if (f.countWatchers() < popularWeight || len(e.tops) > 0) && !f.isStarved(p.now) {
 		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {
-		l := p.links.getByPeer(holder)
-		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks &&
-			p.takeDialTokens(transport.UrgencyIdle) {
-			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{Peer: holder, Gateway: holder}), offerTerms{reserve: reservePinned})
-		}
-		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
-			l.pinnedUntil = max(e.getDueTime(), p.now) + pinInterval
-		}
+		p.pinLink(f, address{Peer: holder, Gateway: holder}, false)
+	}
+	p.linkToTops(f)
+}
+
+// pinLink opens or keeps a link until after f's next request.
+func (p *Peer) pinLink(f *feed, to address, isTop bool) {
+	l := p.links.getByPeer(to.Peer)
+	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < maxPinnedLinks &&
+		p.takeDialTokens(transport.UrgencyIdle) {
+		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: reservePinned * compareBools(!isTop, false), isForSlot: isTop})
+	}
+	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
+		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)
 	}
 }
 

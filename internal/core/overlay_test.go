@@ -13,7 +13,7 @@ func (n *testNetwork) findTab(peer PeerID) *testTab {
 func (n *testNetwork) countShortcuts() (count int) {
 	for _, tab := range n.listRunning() {
 		for _, l := range tab.peer.links.all {
-			if tab.peer.isShortcut(l) {
+			if tab.peer.now < l.usedUntil {
 				count++
 			}
 		}

@@ -26,8 +26,9 @@ const (
 	searchTimeout         = 3 * time.Second
 	maxSearchInterval     = 2 * time.Minute
 	// lateSubtreeDelay lets a late subtree move as one, before its watchers search by themselves.
-	lateSubtreeDelay = 20 * time.Second
-	maxQueriedFeeds  = 100
+	lateSubtreeDelay  = 20 * time.Second
+	maxTopSearchCount = 3
+	maxQueriedFeeds   = 100
 	// reserveParent links stay free for the overlay and the election when a peer links to a parent.
 	reserveParent = 4
 )
@@ -44,7 +45,9 @@ type placement struct {
 	lateSince Time
 	// hasQueried means that the neighbors have been asked for a slot.
 	hasQueried bool
-	excluded   []PeerID
+	// isTop means that a root has granted the peer a place at the top.
+	isTop    bool
+	excluded []PeerID
 }
 
 // isPlaced reports whether f comes from the parent that the peer chose.
@@ -88,7 +91,7 @@ func (p *Peer) runPlacement() {
 			p.dropPlacement(f, f.placed != f.parent)
 		}
 		needsParent := p.needsParent(f)
-		if !f.isPlaced() || !f.isLate(lateSlack) || p.isHolding(f) {
+		if !f.isPlaced() || !f.isLate(lateSlack) || p.isDirect(f) || f.isTop {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
 			f.lateSince = p.now
@@ -97,6 +100,10 @@ func (p *Peer) runPlacement() {
 		switch {
 		case p.now < f.searchingUntil || (f.placed != nil && f.placed.state < linkReady):
 			openCount++
+		case f.needsRoot() && !p.isHolding(f):
+			if p.now >= f.searchAt {
+				due = append(due, f)
+			}
 		case needsParent && !f.hasQueried && f.proof != nil && p.isWorthQuery(f):
 			f.hasQueried, unqueried = true, append(unqueried, f)
 			if f.hasChildren() {
@@ -129,7 +136,7 @@ func (p *Peer) estimateTabCount() float64 { return p.estimatePeerCount() * 10 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
-	if hasFailed {
+	if f.isTop = f.isTop && !p.isHolding(f) && f.isHub(); hasFailed {
 		f.excluded = appendBounded(f.excluded, f.placed.peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
@@ -142,7 +149,8 @@ func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 func (p *Peer) searchParent(f *feed) {
 	report := f.node.BuildReport(f.isWatched, tree.NoSlot)
 	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.hasChildren(), Limit: tree.NoSlot, Excluded: f.excluded}
-	if report.Arrival < tree.NoSlot {
+	search.MayBeTop, search.WasTop = f.isTop || p.mayBeTop(f), f.isTop
+	if f.isTop = f.isTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
 		// The subtree takes as long to spread an update wherever it is.
 		search.Target = f.frontier - max(report.MeanArrival-report.Arrival, 0)
 		if f.placed != nil || p.role != roleLeaf {
@@ -163,7 +171,8 @@ func (p *Peer) searchParent(f *feed) {
 // handleSlot links to the peer that granted a slot.
 func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed)
-	if r.HasFailed || f == nil || p.now >= f.searchingUntil || m.origin.Peer == p.id {
+	var isTop bool
+	if r.GetFlags(&isTop); r.HasFailed || f == nil || p.now >= f.searchingUntil || m.origin.Peer == p.id {
 		return
 	}
 	f.searchingUntil = 0
@@ -177,12 +186,15 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 		return
 	default:
 		offer := p.newRouted(msgOffer, f.id, nil)
-		l = p.dial(m.origin.Peer, offer.addressTo(m.origin), offerTerms{reserve: reserveParent, isForSlot: true})
+		l = p.dial(m.origin.Peer, offer.addressTo(m.origin), offerTerms{reserve: reserveParent * compareBools(!isTop, false), isForSlot: true})
 	}
-	p.place(f, l, slot)
+	p.place(f, l, slot, isTop)
 }
 
-func (p *Peer) place(f *feed, l *link, slot time.Duration) {
+func (p *Peer) place(f *feed, l *link, slot time.Duration, isTop bool) {
+	if f.isTop, f.isParentRoot = isTop, isTop; isTop {
+		f.searchAt, f.searchCount = 0, 0
+	}
 	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
 	l.usedUntil = p.now + idleLinkTimeout
 	if l == f.parent {
@@ -221,12 +233,12 @@ func (p *Peer) querySlots(l *link, feeds []*feed) {
 func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 	for len(r.Bytes) > 0 {
 		f, slot, depth := p.feeds.getPublic(FeedID(r.GetUint64())), tree.GetTime(r), r.GetByte()
-		if r.HasFailed || f == nil || f.parent == nil || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.peer) {
+		if r.HasFailed || f == nil || f.parent == nil || f.isTop || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.peer) {
 			continue
 		}
 		if isBetter := p.needsParent(f) || (f.placed != nil && slot < addPercent(f.placedSlot, -reuseSlack) && p.now-f.parentSince < searchTimeout); isBetter &&
 			(!f.hasChildren() || (depth < f.depth && slot <= f.node.GetArrival())) {
-			p.place(f, l, slot)
+			p.place(f, l, slot, false)
 		}
 	}
 }

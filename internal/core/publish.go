@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -21,12 +23,20 @@ func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
 func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	e := f.election
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	putDescriptor(&w, f.descriptor)
+	n.callLevel = p.computeCallLevel(f)
 	w.PutUint32(toStamp(p.now))
 	putNotice(&w, &n)
 	m := p.newRouted(msgPublish, f.id, w.Bytes)
 	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
-	isCopied := isRetry || f.isCopiedToReplicas(len(m.record))
+	var reached []PeerID
+	if !isRetry {
+		reached = p.sendToTops(f, m)
+	}
+	w.Bytes = slices.Clip(w.Bytes)
+	w.PutPeers(reached)
+	putDescriptor(&w, f.descriptor)
+	m.payload = w.Bytes
+	isCopied := isRetry || (f.isCopiedToReplicas(len(m.record)) && (len(reached) == 0 || len(m.record) <= maxBodyBytes))
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	p.forwardRouted(&first)
@@ -46,9 +56,13 @@ func (f *feed) isCopiedToReplicas(size int) bool {
 
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
 func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
-	descriptor := r.GetBytes()
 	// The notice is in the fetcher's clock, and m.stamp is that clock's reading converted.
 	n := p.getNotice(r, r.GetUint32()-toStamp(m.stamp))
+	if !r.HasFailed && len(r.Bytes) == 0 {
+		p.acceptAtTop(m, n)
+		return
+	}
+	reached, descriptor := r.GetPeers(maxListedTops), r.GetBytes()
 	if r.HasFailed || p.role != roleRouter {
 		return
 	}
@@ -66,6 +80,9 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 		p.openHolding(f)
 		p.reviewFeed(f)
 	}
+	if f.root != nil {
+		f.root.reachedTops = reached
+	}
 	if !p.isLiteral() || received.Compare(f.record) <= 0 {
 		n.callLevel = p.computeCallLevel(f)
 		p.acceptAnnouncement(f, received, n, OriginPeer)
@@ -74,6 +91,27 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 		p.holdRecord(f, received, m.origin)
 	}
 	p.adoptPendingResult(f)
+}
+
+// acceptAtTop forwards a version that a fetcher sent to this peer as a top.
+func (p *Peer) acceptAtTop(m *routed, n notice) {
+	f := p.feeds.getPublic(m.feed)
+	if f == nil || !f.isCarried() {
+		return
+	}
+	if received := p.verifyRecord(f, m.record, m.origin.Peer); received != nil {
+		if f.isTop {
+			p.markDirect(f, n)
+		}
+		p.sampleUpdateClock(f, received, n.checkedAt)
+		p.acceptUpdate(f, received, n, nil, OriginPeer, p.now-f.node.GetArrival())
+	}
+}
+
+func (p *Peer) markDirect(f *feed, n notice) {
+	f.depth, f.directUntil = 0, max(n.dueAt, p.now)+FreshnessBound
+	f.node.SetArrival(0)
+	p.scheduleReview(f, p.now+reportDelay)
 }
 
 // announceRound passes the round's record to this peer's own subtree and display.
@@ -98,9 +136,8 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 		p.sampleUpdateClock(f, announced, n.checkedAt)
 	}
 	if origin == OriginPeer {
-		f.depth, f.directUntil = 0, max(n.dueAt, p.now)+FreshnessBound
-		f.node.SetArrival(0)
-		p.scheduleReview(f, p.now+reportDelay)
+		p.markDirect(f, n)
+		f.holdingUntil = f.directUntil
 	}
 	// A fetcher's own subtree gets the update early, which says nothing about its slots.
 	p.acceptUpdate(f, announced, n, nil, origin, p.now-f.node.GetArrival())

@@ -22,6 +22,8 @@ type rootState struct {
 	probeAt           Time
 	probeCount        uint8
 	replicas          [replicaCount]replica
+	// reachedTops are the tops that the last fetcher sent to.
+	reachedTops []PeerID
 	// callAt is the earliest time of the next call that no update carries.
 	callAt Time
 }

@@ -15,17 +15,21 @@ const electionLifetime = 11 * time.Minute
 
 // holderView is what the holders know better than the members.
 type holderView struct {
-	holders      []PeerID // The closest first.
-	watcherCount uint32
+	holders             []PeerID // The closest first.
+	watcherCount        uint32
+	tops                []PeerID
+	unansweredCallCount int
 }
 
 func (v *holderView) encode(w *wire.Writer) {
 	w.PutPeers(v.holders)
 	w.PutUvarint(uint64(v.watcherCount))
+	w.PutPeers(v.tops)
+	w.PutByte(byte(min(v.unansweredCallCount, 100)))
 }
 
 func decodeHolderView(r *wire.Reader) holderView {
-	return holderView{r.GetPeers(HolderCount), uint32(r.GetCount(tree.MaxWeight))}
+	return holderView{r.GetPeers(HolderCount), uint32(r.GetCount(tree.MaxWeight)), r.GetPeers(maxListedTops), int(r.GetByte())}
 }
 
 // electionState is what a member or a holder knows of a feed's election. All of them keep the same state, by the same rules.
@@ -42,8 +46,8 @@ type electionState struct {
 	// observationIDs and announcedIDs name the last results and announced requests.
 	observationIDs, announcedIDs recentIDs
 	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
-	blockedUntil        Time
-	unansweredCallCount int
+	blockedUntil Time
+	knownTops    []top
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt Time
 	activeAt, actAt    Time

@@ -123,7 +123,7 @@ func decodeOfferTerms(r *wire.Reader) offerTerms {
 // dial starts a link whose offer travels in signal. peer is zero for an open dial.
 func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	l := p.addLink(peer, nil)
-	l.isOfferer = true
+	l.isOfferer, l.isForSlot = true, terms.isForSlot
 	l.setup.signal = signal
 	w := newWriter()
 	w.PutUvarint(uint64(l.id))
@@ -215,7 +215,7 @@ func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	}
 	l := p.addLink(peer, nil)
 	l.setup.signal = answer
-	if terms.isForSlot {
+	if l.isForSlot = terms.isForSlot; l.isForSlot {
 		l.usedUntil = p.now + idleLinkTimeout
 	}
 	p.host.AcceptOffer(l.id, r.Bytes)

@@ -12,6 +12,7 @@ var (
 	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
 	reserveChild   = tune("RCHILD", 14)
 	reserveSubtree = tune("RSUB", 6)
+	holderPenalty  = tune("HPEN", 150)
 	// youthPenalty, in percent of a hop, applies to a new tab, which is about three times as likely to leave as one of settledAge.
 	youthPenalty = tune("YOUTH", 30)
 )
@@ -32,19 +33,27 @@ func (p *Peer) mayServeChildren() bool {
 	return p.role == roleRouter || (!p.options.IsMobile && !p.options.IsReceiveOnly)
 }
 
-// isHolding reports whether the peer gets f's updates straight from the fetchers.
-func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.now < f.directUntil }
+// isHolding reports whether the peer is one of f's holders.
+func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.now < f.holdingUntil }
 
-// getCopyTime returns how long one copy of f's update occupies the uplink.
-func (p *Peer) getCopyTime(f *feed) time.Duration {
+// isDirect reports whether the peer gets f's updates straight from the fetchers.
+func (p *Peer) isDirect(f *feed) bool { return f.root != nil || p.now < f.directUntil }
+
+// getCopyTime returns how long one copy of f's update occupies an uplink of bytesPerSecond.
+func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
 	size := updateOverheadBytes
 	if f.record != nil {
 		size += len(f.record.Encoded) * 108 / 100
 	}
-	return time.Duration(float64(size) / p.getUplinkRate() * float64(time.Second))
+	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }
 
-func (p *Peer) getUplinkRate() float64 { return 125_000 }
+func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.getUplinkRate()) }
+
+// referenceUplinkRate is what is assumed of another tab's uplink, in bytes per second.
+const referenceUplinkRate = 125_000
+
+func (p *Peer) getUplinkRate() float64 { return referenceUplinkRate }
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
 func (p *Peer) getUplinkLoad(added *feed) float64 {
@@ -72,8 +81,12 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 	hopTime := p.transport.GetTypicalRoundTrip() / 2
 	youth := 1 - min(float64(p.now-p.startedAt)/float64(settledAge), 1)
 	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
-	if !p.isHolding(f) {
+	switch {
+	case !p.isHolding(f):
 		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
+	case f.node.CountTops(p.now) > 1 || (f.root == nil && p.computeTopCount(f) > 1):
+		// A holder's subtree loses a hop when a closer router joins.
+		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
 	}
 	return costs
 }
@@ -81,7 +94,7 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 // computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
 func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
-	if weight > 1 || p.isHolding(f) {
+	if weight > 1 || p.isDirect(f) {
 		reserve = reserveSubtree
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.parent != nil && (f.isPlaced() || p.role == roleRouter))
@@ -104,7 +117,7 @@ func (p *Peer) routeSearch(m *routed) {
 		return
 	}
 	// A subtree's search starts at the top, because the first peer on its route could be below it.
-	if search.Phase == tree.PhaseRoute && (f == nil || (f.root == nil && (!f.isPlaced() || search.HasChildren || m.origin.Peer == p.id))) {
+	if search.Phase == tree.PhaseRoute && (f == nil || (f.root == nil && (!f.isPlaced() || search.HasChildren || search.WasTop || m.origin.Peer == p.id))) {
 		if next, _ := p.selectRoute(m); next != nil {
 			p.sendRoutedOver(next, m)
 		}
@@ -117,6 +130,11 @@ func (p *Peer) routeSearch(m *routed) {
 		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
 		OwnSlot: p.computeSlot(f, search.Weight, p.links.getUsable(m.origin.Peer) != nil),
 	}
+	if isLinked := p.links.getUsable(m.origin.Peer) != nil; search.MayBeTop && p.hasTopVacancy(f, search.WasTop) &&
+		(isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.id) {
+		p.grantSlot(f, m.origin, search.Weight, getTopSlot(at.Costs), true)
+		return
+	}
 	if search.Phase == tree.PhaseDescend {
 		// The parent has raised its estimate for this subtree, and is told if that was wrong.
 		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
@@ -128,16 +146,21 @@ func (p *Peer) routeSearch(m *routed) {
 	search.Encode(&w)
 	switch m.payload = w.Bytes; action {
 	case tree.ActionGrant:
-		f.node.Reserve(m.origin.Peer, search.Weight, p.now+reservationTimeout, p.now)
-		grant := newWriter()
-		tree.PutTime(&grant, at.OwnSlot-at.Costs.Penalty)
-		p.sendToPeer(m.origin, msgSlot, f.id, grant.Bytes, nil)
+		p.grantSlot(f, m.origin, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
 	case tree.ActionClimb:
 		f.reported.BestSlot = search.SenderSlot
 		p.sendRoutedOver(f.parent, m)
 	case tree.ActionDescend:
 		p.sendRoutedOver(child.Link, m)
 	}
+}
+
+func (p *Peer) grantSlot(f *feed, to address, weight uint32, slot time.Duration, isTop bool) {
+	f.node.Reserve(to.Peer, weight, isTop, p.now+reservationTimeout, p.now)
+	w := newWriter()
+	tree.PutTime(&w, slot)
+	w.PutFlags(isTop)
+	p.sendToPeer(to, msgSlot, f.id, w.Bytes, nil)
 }
 
 // handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link.
@@ -162,7 +185,10 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 }
 
 // isDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
-func (p *Peer) isDataLink(l *link) bool { return p.now < l.usedUntil }
+// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
+func (p *Peer) isDataLink(l *link) bool {
+	return p.now < l.usedUntil || (l.isForSlot && !l.isOfferer && (p.role == roleLeaf || l.declaredRole == roleLeaf))
+}
 
 // releaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
 func (p *Peer) releaseIdleLinks() {
@@ -178,7 +204,7 @@ func (p *Peer) releaseIdleLinks() {
 		}
 	}
 	isIdle := func(l *link) bool {
-		return p.role == roleLeaf && l.state == linkReady && l.declaredRole == roleLeaf && !p.isDataLink(l)
+		return l.state == linkReady && l.declaredRole == roleLeaf && (l.isForSlot || p.role == roleLeaf) && !p.isDataLink(l) && p.now >= l.pinnedUntil
 	}
 	for index := slices.IndexFunc(p.links.all, isIdle); index >= 0; index = slices.IndexFunc(p.links.all, isIdle) {
 		p.closeLink(p.links.all[index])

@@ -38,8 +38,9 @@ type subscription struct {
 	starvedAt     Time // When the parent last failed to deliver.
 	acceptedAt    Time // When the last update was new.
 	reviewAt      Time
-	// directUntil is how long the peer expects its next update straight from a fetcher.
-	directUntil Time
+	// directUntil is how long the peer expects its next update straight from a fetcher, and holdingUntil how long as a holder.
+	directUntil, holdingUntil Time
+	isParentRoot              bool
 	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
 	deliveryDelay time.Duration
 	// frontier is the slot that a new watcher gets, as the root last said, or zero.
@@ -50,7 +51,7 @@ type subscription struct {
 }
 
 // childFlags are the flags of a tree.Child.
-type childFlags struct{ isPlaced, needsRoute, isHolder bool }
+type childFlags struct{ isPlaced, needsRoute, isDirect, isTop bool }
 
 func (f *feed) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
 
@@ -75,9 +76,9 @@ func (p *Peer) reviewFeed(f *feed) {
 		route = p.selectNextHop(uint64(f.id), 0)
 	}
 	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
-	if p.now < f.directUntil && !isCarried && f.countWatchers() >= minReplicaWeight {
+	if p.now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
-		p.scheduleReview(f, f.directUntil)
+		p.scheduleReview(f, f.holdingUntil)
 	}
 	isRoot := !p.isBuyingAlone(f) && route == nil && p.role == roleRouter
 	p.reviewMembership(f)
@@ -165,7 +166,7 @@ func (p *Peer) scheduleReview(f *feed, at Time) {
 func (p *Peer) changeParent(f *feed, parent *link) {
 	former := f.parent
 	f.parent, f.parentSince, f.backupWinCount = parent, p.now, 0
-	if f.isPlaced() {
+	if f.isParentRoot = f.isTop && f.isPlaced(); f.isPlaced() {
 		f.node.SetArrival(f.placedSlot)
 	} else if parent == nil {
 		f.node.ClearArrival()
@@ -209,17 +210,17 @@ func (p *Peer) encodeChild(w *wire.Writer, f *feed, l *link) {
 		f.reported, f.reportedFlags = report, flags
 	}
 	w.PutUint64(uint64(f.id))
-	w.PutFlags(flags.isPlaced, flags.needsRoute, flags.isHolder)
+	w.PutFlags(flags.isPlaced, flags.needsRoute, flags.isDirect, flags.isTop)
 	report.Encode(w)
 }
 
 func (p *Peer) getChildFlags(f *feed, l *link) childFlags {
-	return childFlags{isPlaced: l == f.placed, needsRoute: l != f.placed && f.node.HasPlacedDescendant(), isHolder: p.isHolding(f)}
+	return childFlags{isPlaced: l == f.placed, needsRoute: l != f.placed && f.node.HasPlacedDescendant(), isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop}
 }
 
 func decodeChild(l *link, r *wire.Reader) (FeedID, tree.Child[*link]) {
 	id, child := FeedID(r.GetUint64()), tree.Child[*link]{Link: l, Peer: l.peer}
-	r.GetFlags(&child.IsPlaced, &child.NeedsRoute, &child.IsHolder)
+	r.GetFlags(&child.IsPlaced, &child.NeedsRoute, &child.IsDirect, &child.IsTop)
 	child.Report = tree.DecodeReport(r)
 	return id, child
 }
@@ -280,7 +281,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (p.role != roleRouter && (!child.IsPlaced || !p.mayServeChildren())) || (child.Weight == 0 && !child.IsHolder && p.isCongested()) {
+	if r.HasFailed || (p.role != roleRouter && (!child.IsPlaced || !p.mayServeChildren())) || (child.Weight == 0 && !child.IsDirect && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)

@@ -77,7 +77,8 @@ type hop struct {
 	// popularity is the number of bits in the feed's watcher count.
 	popularity uint8
 	// depth is the sender's number of hops from a holder.
-	depth uint8
+	depth      uint8
+	isFromRoot bool
 }
 
 // putUpdateHead writes what precedes the record of an update.
@@ -87,11 +88,12 @@ func putUpdateHead(w *wire.Writer, f *feed, n *notice, originAt Time) {
 	w.PutDuration(originAt - n.checkedAt)
 	tree.PutTime(w, f.frontier)
 	w.PutRaw([]byte{f.popularity, f.depth})
+	w.PutFlags(f.root != nil)
 }
 
 func (p *Peer) getUpdateHead(l *link, r *wire.Reader) (FeedID, notice, hop) {
 	id, n := FeedID(r.GetUint64()), p.getNotice(r, l.GetClockOffset())
-	return id, n, hop{originAt: n.checkedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), maxHops)}
+	return id, n, hop{originAt: n.checkedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), maxHops), isFromRoot: r.GetByte() != 0}
 }
 
 // buildCatchUp is buildUpdate for one child that asks for the latest version.
@@ -128,11 +130,14 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt 
 		return
 	}
 	m := p.buildUpdate(f, isNewVersion && !p.isLiteral(), originAt)
+	hasOwnCopy := func(c *tree.Child[*link]) bool {
+		return (c.IsDirect && !c.IsTop) || (c.IsTop && f.root != nil && slices.Contains(f.root.reachedTops, c.Peer))
+	}
 	var buffer [64]uint16
 	sequences := buffer[:0]
 	for _, c := range children {
 		var sequence uint16
-		if c.Link != source && c.Link.isUsable() && !slices.Contains(streamed, &c.Link.Link) && !c.IsHolder {
+		if c.Link != source && c.Link.isUsable() && !slices.Contains(streamed, &c.Link.Link) && !hasOwnCopy(&c) {
 			sequence = p.sendUpdate(f, c.Link, m)
 		}
 		sequences = append(sequences, sequence)
@@ -140,10 +145,10 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt 
 	isSmall := m.size() <= maxBodyBytes
 	for index, c := range children {
 		switch {
-		case c.IsHolder && c.Link != source && c.Link.isUsable() && isSmall:
-			// A holder has its own copy, unless that was lost.
+		case hasOwnCopy(&c) && c.Link != source && c.Link.isUsable() && isSmall:
+			// This replaces the direct copy if that was lost.
 			p.sendUpdate(f, c.Link, m)
-		case c.IsHolder && c.Link != source && c.Link.isUsable():
+		case hasOwnCopy(&c) && c.Link != source && c.Link.isUsable():
 			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
 		case isSmall && !p.isLiteral() && c.Weight >= uint32(duplicateWeight) && sequences[index] != 0 && p.transport.HasRoom():
 			p.transport.SendDuplicate(&c.Link.Link, m.toTransport(), sequences[index])
@@ -177,7 +182,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		w := wire.Writer{}
 		w.PutUint64(uint64(id))
 		w.PutRaw(record.Hash[:])
-		if !p.isHolding(f) || p.isLiteral() || f.isStarved(p.now) {
+		if !p.isDirect(f) || p.isLiteral() || f.isStarved(p.now) {
 			p.send(l, message{kind: msgPull, head: w.Bytes})
 		}
 		f.repairAt = p.now + 2*p.getBackupDelay()
@@ -185,12 +190,16 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		return
 	}
 	p.sampleUpdateClock(f, record, n.checkedAt)
+	if p.isDirect(f) || f.isTop {
+		// The direct copy is missing this time, which says nothing about the slots below.
+		last.originAt = p.now
+	}
 	p.acceptUpdate(f, record, n, l, OriginPeer, last.originAt)
 }
 
 // noteHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
 func (p *Peer) noteHop(f *feed, last hop, isSample bool) {
-	if f.frontier, f.popularity = last.frontier, last.popularity; p.isHolding(f) {
+	if f.frontier, f.popularity, f.isParentRoot = last.frontier, last.popularity, last.isFromRoot; p.isDirect(f) || f.isTop {
 		return
 	}
 	if f.depth = last.depth + 1; isSample && p.now-last.originAt < tree.NoSlot {

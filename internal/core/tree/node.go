@@ -67,8 +67,8 @@ type Child[L comparable] struct {
 	// NeedsRoute means that the child follows the route and has placed peers below it. This
 	// peer's own placed parent could be one of those, so it must follow the route too.
 	NeedsRoute bool
-	// IsHolder means that the fetchers send to the child too.
-	IsHolder bool
+	// IsDirect means that the fetchers send to the child too, and IsTop that they do so although it is not a holder.
+	IsDirect, IsTop bool
 }
 
 // Costs is what a further child costs at one peer.
@@ -82,6 +82,7 @@ type Costs struct {
 type reservation struct {
 	peer   wire.PeerID
 	weight uint32
+	isTop  bool
 	until  wire.Time
 }
 
@@ -160,15 +161,30 @@ func (n *Node[L]) NeedsRoute() bool {
 }
 
 // Reserve counts peer as a child until it subscribes, or until the given time.
-func (n *Node[L]) Reserve(peer wire.PeerID, weight uint32, until, now wire.Time) {
+func (n *Node[L]) Reserve(peer wire.PeerID, weight uint32, isTop bool, until, now wire.Time) {
 	n.reservations = slices.DeleteFunc(n.reservations, func(r reservation) bool { return r.peer == peer || now >= r.until })
-	n.reservations = append(n.reservations, reservation{peer, weight, until})
+	n.reservations = append(n.reservations, reservation{peer, weight, isTop, until})
 }
 
 // CountReservations returns the number of peers of at least weight that have a slot and have not subscribed.
 func (n *Node[L]) CountReservations(weight uint32, now wire.Time) (count int) {
 	for _, r := range n.reservations {
 		if now < r.until && r.weight >= weight {
+			count++
+		}
+	}
+	return count
+}
+
+// CountTops returns the number of tops among the children and the reservations.
+func (n *Node[L]) CountTops(now wire.Time) (count int) {
+	for _, r := range n.reservations {
+		if now < r.until && r.isTop {
+			count++
+		}
+	}
+	for index := range n.children {
+		if n.children[index].IsTop {
 			count++
 		}
 	}

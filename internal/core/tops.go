@@ -1,0 +1,109 @@
+package core
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+)
+
+// The tops of a tree are the few watchers that fetchers send to directly, beside the holders. They
+// save a hop, and keep the tree as it is when holders change. They are children of the root, which names them to the members.
+var (
+	maxTopCount = tune("TOPS", 8)
+	// topBits is the number of bits in the watcher count from which a feed has a top. It gets one more for each further bit.
+	topBits = tune("TOPBITS", 4)
+)
+
+const (
+	// formerTopTimeout lets the tops move to a new root before the members forget them.
+	formerTopTimeout = 15 * time.Second
+	// maxTopCopyTime bounds the time that a fetcher's uplink spends on the tops.
+	maxTopCopyTime = 150 * time.Millisecond
+	// minTopFreeLinks is the room for children that a top must have.
+	minTopFreeLinks = 24
+	maxListedTops   = 12
+)
+
+// top is a member's knowledge of one top.
+type top struct {
+	address
+	listedAt Time
+}
+
+// computeTopCount returns the number of tops that the root wants.
+func (p *Peer) computeTopCount(f *feed) int {
+	count := max(bits.Len32(f.countWatchers())-topBits, 0)
+	if count == 0 || p.isLiteral() {
+		return 0
+	}
+	return min(count, maxTopCount, max(int(maxTopCopyTime/f.getCopyTime(referenceUplinkRate)), 1))
+}
+
+// hasTopVacancy reports whether the root grants a place at the top. A former top gets one back even if the count is reached.
+func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
+	count := p.computeTopCount(f)
+	if wasTop {
+		count = min(max(2*count, 2), maxTopCount)
+	}
+	return f.root != nil && f.node.CountTops(p.now) < count
+}
+
+// mayBeTop reports whether this peer has the links and the uplink to serve many children.
+func (p *Peer) mayBeTop(f *feed) bool {
+	return p.mayServeChildren() && p.hasLinkCapacity(minTopFreeLinks-len(f.node.ListChildren())) &&
+		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.getUpdateInterval()) < maxUplinkLoad
+}
+
+func (f *feed) listTops() (peers []PeerID) {
+	for _, c := range f.node.ListChildren() {
+		if c.IsTop && c.Link.isUsable() && len(peers) < maxTopCount {
+			peers = append(peers, c.Peer)
+		}
+	}
+	return peers
+}
+
+// setHolderView takes in the root's view, and keeps the tops that it no longer lists for a while.
+func (p *Peer) setHolderView(f *feed, view holderView) {
+	e := f.election
+	e.holderView = view
+	if f.membership == nil || len(view.holders) == 0 {
+		return
+	}
+	e.knownTops = slices.DeleteFunc(e.knownTops, func(t top) bool {
+		return slices.Contains(view.tops, t.Peer) || p.now-t.listedAt > formerTopTimeout+f.getUpdateInterval()
+	})
+	for _, peer := range view.tops {
+		e.knownTops = appendBounded(e.knownTops, top{address{Peer: peer, Gateway: view.holders[0]}, p.now}, maxListedTops)
+	}
+}
+
+// linkToTops keeps a member's links to the tops.
+func (p *Peer) linkToTops(f *feed) {
+	e := f.election
+	for _, t := range e.knownTops {
+		if slices.Contains(e.tops, t.Peer) {
+			p.pinLink(f, t.address, true)
+		}
+	}
+}
+
+// sendToTops sends a publication to each top that this fetcher has a link to, and returns those.
+func (p *Peer) sendToTops(f *feed, m *routed) (reached []PeerID) {
+	for _, t := range f.election.knownTops {
+		if l := p.links.getUsable(t.Peer); l != nil && l.via == nil && !l.isAvoided(p.now) {
+			copied := *m
+			p.sendRoutedOver(l, copied.addressTo(t.address))
+			reached = append(reached, t.Peer)
+		}
+	}
+	return reached
+}
+
+// needsRoot reports whether this top's parent has stopped being the root.
+func (f *feed) needsRoot() bool { return f.isTop && (!f.isPlaced() || !f.isParentRoot) }
+
+// getTopSlot returns the slot of a top. It is not zero, so that it is no better than a holder's own arrival.
+func getTopSlot(costs tree.Costs) time.Duration { return costs.CopyTime }
