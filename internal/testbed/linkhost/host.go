@@ -116,7 +116,7 @@ func (h *Host) getPath(remote Address) linkmodel.Path {
 
 func (h *Host) getSendDelay() time.Duration { return h.network.GetSendDelay(h.slot.Now, h.slot.Index) }
 
-// GetServerPath returns the current path to the provider and the tracker.
+// GetServerPath returns the current path to the provider, the tracker and the STUN server.
 func (h *Host) GetServerPath() linkmodel.Path {
 	return h.network.GetServerPath(h.slot.Now, h.slot.Index)
 }

@@ -59,7 +59,9 @@ func (h *Host) addLink(l link) {
 		panic(fmt.Errorf("the peer started link %d, expected a new id over 0", l.id))
 	}
 	h.links.add(l)
-	h.scheduler.ScheduleLinkEvent(Event{Time: h.slot.Now + linkmodel.DescriptionDelay, Kind: KindDescription, LinkID: l.id})
+	path := h.getSetupPath()
+	gatheredAt := h.Uplink.Enqueue(h.slot.Now, linkmodel.STUNRequestBytes) + linkmodel.DescriptionDelay + path.DrawFlights(2, &h.Random)
+	h.scheduler.ScheduleLinkEvent(Event{Time: gatheredAt, Kind: KindDescription, LinkID: l.id})
 }
 
 // CreateOffer implements core.Host.

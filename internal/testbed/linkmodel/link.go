@@ -12,11 +12,14 @@ const (
 	DescriptionBytes     = 150
 	// HandshakeBytes is what each side sends for ICE, DTLS and SCTP. It is an estimate.
 	HandshakeBytes = 2500
+	// STUNRequestBytes is a binding request without attributes, with its UDP and IPv4 headers.
+	STUNRequestBytes = 48
 )
 
 // Times of a WebRTC connection.
 const (
 	// DescriptionDelay is the time to create an offer or an answer with host candidates.
+	// The server-reflexive candidate takes a round trip to a STUN server more.
 	DescriptionDelay = 10 * time.Millisecond
 	// FailureTimeout is when a connection that never opens, or that a partition cuts, fails.
 	FailureTimeout = 30 * time.Second
