@@ -1,42 +1,93 @@
 package core
 
-// reviewDeferral defers a newcomer's subscriptions while the tabs at the tracker
-// outnumber the mesh. A few routers cannot both carry all feeds and let everyone
-// in, and each new router relieves them.
-func (p *Peer) reviewDeferral() {
-	j := &p.join
-	routerCount := p.estimatePeerCount()
-	if len(p.table.routers) >= nearCount {
-		routerCount = max(routerCount, p.distortEstimate(nearCount/2*float64(maxDistance)/float64(p.table.nearDistance)))
-	}
-	isBurst := j.swarmSize > minBurstSize && float64(j.swarmSize) > routerCount/2 && p.role != roleLeaf && p.now-j.joinedAt < maxDeferral &&
-		(p.role == roleJoining || (routerCount < ampleRouterCount && p.now-j.newcomerSeenAt < joinInterval+tickInterval))
-	if j.isDeferring && !isBurst {
-		j.isDeferring, p.table.hasChanged = false, true
-	}
-}
+import (
+	"slices"
 
-// isInJoinBurst reports whether the tabs at the tracker are many compared with the mesh.
-func (p *Peer) isInJoinBurst() bool {
-	j := &p.join
-	return j.tracker == trackerConnected && j.swarmSize > minBurstSize && float64(j.swarmSize) > p.estimatePeerCount()/2 && p.now-j.newcomerSeenAt < 2*joinInterval
-}
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
-// mayAdmitNewcomer limits the tabs that build their tables at one time. Each takes
-// links on a dozen routers, and the mesh grows fastest while those have room.
-func (p *Peer) mayAdmitNewcomer() bool {
-	if p.hasLowLinkTarget() || p.isInJoinBurst() {
-		return !p.isCongested() && p.countNewcomers() < maxBurstNewcomers && p.hasLinkCapacity(reserveBurst)
-	}
-	return !p.isCongested() && p.countNewcomers() < maxNewcomers
-}
+// A leaf's offer walks over the routers toward more room, whether it left the leaf as an open dial or reached a
+// member of the tracker. So no router fills up because it is on the tracker, or because it has many leaves that lost a link.
 
-// countNewcomers counts the neighbors from the tracker that are still building their tables.
-func (p *Peer) countNewcomers() (count int) {
+const (
+	// maxOpeningCount bounds the handshakes of leaves at one router, which are followed by their first values.
+	maxOpeningCount = 8
+	// Each hop of a walk takes the neighbor with the most room among walkChoiceCount.
+	walkChoiceCount = 4
+	// A walk ends at any router with room after choosyHopCount hops, and fails after maxWalkHopCount.
+	choosyHopCount  = 3
+	maxWalkHopCount = 5
+)
+
+// acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
+func (p *Peer) acceptsLeaf(isUrgent bool) bool {
+	openingCount := 0
 	for _, l := range p.links.all {
-		if l.isFromTracker && !l.isOfferer && (l.state != linkReady || l.role == roleJoining) {
-			count++
+		if l.setup != nil && l.setup.isAttachment {
+			openingCount++
 		}
 	}
-	return count
+	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() && openingCount < maxOpeningCount && p.getLoad().AcceptsLeaf(isUrgent)
+}
+
+// countLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
+func (p *Peer) countLinksKeptForLeaves() int {
+	if p.role == roleLeaf {
+		return 0
+	}
+	return p.roles.missingLeafCount
+}
+
+// selectRoomyRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
+func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
+	routers, count := p.table.routers, 0
+	if len(routers) == 0 {
+		return nil
+	}
+	for offset, index := p.drawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
+		if r := routers[(offset+index)%len(routers)]; !r.isAvoided && !slices.Contains(path, r.peer) {
+			if count++; best == nil || r.link.load.GetRoom() > best.load.GetRoom() {
+				best = r.link
+			}
+		}
+	}
+	return best
+}
+
+// routeAttachment answers a leaf's offer or passes it on.
+func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
+	next := p.selectRoomyRouter(m.path)
+	isLast := next == nil || m.hopCount >= maxWalkHopCount
+	existing := p.links.getByPeer(terms.getOfferer(m))
+	hasBetter := !isLast && m.hopCount < choosyHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
+	switch {
+	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.state == linkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.hopCount >= choosyHopCount)):
+		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
+	case !isLast:
+		p.sendRoutedOver(next, m)
+	default:
+		p.forwardRouted(p.newAnswer(m, terms))
+	}
+}
+
+// shedLeaves asks leaves to move while this router lacks links for its trees and other routers have room. They close their links once they have others.
+func (p *Peer) shedLeaves(load overlay.Load) {
+	excessCount := load.CountExcessLeaves()
+	var candidates []*link
+	for _, l := range p.links.all {
+		switch {
+		case l.state != linkReady || l.declaredRole != roleLeaf || p.isDataLink(l):
+		case l.isEvicting:
+			excessCount--
+		case !l.isRemoteSpare:
+			candidates = append(candidates, l)
+		}
+	}
+	for _, l := range candidates[:min(max(excessCount, 0), len(candidates))] {
+		if other := p.selectRoomyRouter(nil); other != nil && other.load.HasMoreRoomThan(load) && other.load.AcceptsLeaf(false) {
+			l.isEvicting = true
+			p.sendHello(l)
+		}
+	}
 }

@@ -37,6 +37,8 @@ type search struct {
 
 // discovery is the state of finding routers to link to.
 type discovery struct {
+	// startedAt is when the peer began to build its table.
+	startedAt    Time
 	searches     []search
 	hasFoundSelf bool
 	// The first answer had foundCount routers within foundDistance.
@@ -65,7 +67,7 @@ func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID)
 	if firstHop == nil {
 		return
 	}
-	w := wire.Writer{Bytes: []byte{byte(prefixBits), byte(p.role)}}
+	w := wire.Writer{Bytes: []byte{byte(prefixBits)}}
 	m := p.newRouted(msgFind, feed, w.Bytes)
 	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
 	p.sendRoutedOver(firstHop, m)
@@ -80,10 +82,10 @@ func (p *Peer) findSelf(firstHop *link) {
 // answerFind answers at the end of the route, or earlier at a router in the
 // region that has room for the link. It reports whether the find ends here.
 func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
-	if len(m.payload) < 2 || len(m.path) == 0 || m.origin.Peer == p.id {
+	if len(m.payload) < 1 || len(m.path) == 0 || m.origin.Peer == p.id {
 		return true
 	}
-	prefixBits, originRole := int(m.payload[0]), role(m.payload[1])
+	prefixBits := int(m.payload[0])
 	isLastHop = isLastHop || prefixBits == prefixNeighbor
 	var peers []PeerID
 	isOffered := true
@@ -99,7 +101,7 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 			}
 		}
 		isOffered = !hasChoice || !p.table.isFull
-	} else if !isInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, originRole, 0) {
+	} else if !isInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, 0) {
 		return false
 	}
 	if isOffered {
@@ -120,7 +122,7 @@ func encodeFound(key uint64, prefixBits int, peers []PeerID) []byte {
 // handleFound dials those of the responder and its neighbors that the table needs.
 func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	key, prefixBits, peers := r.GetUint64(), int(r.GetByte()), r.GetPeers(maxFoundPeers+1)
-	if r.HasFailed || m.mode != routeAlongPath || p.join.joinedAt == 0 {
+	if r.HasFailed || m.mode != routeAlongPath || p.role == roleLeaf {
 		return
 	}
 	responder := m.origin.Peer
@@ -155,13 +157,13 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.
 		// The tolerance widens with time, in case the count is wrong.
-		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.join.joinedAt).Seconds()/2)
+		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.table.startedAt).Seconds()/2)
 		if !isPlausible {
 			p.table.findSelfAt = p.now + transport.InitialRoundTrip
 			break
 		}
 		if len(peers) >= nearCount {
-			p.noteGrowth(p.distanceTo(peers[nearCount-1]))
+			p.noteGrowth(float64(p.distanceTo(peers[nearCount-1])) / maxDistance / nearSpacingCount)
 		}
 		// Only a much better answer moves the goal, or a growing mesh would outrun its newcomers.
 		if !p.table.hasFoundSelf || (len(peers) >= HolderCount && p.distanceTo(peers[HolderCount-1]) < p.table.foundDistance/8) {
@@ -209,22 +211,17 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	// Some of the nearest may be unreachable or gone.
 	foundBucket := getBucket(t.foundDistance)
 	isComplete = len(t.routers) >= max(1, t.foundCount-1) &&
-		(getBucket(p.distanceTo(t.routers[0].peer)) >= foundBucket || p.now-p.join.joinedAt > connectTimeout)
-	soughtCount := leafSlotCount
-	if p.role != roleLeaf {
-		if len(distances) < nearCount || !t.hasFoundSelf {
-			soughtCount = 0
-			if t.hasFoundSelf && t.foundCount == HolderCount {
-				soughtCount = foundBucket * slotsPerBucket
-			}
-		} else {
-			soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket
-			if p.role == roleJoining {
-				soughtCount = max(soughtCount, foundBucket*slotsPerBucket)
-			} else if p.hasLowLinkTarget() {
-				soughtCount = max(soughtCount, getBucket(distances[HolderCount-1])*slotsPerBucket)
-			}
+		(getBucket(p.distanceTo(t.routers[0].peer)) >= foundBucket || p.now-p.table.startedAt > connectTimeout)
+	soughtCount := 0
+	switch {
+	case len(distances) >= nearCount && t.hasFoundSelf:
+		if soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket; p.role == roleJoining {
+			soughtCount = max(soughtCount, foundBucket*slotsPerBucket)
+		} else if p.hasLowLinkTarget() {
+			soughtCount = max(soughtCount, getBucket(distances[HolderCount-1])*slotsPerBucket)
 		}
+	case t.hasFoundSelf && t.foundCount == HolderCount:
+		soughtCount = foundBucket * slotsPerBucket
 	}
 	populousBits := p.countPopulousBits()
 	if p.role == roleJoining {
@@ -282,14 +279,11 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		t.maintainAt = min(t.maintainAt, max(s.retryAt, p.now+p.getFindTimeout()/2))
 	}
 	// Routes go around a router that still lacks a bucket or two, so a slow link does not hold it up.
-	return isComplete && missingCount <= min(int((p.now-p.join.joinedAt)/p.getFindTimeout()), 2)
+	return isComplete && missingCount <= min(int((p.now-p.table.startedAt)/p.getFindTimeout()), 2)
 }
 
 func (p *Peer) seekNearRouters() {
 	t := &p.table
-	if p.role == roleLeaf {
-		return
-	}
 	if t.askNearAt != 0 && p.now >= t.askNearAt {
 		t.askNearAt, t.askedNearAt = 0, p.now
 		for _, r := range t.routers[:min(3, len(t.routers))] {
@@ -355,7 +349,7 @@ func (p *Peer) introduceRouter(l *link) {
 			p.sendRoutedOver(r.link, m)
 		}
 	}
-	if isNear && l.isEstablished && min(p.now-t.promotedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > p.getFindTimeout() {
+	if isNear && l.isEstablished && min(p.now-p.roles.changedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > p.getFindTimeout() {
 		p.spreadMerge(l)
 	}
 }
@@ -368,7 +362,7 @@ func (p *Peer) spreadMerge(foreign *link) {
 	t.mergedAt, t.searches = p.now, nil
 	for range mergeFanOut {
 		if neighbor := p.selectRandomRouter(); neighbor != foreign {
-			m := p.newRouted(msgFind, 0, []byte{prefixExact, byte(roleRouter)})
+			m := p.newRouted(msgFind, 0, []byte{prefixExact})
 			m.key, m.origin, m.path = uint64(neighbor.peer), address{Peer: neighbor.peer, Gateway: neighbor.peer}, []PeerID{neighbor.peer}
 			p.sendRoutedOver(foreign, m)
 		}

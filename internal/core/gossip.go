@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -10,6 +11,8 @@ import (
 
 const (
 	gossipInterval = 3 * time.Second
+	// leafGossipInterval applies to a leaf that has nothing to report. It alternates between its routers.
+	leafGossipInterval = 12 * time.Second
 	// idleLinkInterval bounds how long a silent neighbor goes untested.
 	idleLinkInterval = 40 * time.Second
 	// localEstimateWeight is the share of the estimate that each round takes from
@@ -22,7 +25,9 @@ const (
 
 // gossipState holds the quantities that neighbors average.
 type gossipState struct {
-	nextAt Time
+	sentAt Time
+	// idleCheckAt is when the links are next searched for idle ones.
+	idleCheckAt Time
 	// spacing is the mean distance between adjacent routers as a fraction of the
 	// id space, so its inverse estimates their number. Zero means unknown.
 	spacing     float64
@@ -46,56 +51,60 @@ func (p *Peer) distortEstimate(count float64) float64 {
 	return count
 }
 
-// runGossip exchanges estimates with the neighbor that has been silent longest,
+// runGossip exchanges estimates with the router that has been silent longest,
 // which also tests idle links in turn.
 func (p *Peer) runGossip() {
 	g := &p.gossip
-	if p.now < g.nextAt {
+	if p.now < g.idleCheckAt {
 		return
 	}
-	g.nextAt = p.now + gossipInterval - tickInterval/2
+	g.idleCheckAt = p.now + gossipInterval - tickInterval/2
 	if p.role == roleRouter {
 		p.blendLocalEstimate()
 	}
 	var quietest *link
 	for _, l := range p.links.all {
-		if l.state != linkReady || l.GetHealth() != transport.HealthGood {
-			continue
-		}
-		if quietest == nil || l.GetHeardTime() < quietest.GetHeardTime() {
+		if l.state == linkReady && l.GetHealth() == transport.HealthGood && l.declaredRole == roleRouter && (quietest == nil || l.GetHeardTime() < quietest.GetHeardTime()) {
 			quietest = l
 		}
 	}
+	hasNews := slices.ContainsFunc(g.budgets, func(b budget) bool { return b.unsent.GetSize() > 0 && !b.provider.isPrivate() })
+	if quietest != nil && (p.role != roleLeaf || hasNews || p.now-g.sentAt > leafGossipInterval-tickInterval/2) {
+		g.sentAt = p.now
+		p.sendNow(quietest, p.buildGossip(quietest, true))
+	}
 	for _, l := range p.links.all {
-		if l != quietest && l.state == linkReady && l.GetHealth() == transport.HealthGood && p.now-l.GetHeardTime() > idleLinkInterval {
+		if l.state == linkReady && l.GetHealth() == transport.HealthGood && p.now-l.GetHeardTime() > idleLinkInterval {
 			p.probeLink(l)
 		}
 	}
-	if quietest != nil {
-		p.sendNow(quietest, p.buildGossip(quietest, true))
-	}
 }
 
-// blendLocalEstimate takes in the spacing of this router's nearest routers.
+// getLocalSpacing returns the spacing of this router's nearest routers.
+func (p *Peer) getLocalSpacing() float64 {
+	if t := &p.table; len(t.routers) >= nearCount {
+		return float64(t.nearDistance) / math.MaxUint64 / nearSpacingCount
+	}
+	return 1 / float64(len(p.table.routers)+1)
+}
+
 func (p *Peer) blendLocalEstimate() {
-	g, t := &p.gossip, &p.table
-	local := float64(t.nearDistance) / math.MaxUint64 / nearSpacingCount
-	switch {
-	case g.spacing != 0 && p.hasLowLinkTarget(): // In a join burst the table lags behind the mesh; see noteGrowth.
-	case len(t.routers) < nearCount:
-		g.spacing = 1 / float64(len(t.routers)+1)
-	case g.spacing == 0:
+	switch g, local := &p.gossip, p.getLocalSpacing(); {
+	case g.spacing != 0 && local > g.spacing && len(p.table.routers) >= HolderCount && (p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge):
+		// The table lags behind the mesh.
+	case g.spacing == 0 || len(p.table.routers) < nearCount:
 		g.spacing = local
 	default:
 		g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)
+		p.noteGrowth(local)
 	}
 }
 
-// noteGrowth raises the estimate at once when nearCount routers were found within distance.
-// In a join burst the mesh doubles faster than averaging follows.
-func (p *Peer) noteGrowth(distance uint64) {
-	if local := float64(distance) / math.MaxUint64 / (nearCount - 1); local < p.gossip.spacing && p.isInJoinBurst() {
-		p.gossip.spacing = blendGeometrically(p.gossip.spacing, local, 0.75)
+// noteGrowth raises the estimate at once if a sample of the spacing is too small to be noise.
+// A mesh can double faster than averaging follows.
+func (p *Peer) noteGrowth(sample float64) {
+	if sample*4 < p.gossip.spacing || (sample < p.gossip.spacing && p.isMeshGrowing()) {
+		p.gossip.spacing = blendGeometrically(p.gossip.spacing, sample, 0.5)
 	}
 }
 
@@ -108,6 +117,7 @@ func blendGeometrically(current, sample, weight float64) float64 {
 func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	w := newWriter()
 	w.PutFlags(isRequest)
+	p.encodeLoad(&w)
 	p.encodeShare(&w)
 	p.encodeEstimates(&w)
 	p.encodeBudgets(&w, l)
@@ -118,6 +128,9 @@ func (p *Peer) handleGossip(l *link, r *wire.Reader) {
 	var isRequest bool
 	if r.GetFlags(&isRequest); isRequest {
 		p.transport.SendOnce(&l.Link, p.buildGossip(l, false).toTransport())
+	}
+	if report := decodeLoadReport(r); !r.HasFailed {
+		p.mergeLoad(l, report)
 	}
 	p.mergeShare(l, decodeShareReport(r))
 	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)

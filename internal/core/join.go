@@ -8,23 +8,27 @@ import (
 )
 
 const (
+	// A first attempt offers one link per attachment, and later ones joinOfferCount.
 	joinOfferCount = 4
 	// maxOfferCount applies where few members of the tracker answer, because the others sleep.
 	maxOfferCount = 10
 	// holderOfferCount applies to a peer that rejoins among many others, and may have the only copy of a version.
 	holderOfferCount = 12
 	joinInterval     = 2500 * time.Millisecond
-	// heldOfferTimeout is how long a tab that is not yet a router keeps another newcomer's offer.
-	heldOfferTimeout = 7 * time.Second
-	// maxNewcomers bounds the tabs that take all their feeds from one router while they join.
-	maxNewcomers  = 6
-	maxHeldOffers = 6
-	// lingerInterval keeps a new router on the tracker, so that the number of
-	// tabs that can answer grows with the number that arrive.
+	// heldOfferTimeout is how long a tab that knows no router keeps another newcomer's offer.
+	heldOfferTimeout   = 7 * time.Second
+	maxHeldOffers      = 6
+	maxForwardedOffers = 8
+	// lingerInterval keeps a newcomer on a crowded tracker, so that the number of
+	// tabs that can pass on offers grows with the number that arrive.
 	lingerInterval = 6 * time.Second
-	// bootstrapPeerCount routers are expected to stay on the tracker, each for bootstrapTerm.
+	// bootstrapPeerCount routers are expected to stay on the tracker, each for bootstrapTerm, and to send the offers that merge meshes.
 	bootstrapPeerCount = 24
 	bootstrapTerm      = 60 * time.Second
+	// Up to one router in routersPerHost, and maxHostCount in all, stay there too while they have room for leaves.
+	// They outnumber the waiting tabs, so most offers are answered at once and by a router that can keep the link.
+	routersPerHost = 12
+	maxHostCount   = 1200
 	// delegatePrefixBits splits the id space into regions, each of which has one delegate; see isDelegate.
 	delegatePrefixBits = 5
 	// mergeOfferInterval is the time between a bootstrap peer's offers, which join split meshes.
@@ -39,13 +43,11 @@ const (
 	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
 	founderCount = 0.8
 
-	maxBurstNewcomers = 4
-	reserveBurst      = 10
-	minBurstSize      = 100
-	// ampleRouterCount routers carry all feeds with capacity to spare.
-	ampleRouterCount = 3000
-	maxDeferral      = 25 * time.Second
+	// largeSwarmSize members are too many for a few offers to find a certain one.
+	largeSwarmSize = 100
 )
+
+var firstOffers = tune("OFFERS", 2)
 
 type trackerState uint8
 
@@ -75,35 +77,35 @@ type joinState struct {
 	trackerFailureCount, joinFailureCount int
 	swarmSize                             int // The tracker's last count; zero if unknown.
 	swarmSizeAt                           Time
-	newcomerSeenAt                        Time // The last offer of a tab that was not a router.
 	// recoveryEnd is when the mesh's own routers should be back on a tracker that was down.
-	recoveryEnd     Time
-	announceAt      Time
-	attempts        joinAttempts
-	offers          []Signal
-	heldOffers      []trackerOffer
+	recoveryEnd Time
+	announceAt  Time
+	attempts    joinAttempts
+	offers      []Signal
+	heldOffers  []trackerOffer
+	// forwardedOffers wait for the answer of a router.
+	forwardedOffers []trackerOffer
 	bootstrapUntil  Time
 	bootstrapDrawAt Time
 	bootstrapTicket float64
-	// isDeferring holds back this newcomer's own subscriptions; see reviewDeferral.
-	isDeferring bool
-	isFallback  bool
+	isFallback      bool
 }
 
 func (p *Peer) runJoin() {
 	j := &p.join
-	if j.isDeferring {
-		p.reviewDeferral()
-	}
-	if j.joinedAt != 0 && len(p.table.routers) == 0 && !p.hasRouterLink() && !p.mayStayAlone() {
+	if j.joinedAt != 0 && len(p.table.routers) == 0 && (p.table.uplink == nil || p.role == roleRouter) && !p.hasRouterLink() && !p.mayStayAlone() {
 		p.restartJoin()
 	}
 	if isFallback := p.options.HasDirectFallback && j.joinedAt == 0 && p.now-max(j.isolatedAt, p.startedAt) > fallbackDelay; isFallback != j.isFallback {
 		j.isFallback, p.table.hasChanged = isFallback, true
 	}
 	p.reviewBootstrapRole()
-	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
-	isNeeded := len(p.table.routers) == 0 || p.hasLostMostRouters() || p.now < j.bootstrapUntil || (isLingering && j.tracker == trackerConnected)
+	p.expireForwardedOffers()
+	isCrowded := float64(j.swarmSize) > 1.5*(bootstrapPeerCount+p.getHostCount())
+	isLingering := len(j.forwardedOffers) > 0 || (p.now-j.joinedAt < lingerInterval && (isCrowded || p.role != roleLeaf))
+	// A leaf with an uplink first tries two open dials.
+	lacksRouter := len(p.table.routers) == 0 && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 2)
+	isNeeded := lacksRouter || p.hasLostMostRouters() || p.now < j.bootstrapUntil || (isLingering && j.tracker == trackerConnected)
 	if p.lacksWholeShare() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
 	}
@@ -116,6 +118,10 @@ func (p *Peer) runJoin() {
 	case j.tracker == trackerDisconnected && p.now >= j.trackerAt:
 		j.tracker, j.trackerAt = trackerConnecting, p.now+trackerTimeout
 		p.host.ConnectTracker()
+		if j.attempts = (joinAttempts{}); j.joinedAt == 0 && j.trackerFailureCount == 0 {
+			// Gathering candidates takes a round trip, which the connection hides.
+			p.createTrackerOffers(firstOffers)
+		}
 	case j.tracker == trackerConnecting && p.now >= j.trackerAt:
 		p.noteTrackerFailure()
 	case j.tracker == trackerConnected && p.now >= j.announceAt:
@@ -130,9 +136,13 @@ func (p *Peer) reviewBootstrapRole() {
 	if p.role != roleRouter {
 		return
 	}
+	routerCount := p.estimatePeerCount()
 	if p.now >= j.bootstrapDrawAt {
-		j.bootstrapDrawAt = p.now + p.addJitter(bootstrapTerm)
-		if j.bootstrapTicket = p.drawFraction(); j.bootstrapTicket*p.estimatePeerCount() < bootstrapPeerCount {
+		j.bootstrapDrawAt, j.bootstrapTicket = p.now+p.addJitter(bootstrapTerm), p.drawFraction()
+		// About half of the routers have more room than a random one.
+		other := p.selectRandomRouter()
+		isHost := j.bootstrapTicket*routerCount < 2*p.getHostCount() && other != nil && p.getLoad().GetRoom() >= other.load.GetRoom()
+		if isHost || p.isBootstrapPeer() {
 			j.bootstrapUntil = j.bootstrapDrawAt + 2*tickInterval
 		}
 	}
@@ -140,10 +150,16 @@ func (p *Peer) reviewBootstrapRole() {
 	switch isCounted := j.tracker == trackerConnected && p.now-j.swarmSizeAt < 2*mergeOfferInterval; {
 	case (p.lacksWholeShare() && p.isDelegate()) || (isCounted && j.swarmSize <= bootstrapPeerCount/2):
 		j.bootstrapUntil = max(j.bootstrapUntil, p.now+2*tickInterval)
-	case isCounted && j.swarmSize > 2*bootstrapPeerCount && j.bootstrapTicket*p.estimatePeerCount() > 2*bootstrapPeerCount:
+	case p.now < j.bootstrapUntil && j.swarmSize > bootstrapPeerCount && !p.isBootstrapPeer() && !p.getLoad().AcceptsLeaf(false):
 		j.bootstrapUntil = 0
 	}
 }
+
+func (p *Peer) isBootstrapPeer() bool {
+	return p.join.bootstrapTicket*p.estimatePeerCount() < bootstrapPeerCount
+}
+
+func (p *Peer) getHostCount() float64 { return min(p.estimatePeerCount()/routersPerHost, maxHostCount) }
 
 // isDelegate reports whether no neighbor in this router's region has a lower id. Every component
 // has a delegate, whatever its estimates are, so a claim of another component cannot miss it.
@@ -163,7 +179,7 @@ func (p *Peer) hasLostMostRouters() bool {
 // mayStayAlone reports whether a router without links remains a mesh of its own.
 func (p *Peer) mayStayAlone() bool {
 	mayClaim := p.join.tracker == trackerConnected && !p.share.account.HasContender(p.now)
-	return p.role == roleRouter && (p.isJoined() || mayClaim || p.now-p.table.promotedAt < 2*connectTimeout)
+	return p.role == roleRouter && (p.isJoined() || mayClaim || p.now-p.roles.changedAt < 2*connectTimeout)
 }
 
 // getJoinStatus returns why the peer gets no updates from the mesh, or StatusLive if it knows no reason.
@@ -189,8 +205,8 @@ func (p *Peer) restartJoin() {
 	j.joinedAt, j.isolatedAt, j.attempts, j.announceAt, j.bootstrapUntil = 0, p.now, joinAttempts{}, 0, 0
 	p.closeAllLinks()
 	p.forgetShare()
-	p.table.discovery = discovery{}
-	p.setRole(p.getInitialRole())
+	p.table.unreachable = nil
+	p.setRole(roleLeaf)
 	p.updateAllStatuses()
 	if wasJoined {
 		p.host.ReportEvent(Event{Kind: EventIsolated})
@@ -203,9 +219,9 @@ func (p *Peer) markJoined() {
 		return
 	}
 	j.joinedAt, j.announceAt = p.now, p.now+mergeOfferInterval
-	p.table.findSelfAt = p.now + p.getFindTimeout()
-	j.isDeferring = true
-	p.reviewDeferral()
+	// The other offers of the attempt may still give a link.
+	p.table.attachAt = p.now + p.getFindTimeout()/2
+	p.answerHeldOffers()
 	if len(p.table.routers) > 0 {
 		j.joinFailureCount = 0
 	}
@@ -231,7 +247,7 @@ func (p *Peer) drawFounder() bool {
 // foundMesh makes this peer the first router of a component that has no share yet.
 func (p *Peer) foundMesh() {
 	p.markJoined()
-	p.table.hasFoundSelf = true
+	p.table.hasFoundSelf, p.table.startedAt, p.table.findSelfAt = true, p.now, p.now+p.getFindTimeout()
 	p.join.bootstrapDrawAt, p.join.announceAt = p.now, p.now+share.RecountDelay
 	p.setRole(roleRouter)
 	p.reviewClaim()
@@ -240,8 +256,19 @@ func (p *Peer) foundMesh() {
 func (p *Peer) disconnectTracker() {
 	j := &p.join
 	if j.tracker != trackerDisconnected {
-		j.tracker, j.trackerAt, j.heldOffers, j.offers = trackerDisconnected, 0, nil, nil
+		p.forgetTrackerConnection()
 		p.host.DisconnectTracker()
+	}
+}
+
+// forgetTrackerConnection also closes the offers that can no longer be answered.
+func (p *Peer) forgetTrackerConnection() {
+	j := &p.join
+	j.tracker, j.trackerAt, j.heldOffers, j.forwardedOffers, j.offers = trackerDisconnected, 0, nil, nil, nil
+	for _, l := range slices.Clone(p.links.all) {
+		if l.isFromTracker && l.peer == 0 && l.state != linkClosed {
+			p.closeLink(l)
+		}
 	}
 }
 
@@ -278,6 +305,8 @@ func (p *Peer) announce() {
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
 	case j.joinedAt != 0 && p.now >= j.bootstrapUntil:
 		return
+	case j.joinedAt != 0 && !p.isBootstrapPeer() && j.swarmSize > bootstrapPeerCount:
+		offerCount, j.announceAt = 0, p.now+p.addJitter(bootstrapTerm/2)
 	case j.joinedAt != 0:
 		offerCount, j.announceAt = 1, p.now+p.addJitter(mergeOfferInterval)
 	case p.drawFounder():
@@ -286,9 +315,14 @@ func (p *Peer) announce() {
 	case a.count >= 10 || (a.count >= 3 && a.answerCount >= 4):
 		// Behind a symmetric NAT most members cannot be reached, so the first failures are only bad draws.
 		j.joinFailureCount++
-		p.backOffTracker(min(time.Second<<min(2*(j.joinFailureCount-1), 6), maxJoinBackoff))
+		limit := maxJoinBackoff
+		if j.isolatedAt != 0 {
+			// This tab has had links, so the cause is probably a partition, which may end at any time.
+			limit = maxTrackerBackoff
+		}
+		p.backOffTracker(min(time.Second<<min(2*(j.joinFailureCount-1), 6), limit))
 		return
-	case !p.store.IsEmpty() && j.swarmSize > minBurstSize:
+	case !p.store.IsEmpty() && j.swarmSize > largeSwarmSize:
 		offerCount = holderOfferCount
 	case a.count > 0 && a.answerCount+a.candidateOfferCount == 0 && j.swarmSize > maxOfferCount:
 		offerCount = maxOfferCount
@@ -296,8 +330,15 @@ func (p *Peer) announce() {
 		// Answers gave no link. A small mesh may have just one member that this tab can reach.
 		offerCount = min(max(offerCount, j.swarmSize-1), maxOfferCount)
 	}
-	createdCount := 0
-	for ; createdCount < offerCount && p.hasLinkCapacity(reserveTracker); createdCount++ {
+	if p.createTrackerOffers(offerCount) == 0 {
+		p.sendAnnounce(nil)
+	}
+}
+
+// createTrackerOffers starts an attempt with up to count offers, and returns their number.
+func (p *Peer) createTrackerOffers(count int) (createdCount int) {
+	j, a := &p.join, &p.join.attempts
+	for ; createdCount < count && p.hasLinkCapacity(reserveTracker); createdCount++ {
 		l := p.addLink(0, nil)
 		l.isOfferer, l.isFromTracker, l.setup.offerID = true, true, uint64(l.id)
 		p.host.CreateOffer(l.id)
@@ -306,9 +347,7 @@ func (p *Peer) announce() {
 	if j.swarmSize > 1 {
 		p.share.account.NoteOffers(createdCount, j.swarmSize)
 	}
-	if createdCount == 0 {
-		p.sendAnnounce(nil)
-	}
+	return createdCount
 }
 
 // HandleTrackerOpen reports that Host.ConnectTracker succeeded.
@@ -322,9 +361,14 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 			p.share.account.NoteDisruption(p.now)
 		}
 		j.reply.start(p.now - (j.trackerAt - trackerTimeout))
-		j.tracker, j.connectedAt, j.trackerFailureCount, j.attempts = trackerConnected, p.now, 0, joinAttempts{}
+		j.tracker, j.connectedAt, j.trackerFailureCount = trackerConnected, p.now, 0
 		p.updateAllStatuses()
-		p.announce()
+		if j.attempts.sentOfferCount == 0 {
+			p.announce()
+		} else {
+			j.announceAt = p.now + joinInterval
+			p.flushOffers(false)
+		}
 	}
 	p.finishCall()
 }
@@ -335,7 +379,7 @@ func (p *Peer) HandleTrackerClosed(now Time) {
 		return
 	}
 	if j := &p.join; j.tracker != trackerDisconnected {
-		j.tracker, j.heldOffers, j.offers = trackerDisconnected, nil, nil
+		p.forgetTrackerConnection()
 		p.noteTrackerFailure()
 	}
 	p.finishCall()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -56,6 +57,17 @@ type link struct {
 	isFromTracker bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
 	isSpare, isRemoteSpare bool
+	spareSince             Time
+	// isEvicting asks a leaf to move to another router, and isAskedToMove is that request at the leaf.
+	isEvicting, isAskedToMove bool
+	// hasRouter means that the neighbor has a link to a router.
+	hasRouter bool
+	loadReport
+	// invitedUntil is the end of this router's invitation to the leaf to become one.
+	invitedUntil Time
+	// hasInvitation is that invitation at the leaf.
+	hasInvitation bool
+	readyAt       Time
 	// pinnedUntil keeps a shortlist member's link to a holder.
 	pinnedUntil Time
 	// usedUntil keeps a link between a placed child and its parent.
@@ -71,6 +83,8 @@ type link struct {
 type linkSetup struct {
 	expiresAt Time
 	offerID   uint64
+	// isAttachment marks a leaf's offer that this router has accepted.
+	isAttachment bool
 	// signal is the routed message that will carry the local description.
 	signal *routed
 	// firstHop is the neighbor through which an open dial leaves.
@@ -233,6 +247,8 @@ func (p *Peer) openLink(l *link) {
 	l.state = linkOpen
 	p.transport.OpenLink(&l.Link)
 	l.setup.expiresAt = p.now + p.getConnectTimeout()
+	// A leaf's link is spare until maintainAttachments chooses it.
+	l.isSpare, l.spareSince = p.role == roleLeaf && len(p.table.routers) >= overlay.AttachmentCount, p.now
 	p.sendHello(l)
 }
 
@@ -245,7 +261,9 @@ func (p *Peer) sendHello(l *link) {
 	w.PutUint32(p.options.Device)
 	l.helloCount++
 	w.PutUvarint(uint64(l.helloCount))
-	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.table.promotedAt > establishedAge, p.table.isFull, p.options.IsMobile)
+	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.roles.changedAt > establishedAge, p.table.isFull, p.options.IsMobile,
+		len(p.table.routers) > 0, l.isEvicting, p.now < l.invitedUntil)
+	p.encodeLoad(&w)
 	p.encodeShare(&w)
 	if l.state != linkReady {
 		p.encodeEstimates(&w)
@@ -256,8 +274,9 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *wire.Reader) {
 	version, peer, remoteRole, device := r.GetByte(), PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
 	count := uint32(r.GetUvarint())
-	var isSpare, isEstablished, isFull, isMobile bool
-	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile)
+	var isSpare, isEstablished, isFull, isMobile, hasRouter, isAskedToMove, isInvited bool
+	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile, &hasRouter, &isAskedToMove, &isInvited)
+	loadReport := decodeLoadReport(r)
 	if r.HasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
 		return
@@ -269,15 +288,17 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 		p.sendHello(l)
 	}
 	if count > l.remoteHelloCount {
+		l.hasInvitation = isInvited
 		wasRouter := l.hasHello && l.role == roleRouter
 		l.remoteHelloCount, l.hasHello = count, true
 		l.declaredRole, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished
 		l.updateRole()
-		l.isFull, l.isMobile = isFull, isMobile
+		l.isFull, l.isMobile, l.hasRouter, l.isAskedToMove = isFull, isMobile, hasRouter, isAskedToMove
+		p.mergeLoad(l, loadReport)
 		p.mergeShare(l, shareReport)
 		if l.state == linkReady {
 			p.invalidateTable()
-			if wasRouter != (l.role == roleRouter) {
+			if wasRouter != (l.role == roleRouter) || len(p.table.routers) == 0 {
 				p.rebuildRouters()
 			}
 			if remoteRole != roleRouter && p.role == roleRouter {
@@ -293,6 +314,7 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 		l.greeting = slices.Clone(r.Bytes[:min(len(r.Bytes), MaxPacketBytes)])
 	}
 	p.completeLink(l)
+	p.acceptInvitation(l)
 }
 
 // completeLink makes l ready once it has both the hello and a clock offset.
@@ -301,15 +323,13 @@ func (p *Peer) completeLink(l *link) {
 		return
 	}
 	defer p.openRelayTargets(l, l.setup.relayTargets)
-	l.state, l.setup = linkReady, nil
+	l.state, l.setup, l.readyAt = linkReady, nil, p.now
+	p.roles.setupCount++
 	l.MarkReady()
 	p.links.setupCount--
 	p.mergeEstimates(l, &wire.Reader{Bytes: l.greeting}, false)
 	l.greeting = nil
 	p.invalidateTable()
-	if hackLeaf > 0 && p.role == roleJoining && p.join.joinedAt == 0 && p.estimatePeerCount() > 300 && (uint64(p.id)>>1)%100 >= uint64(hackLeaf) {
-		p.setRole(roleLeaf)
-	} //HACK
 	if l.role == roleRouter {
 		p.rebuildRouters()
 		p.markJoined()
@@ -317,6 +337,7 @@ func (p *Peer) completeLink(l *link) {
 		if l.isFromTracker {
 			p.findSelf(l)
 		}
+		p.acceptInvitation(l)
 	}
 	p.greetNeighbor(l)
 }
@@ -378,7 +399,7 @@ func (p *Peer) handleHealthChange(l *link, isWorse bool) {
 	if l.GetHealth() == transport.HealthUnresponsive {
 		p.noteLostRouter(l)
 	}
-	if l.role == roleRouter {
+	if l.role == roleRouter || len(p.table.routers) == 0 {
 		p.rebuildRouters()
 	}
 	p.table.hasChanged = true

@@ -3,12 +3,7 @@ package core
 import (
 	"slices"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
-
-// minDesktopRouters keep the estimate above the level at which a phone that has stepped down would return.
-const minDesktopRouters = 8
 
 // maintainTable releases spare links, seeks missing ones and updates the role.
 func (p *Peer) maintainTable() {
@@ -22,40 +17,44 @@ func (p *Peer) maintainTable() {
 			break
 		}
 	}
-	joiningCount := 0
-	for _, l := range p.links.all {
-		if l.state == linkReady && l.role == roleJoining {
-			joiningCount++
-		}
+	p.advertiseRouter()
+	switch p.role {
+	case roleLeaf:
+		p.maintainAttachments()
+	case roleJoining:
+		p.completePromotion(p.seekLinks())
+	case roleRouter:
+		p.noteJoiningNeighbors()
+		p.releaseSpareLinks()
+		p.advertiseLoad()
+		p.seekLinks()
+		p.inviteNewcomers()
 	}
-	if joiningCount >= crowdedJoiningCount || p.isInJoinBurst() {
-		p.table.lowLinkTargetUntil = p.now + joinInterval
-	}
-	if p.now < p.table.lowLinkTargetUntil {
-		p.table.maintainAt = p.table.lowLinkTargetUntil
-	}
-	p.releaseSpareLinks()
-	p.advertiseCapacity()
-	isComplete := p.seekLinks()
-	p.updateRole(isComplete)
 }
 
-// advertiseCapacity tells the neighbors when this router becomes full or has room
-// again. Old routers fill up, because every newcomer links to routers before it.
-func (p *Peer) advertiseCapacity() {
-	reserve := reserveFull
-	if p.hasLowLinkTarget() {
-		reserve = reserveFullInBurst
+func (p *Peer) noteJoiningNeighbors() {
+	count := 0
+	for _, l := range p.links.all {
+		if l.state == linkReady && l.role == roleJoining {
+			count++
+		}
 	}
+	if count >= growingJoiningCount {
+		p.table.growingUntil = p.now + 2*p.getFindTimeout()
+	}
+}
+
+// advertiseLoad tells the neighboring routers when this one's room has changed by much, and when it becomes full or ceases to be.
+func (p *Peer) advertiseLoad() {
+	reserve, load := reserveFull, p.getLoad()
 	if p.table.isFull {
 		reserve += reserveHysteresis
 	}
-	if isFull := !p.hasLinkCapacity(reserve); isFull != p.table.isFull {
-		p.table.isFull = isFull
-		for _, l := range p.links.all {
-			if l.state == linkReady && l.role == roleRouter {
-				p.sendHello(l)
-			}
+	p.shedLeaves(load)
+	if isFull := !p.hasLinkCapacity(reserve); isFull != p.table.isFull || (load.Supersedes(p.roles.reportedLoad) && !p.isCongested()) {
+		p.table.isFull, p.roles.reportedLoad = isFull, load
+		for _, r := range p.table.routers {
+			p.sendHello(r.link)
 		}
 	}
 }
@@ -69,9 +68,6 @@ func (p *Peer) isUnwanted(l *link) bool {
 // and closes the links that neither side needs. In each slot the link to keep
 // is one that the other side needs too, and then the oldest.
 func (p *Peer) releaseSpareLinks() {
-	if p.role == roleJoining {
-		return
-	}
 	var keepers [slotCount]*link
 	getRank := func(l *link) int {
 		rank := 0
@@ -93,10 +89,15 @@ func (p *Peer) releaseSpareLinks() {
 	var released []*link
 	for _, r := range p.table.routers {
 		l := r.link
-		isNear := p.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance
+		isNear := p.distanceTo(l.peer) <= p.table.nearDistance
 		isRelay := len(p.links.all) > p.links.directCount && slices.ContainsFunc(p.links.all, func(other *link) bool { return other.via == l })
-		isSpare := keepers[p.getSlot(l.peer)] != l && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)
-		if isSpare && (l.isRemoteSpare || p.role == roleLeaf) {
+		slot := p.getSlot(l.peer)
+		isKeeper := keepers[slot] == l
+		if other := keepers[slot^1]; isKeeper && other != nil && (p.table.isFull || oneSlot != 0) {
+			isKeeper = getRank(l) > getRank(other) || (getRank(l) == getRank(other) && l.id < other.id)
+		}
+		isSpare := !isKeeper && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)
+		if isSpare && l.isRemoteSpare {
 			released = append(released, l)
 		} else if isSpare != l.isSpare {
 			l.isSpare = isSpare
@@ -106,65 +107,4 @@ func (p *Peer) releaseSpareLinks() {
 	for _, l := range released {
 		p.closeLink(l)
 	}
-}
-
-// updateRole makes the peer a router once its table is complete. A mobile leaf
-// that too few routers accept starts to build a table itself,
-// and becomes a leaf again when the mesh has enough other routers.
-func (p *Peer) updateRole(isTableComplete bool) {
-	age := p.now - p.join.joinedAt
-	switch {
-	case p.role == roleJoining && p.table.hasFoundSelf && (isTableComplete || age > 10*p.getFindTimeout()):
-		p.setRole(roleRouter)
-	case p.role == roleJoining:
-		p.table.maintainAt = min(p.table.maintainAt, p.now+p.getFindTimeout()/4)
-	case p.role == roleLeaf && !p.options.IsReceiveOnly && age > 5*time.Second &&
-		(p.estimatePeerCount() < 2*HolderCount || (len(p.table.routers) < 2 && age > 20*time.Second)):
-		p.restartTable(roleJoining)
-	case p.role == roleRouter && p.options.IsMobile && p.now-p.table.promotedAt > establishedAge && p.isRedundantRouter():
-		if p.drawFraction() >= 0.3 {
-			// Phones step down a few at a time.
-			p.table.maintainAt = min(p.table.maintainAt, p.now+p.addJitter(gossipInterval))
-			return
-		}
-		p.setRole(roleLeaf)
-		p.table.discovery = discovery{}
-	}
-}
-
-// isRedundantRouter reports whether other routers can take this one's feeds and leaves.
-func (p *Peer) isRedundantRouter() bool {
-	routers, desktopCount := p.table.routers, 0
-	for _, r := range routers {
-		if !r.link.isMobile {
-			desktopCount++
-		}
-	}
-	leafCount, estimate := len(p.links.all)-len(routers), p.estimatePeerCount()
-	// In a small mesh every leaf links to most routers, and the estimate can stay too low for minutes.
-	return (desktopCount >= minDesktopRouters && estimate > 2*HolderCount && leafCount < leafSlotCount*desktopCount) ||
-		(len(routers) > nearCount && estimate > 4*HolderCount && leafCount < 3*leafSlotCount)
-}
-
-// restartTable makes a joined peer build its table again, through the links that it has.
-func (p *Peer) restartTable(value role) {
-	p.setRole(value)
-	p.table.discovery, p.join.joinedAt = discovery{}, p.now
-}
-
-func (p *Peer) setRole(value role) {
-	p.role = value
-	p.table.promotedAt = p.now
-	p.table.hasChanged = true
-	p.invalidateTable()
-	for _, l := range p.links.all {
-		if l.state >= linkOpen {
-			p.sendHello(l)
-		}
-	}
-	if value == roleRouter {
-		p.table.findSelfAt, p.table.nearChangedAt, p.table.searches = p.now+transport.InitialRoundTrip, p.now, nil
-		p.answerHeldOffers()
-	}
-	p.announceShare()
 }

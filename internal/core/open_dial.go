@@ -32,19 +32,26 @@ func (p *Peer) countPopulousBits() int {
 
 // dialRegion offers a link to any router that shares prefixBits with key.
 func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
+	m := p.newOpenOffer()
+	m.key = key
+	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits}).setup.firstHop = firstHop
+}
+
+// newOpenOffer returns an offer that names no recipient. Its answer returns along its path.
+func (p *Peer) newOpenOffer() *routed {
 	m := p.newRouted(msgOffer, 0, nil)
-	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
-	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits, role: p.role}).setup.firstHop = firstHop
+	m.origin.Gateway = p.id
+	return m
 }
 
 // acceptsNewLink reports whether this router volunteers for a link that any router of its region could supply.
-func (p *Peer) acceptsNewLink(peer PeerID, peerRole role, hopCount uint8) bool {
+func (p *Peer) acceptsNewLink(peer PeerID, hopCount uint8) bool {
 	if p.role != roleRouter || p.table.isFull || !p.hasLinkCapacity(reserveFind) || p.links.getByPeer(peer) != nil {
 		return false
 	}
 	// Newcomers of one neighbor all reach the same first routers, which pass on what their own slots cannot use.
 	_, slotLinkCount := p.rateNeed(peer)
-	return peerRole == roleLeaf || slotLinkCount < 2 || hopCount >= scatterHopCount
+	return slotLinkCount < 2 || hopCount >= scatterHopCount
 }
 
 // routeOpenDial answers an open dial or passes it on.
@@ -54,8 +61,12 @@ func (p *Peer) routeOpenDial(m *routed) {
 	if r.HasFailed || len(m.path) == 0 {
 		return
 	}
+	if terms.purpose == purposeAttachment {
+		p.routeAttachment(m, terms)
+		return
+	}
 	isInside := p.role == roleRouter && isInRegion(p.id, m.key, terms.prefixBits)
-	if isInside && p.acceptsNewLink(m.origin.Peer, terms.role, m.hopCount) {
+	if isInside && p.acceptsNewLink(m.origin.Peer, m.hopCount) {
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
 		return
 	}

@@ -28,7 +28,7 @@ const (
 type role uint8
 
 const (
-	// roleLeaf attaches to a few routers and carries nothing for others.
+	// roleLeaf attaches to two routers, and carries only the feeds of its trees.
 	roleLeaf role = iota
 	// roleJoining is a leaf that is building a routing table.
 	roleJoining
@@ -55,6 +55,7 @@ type Peer struct {
 	areTimersThrottled bool
 	random             rand.PCG
 	table              table
+	roles              roleState
 	join               joinState
 	gossip             gossipState
 	share              shareState
@@ -89,19 +90,11 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	p.random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
 	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.id)})
 	p.getAt = never
-	p.role = p.getInitialRole()
 	p.transport.Init((*transportHandler)(p), now)
 	p.table.maintainAt = never
 	p.table.nearDistance = maxDistance
 	p.feeds.deadline = never
 	return p, nil
-}
-
-func (p *Peer) getInitialRole() role {
-	if p.options.IsMobile || p.options.IsReceiveOnly {
-		return roleLeaf
-	}
-	return roleJoining
 }
 
 // ID returns the peer's id.
@@ -220,7 +213,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 		p.restartJoin()
 	} else if gap >= longPause && p.role == roleRouter {
 		// Routers with so few links would confirm each other as the roots of most feeds.
-		p.restartTable(p.getInitialRole())
+		p.setRole(roleJoining)
 	}
 	p.table.hasChanged, p.table.nearLostAt = true, p.now
 	for _, entry := range p.feeds.entries {
@@ -284,6 +277,7 @@ func (p *Peer) runTick() {
 		p.table.hasChanged = true
 	}
 	p.runJoin()
+	p.tickRole()
 	p.tickShare()
 	p.runGossip()
 	p.releaseIdleLinks()

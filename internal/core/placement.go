@@ -132,8 +132,6 @@ func (p *Peer) isWorthQuery(f *feed) bool {
 	return float64(uint64(1)<<f.popularity)*float64(queryRatio) >= p.estimateTabCount() || !p.hasLinkCapacity(reserveParent)
 }
 
-func (p *Peer) estimateTabCount() float64 { return p.estimatePeerCount() * 10 }
-
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 	if f.isTop = f.isTop && !p.isHolding(f) && f.isHub(); hasFailed {
@@ -186,7 +184,7 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 		return
 	default:
 		offer := p.newRouted(msgOffer, f.id, nil)
-		l = p.dial(m.origin.Peer, offer.addressTo(m.origin), offerTerms{reserve: reserveParent * compareBools(!isTop, false), isForSlot: true})
+		l = p.dial(m.origin.Peer, offer.addressTo(m.origin), offerTerms{reserve: reserveParent * compareBools(!isTop, false), purpose: purposeSlot})
 	}
 	p.place(f, l, slot, isTop)
 }

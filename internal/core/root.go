@@ -59,7 +59,7 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	key := uint64(f.id)
-	return p.hasLowLinkTarget() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
+	return p.isMeshGrowing() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
 	}))
 }
@@ -83,7 +83,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
 
 // getRootProbeInterval is short in a join burst, when a closer router appears every few seconds.
 func (p *Peer) getRootProbeInterval() time.Duration {
-	if p.hasLowLinkTarget() {
+	if p.isMeshGrowing() {
 		return burstProbeInterval
 	}
 	return rootProbeInterval

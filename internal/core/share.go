@@ -70,7 +70,7 @@ func (p *Peer) getNeighborShare() float64 {
 // isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
 func (p *Peer) isJoined() bool {
 	if p.role != roleRouter {
-		return p.getNeighborShare() > 0
+		return p.getNeighborShare() > 0 || p.table.uplink != nil
 	}
 	return share.Round(p.share.account.GetLevel(p.now)) > 0
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,14 +11,13 @@ import (
 
 // Each purpose leaves this many links free, so that the essential ones always fit.
 const (
-	reserveEssential   = 0
-	reservePinned      = 3
-	reserveSlot        = 6
-	reserveTracker     = 6
-	reserveFull        = 8
-	reserveFullInBurst = 20
-	reserveHysteresis  = 5
-	reserveFind        = 12
+	reserveEssential  = 0
+	reservePinned     = 3
+	reserveSlot       = 6
+	reserveTracker    = 3
+	reserveFull       = 8
+	reserveHysteresis = 5
+	reserveFind       = 12
 
 	answerTimeout       = 4 * time.Second
 	unreachableInterval = 60 * time.Second
@@ -49,15 +49,21 @@ func (p *Peer) addUnreachable(entry unreachablePeer) {
 	d.unreachable = appendBounded(d.unreachable, entry, maxUnreachablePeers)
 }
 
-// makeRoom reports whether a link fits. For an essential one it closes a link that only the other side needs.
+// makeRoom reports whether a link fits. For an essential one it closes a link whose other side can do without it.
 func (p *Peer) makeRoom(reserve int) bool {
-	if reserve == reserveEssential && !p.hasLinkCapacity(reserve) && !p.hasLowLinkTarget() {
-		if index := slices.IndexFunc(p.links.all, func(l *link) bool {
-			return l.state == linkReady && l.via == nil && p.distanceTo(l.peer) > p.table.nearDistance &&
-				(l.isSpare || l.role != roleRouter) && (l.role == roleLeaf || p.isInLargeBucket(l.peer))
-		}); index >= 0 {
-			p.closeLink(p.links.all[index])
-		}
+	if reserve != reserveEssential || p.hasLinkCapacity(reserve) {
+		return p.hasLinkCapacity(reserve)
+	}
+	index := slices.IndexFunc(p.links.all, func(l *link) bool {
+		return l.state == linkReady && l.via == nil && l.declaredRole == roleLeaf && !p.isDataLink(l)
+	})
+	if index < 0 {
+		index = slices.IndexFunc(p.links.all, func(l *link) bool {
+			return l.state == linkReady && l.via == nil && (l.role == roleLeaf || (l.isSpare && p.isInLargeBucket(l.peer)))
+		})
+	}
+	if index >= 0 {
+		p.closeLink(p.links.all[index])
 	}
 	return p.hasLinkCapacity(reserve)
 }
@@ -65,6 +71,10 @@ func (p *Peer) makeRoom(reserve int) bool {
 // noteFailedDial remembers a peer that could not be linked to. If it is
 // essential, its neighbors are asked again, so that one of them relays.
 func (p *Peer) noteFailedDial(l *link) {
+	if l.state == linkConnecting && !l.isFromTracker {
+		p.roles.setupCount++
+		p.roles.failedSetupCount++
+	}
 	if l.setup == nil || l.peer == 0 || !l.isOfferer || l.via != nil {
 		return
 	}
@@ -104,32 +114,57 @@ func (p *Peer) considerPeer(candidate linkCandidate) {
 	}
 }
 
+// purpose is what a dial is for.
+type purpose uint8
+
+const (
+	// purposeRouter asks a router for a link in its table or to it as a holder.
+	purposeRouter purpose = iota
+	// purposeSlot asks for a link to a parent, which need not be a router.
+	purposeSlot
+	// purposeAttachment asks any router to take a leaf.
+	purposeAttachment
+)
+
 // offerTerms precedes the description in an offer.
 type offerTerms struct {
-	id uint64
+	id      uint64
+	purpose purpose
 	// reserve is the link capacity that the other side must have left.
 	reserve int
-	// prefixBits and role are set in an open dial.
+	// prefixBits is the size of an open dial's region.
 	prefixBits int
-	role       role
-	// isForSlot asks for a link to a parent, which need not be a router.
-	isForSlot bool
+	// isUrgent marks the attachment of a leaf that has no router.
+	isUrgent bool
+	// newcomer made the offer, if its origin only passed it on from the tracker.
+	newcomer PeerID
 }
 
-func decodeOfferTerms(r *wire.Reader) offerTerms {
-	return offerTerms{r.GetUvarint(), int(r.GetByte()), int(r.GetByte()), role(r.GetByte()), r.GetByte() != 0}
+func (t offerTerms) encode() []byte {
+	w := newWriter()
+	w.PutUvarint(t.id)
+	w.PutUvarint(uint64(t.newcomer))
+	w.PutRaw([]byte{byte(t.purpose), byte(t.reserve), byte(t.prefixBits)})
+	w.PutFlags(t.isUrgent)
+	return w.Bytes
 }
+
+func decodeOfferTerms(r *wire.Reader) (t offerTerms) {
+	t.id, t.newcomer = r.GetUvarint(), PeerID(r.GetUvarint())
+	t.purpose, t.reserve, t.prefixBits = purpose(r.GetByte()), int(r.GetByte()), int(r.GetByte())
+	r.GetFlags(&t.isUrgent)
+	return t
+}
+
+func (t offerTerms) getOfferer(offer *routed) PeerID { return cmp.Or(t.newcomer, offer.origin.Peer) }
 
 // dial starts a link whose offer travels in signal. peer is zero for an open dial.
 func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 	l := p.addLink(peer, nil)
-	l.isOfferer, l.isForSlot = true, terms.isForSlot
+	l.isOfferer, l.isForSlot = true, terms.purpose == purposeSlot
 	l.setup.signal = signal
-	w := newWriter()
-	w.PutUvarint(uint64(l.id))
-	w.PutRaw([]byte{byte(terms.reserve), byte(terms.prefixBits), byte(terms.role)})
-	w.PutFlags(terms.isForSlot)
-	signal.payload = w.Bytes
+	terms.id = uint64(l.id)
+	signal.payload = terms.encode()
 	p.host.CreateOffer(l.id)
 	return l
 }
@@ -161,7 +196,7 @@ func (p *Peer) sendDescription(l *link, description []byte) {
 	if l.isOfferer {
 		l.state, l.setup.expiresAt = linkAwaitingAnswer, p.now+max(answerTimeout, 2*p.getFindTimeout())
 	}
-	if l.isFromTracker {
+	if l.setup.signal == nil {
 		p.sendTrackerDescription(l, description)
 		return
 	}
@@ -194,28 +229,29 @@ func (p *Peer) resolveGlare(peer PeerID) bool {
 func (p *Peer) newAnswer(offer *routed, terms offerTerms) *routed {
 	w := newWriter()
 	w.PutUvarint(terms.id)
+	w.PutUvarint(uint64(terms.newcomer))
 	return p.newReply(offer, msgAnswer, w.Bytes)
 }
 
 func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	terms := decodeOfferTerms(r)
-	peer, reserve := m.origin.Peer, terms.reserve
+	peer, reserve := terms.getOfferer(m), terms.reserve
 	if r.HasFailed || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes || peer == p.id || !p.resolveGlare(peer) {
 		return
 	}
 	answer := p.newAnswer(m, terms)
-	if value, _ := p.rateNeed(peer); value == needEssential && !terms.isForSlot {
+	if value, _ := p.rateNeed(peer); value == needEssential && terms.purpose == purposeRouter {
 		reserve = reserveEssential
-	} else if reserve == reserveSlot && p.hasLowLinkTarget() {
+	} else if reserve == reserveSlot && p.isMeshGrowing() {
 		reserve = reserveFind
 	}
-	if (p.role == roleLeaf && (!terms.isForSlot || !p.mayServeChildren())) || !p.makeRoom(reserve) {
+	if (p.role == roleLeaf && (terms.purpose != purposeSlot || !p.mayServeChildren())) || !p.makeRoom(reserve) {
 		p.forwardRouted(answer)
 		return
 	}
 	l := p.addLink(peer, nil)
-	l.setup.signal = answer
-	if l.isForSlot = terms.isForSlot; l.isForSlot {
+	l.setup.signal, l.setup.isAttachment, l.isFromTracker = answer, terms.purpose == purposeAttachment, terms.newcomer != 0
+	if l.isForSlot = terms.purpose == purposeSlot; l.isForSlot {
 		l.usedUntil = p.now + idleLinkTimeout
 	}
 	p.host.AcceptOffer(l.id, r.Bytes)
@@ -223,11 +259,14 @@ func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 
 // handleAnswer completes a dial.
 func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
-	l, peer := p.links.getByID(LinkID(r.GetUvarint())), m.origin.Peer
-	if r.HasFailed || l == nil || l.state != linkAwaitingAnswer || l.isFromTracker || peer == p.id || len(r.Bytes) > MaxDescriptionBytes {
+	id, newcomer, peer := r.GetUvarint(), PeerID(r.GetUvarint()), m.origin.Peer
+	if r.HasFailed || peer == p.id || len(r.Bytes) > MaxDescriptionBytes {
 		return
 	}
-	switch {
+	switch l := p.links.getByID(LinkID(id)); {
+	case newcomer != 0:
+		p.returnTrackerAnswer(newcomer, id, peer, r.Bytes)
+	case l == nil || l.state != linkAwaitingAnswer || l.isFromTracker:
 	case l.peer == 0 && len(r.Bytes) == 0:
 		p.closeLink(l)
 	case l.peer == peer || (l.peer == 0 && p.assignPeer(l, peer)):

@@ -93,7 +93,7 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 
 // computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
 func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
-	reserve := reserveChild
+	reserve := reserveChild + p.countLinksKeptForLeaves()
 	if weight > 1 || p.isDirect(f) {
 		reserve = reserveSubtree
 	}
@@ -204,7 +204,7 @@ func (p *Peer) releaseIdleLinks() {
 		}
 	}
 	isIdle := func(l *link) bool {
-		return l.state == linkReady && l.declaredRole == roleLeaf && (l.isForSlot || p.role == roleLeaf) && !p.isDataLink(l) && p.now >= l.pinnedUntil
+		return l.state == linkReady && l.declaredRole == roleLeaf && (l.isForSlot || p.role == roleLeaf) && !p.isNeededElsewhere(l) && !p.isOverlayLink(l)
 	}
 	for index := slices.IndexFunc(p.links.all, isIdle); index >= 0; index = slices.IndexFunc(p.links.all, isIdle) {
 		p.closeLink(p.links.all[index])

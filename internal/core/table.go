@@ -13,18 +13,17 @@ import (
 // A router keeps one link in each slot, and links to its nearest routers. A
 // slot is a bucket of XOR distance (the position of its leading bit) and the
 // bit after it, so a link fills the same slot at both ends, and one hop
-// corrects three bits on average. A leaf's slots are the quarters of the id space.
+// corrects three bits on average. The second slot of a bucket is filled only from spare links.
 const (
 	slotsPerBucket = 2
 	slotCount      = 64 * slotsPerBucket
-	leafSlotCount  = 2
 	nearCount      = 5
 	// A bucket more than implausibleBuckets above that of the last near router holds 20 or more on average.
 	implausibleBuckets = 2
 	maxDistance        = math.MaxUint64
 
-	// crowdedJoiningCount joining neighbors at once show a join burst.
-	crowdedJoiningCount = 5
+	// growingJoiningCount joining neighbors at once show that the mesh grows fast.
+	growingJoiningCount = 3
 
 	// maintenanceDelay batches the link changes that arrive together.
 	maintenanceDelay = 60 * time.Millisecond
@@ -44,11 +43,12 @@ type table struct {
 	hasChanged bool
 	maintainAt Time
 	// nearDistance is the distance of the last of the nearCount nearest routers.
-	nearDistance       uint64
-	lowLinkTargetUntil Time
+	nearDistance uint64
+	// growingUntil follows the last time at which the mesh grew fast.
+	growingUntil Time
 	// isFull asks the neighbors whose links this peer does not need to replace them.
-	isFull     bool
-	promotedAt Time
+	isFull bool
+	attachment
 	discovery
 }
 
@@ -57,9 +57,6 @@ func (p *Peer) distanceTo(peer PeerID) uint64 { return uint64(p.id ^ peer) }
 func getBucket(distance uint64) int { return min(bits.LeadingZeros64(distance), 62) }
 
 func (p *Peer) getSlot(peer PeerID) int {
-	if p.role == roleLeaf {
-		return int(peer >> 63)
-	}
 	distance := p.distanceTo(peer)
 	bucket := getBucket(distance)
 	return bucket*slotsPerBucket + int(distance>>(62-bucket)&1)
@@ -67,9 +64,6 @@ func (p *Peer) getSlot(peer PeerID) int {
 
 // drawSlotKey returns a random key in slot, and the length of the prefix that all its keys share.
 func (p *Peer) drawSlotKey(slot int) (key uint64, prefixBits int) {
-	if p.role == roleLeaf {
-		return uint64(slot)<<63 | p.random.Uint64()>>1, 1
-	}
 	prefixBits = slot/slotsPerBucket + 2
 	return uint64(p.id) ^ uint64(2|slot&1)<<(64-prefixBits) ^ p.random.Uint64()>>prefixBits, prefixBits
 }
@@ -90,8 +84,9 @@ func (p *Peer) rebuildRouters() {
 		t.nearDistance = p.distanceTo(t.routers[nearCount-1].peer)
 	}
 	if hadRouters && len(t.routers) == 0 {
-		p.join.announceAt = p.now
+		p.join.announceAt, t.attachAt, t.attachAttempts = p.now, p.now, 0
 	}
+	t.uplink = p.selectUplink()
 	if p.role != roleRouter {
 		p.announceShare()
 	}
@@ -126,6 +121,9 @@ func (p *Peer) selectNextHop(key uint64, excluded PeerID) *link {
 		case r.isAvoided && d < avoidedDistance:
 			bestAvoided, avoidedDistance = r.link, d
 		}
+	}
+	if uplink := p.table.uplink; uplink != nil && p.role != roleRouter && uplink.peer != excluded {
+		return uplink
 	}
 	return cmp.Or(best, bestAvoided)
 }
@@ -176,11 +174,11 @@ func (p *Peer) selectRandomCloser(key uint64, excluded PeerID) *link {
 	return closer[p.drawIndex(len(closer))].link
 }
 
-// selectRandomRouter returns a random neighbor among the farther half, or nil.
+// selectRandomRouter returns a random neighbor among the farther half. Without routers it returns the uplink, which may be nil.
 func (p *Peer) selectRandomRouter() *link {
 	routers := p.table.routers
 	if len(routers) == 0 {
-		return nil
+		return p.table.uplink
 	}
 	return routers[len(routers)-1-p.drawIndex((len(routers)+1)/2)].link
 }
@@ -188,7 +186,7 @@ func (p *Peer) selectRandomRouter() *link {
 // fillsSlot reports whether l is, or is about to be, a working link to a router.
 func (l *link) fillsSlot() bool {
 	if l.state < linkReady {
-		return l.peer != 0 && l.isOfferer
+		return l.peer != 0 && l.isOfferer && !l.isForSlot
 	}
 	return l.role != roleLeaf && l.GetHealth() < transport.HealthUnresponsive
 }
@@ -204,11 +202,14 @@ const (
 	needEssential
 )
 
-// hasLowLinkTarget reports whether the peer keeps to one link per bucket for now. In a
-// join burst the routers' free links limit how fast the mesh can grow.
+// hasLowLinkTarget reports whether the peer keeps to one link per bucket, because links are scarce or may become so.
 func (p *Peer) hasLowLinkTarget() bool {
-	return p.role == roleJoining || (p.role == roleRouter && p.now < p.table.lowLinkTargetUntil)
+	return p.role != roleRouter || p.table.isFull || p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge || oneSlot != 0
 }
+
+var oneSlot = tune("ONESLOT", 0)
+
+func (p *Peer) isMeshGrowing() bool { return p.now < p.table.growingUntil }
 
 // rateNeed returns the need for a link to peer, and the number of other links in its slot.
 func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
@@ -237,7 +238,7 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		}
 	}
 	switch {
-	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < nearCount && !p.hasLowLinkTarget())):
+	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < nearCount && p.role == roleRouter)):
 		return needEssential, slotLinkCount
 	case slotLinkCount == 0 && !p.hasLowLinkTarget():
 		return needSlot, 0

@@ -1,10 +1,12 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -13,6 +15,8 @@ type signalHeader struct {
 	isFromRouter, isFromReceiveOnly bool
 	// component is present in the signals of routers.
 	component share.Advertisement
+	// answerer is the router that made an answer, if the sender only passed it on.
+	answerer PeerID
 }
 
 type trackerOffer struct {
@@ -23,8 +27,9 @@ type trackerOffer struct {
 	receivedAt  Time
 }
 
-func (p *Peer) encodeSignal(description []byte) []byte {
+func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 	w := newWriter()
+	w.PutUvarint(uint64(answerer))
 	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly); p.role == roleRouter {
 		p.share.account.Advertise(p.getComponentSize()).Encode(&w)
 	}
@@ -35,10 +40,11 @@ func (p *Peer) encodeSignal(description []byte) []byte {
 // decodeSignal returns a zero header and no description if the signal is invalid.
 func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
+	header.answerer = PeerID(r.GetUvarint())
 	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
-	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
+	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
 		return signalHeader{}, nil
 	}
 	return header, r.Bytes
@@ -52,9 +58,9 @@ func (p *Peer) observeComponent(component share.Advertisement) {
 }
 
 func (p *Peer) sendTrackerDescription(l *link, description []byte) {
-	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(description)}
+	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(0, description)}
 	switch {
-	case p.join.tracker != trackerConnected:
+	case p.join.tracker == trackerDisconnected:
 		p.closeLink(l)
 	case l.isOfferer:
 		l.setup.expiresAt = p.now + heldOfferTimeout + 2*time.Second
@@ -68,7 +74,7 @@ func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 // flushOffers announces the finished offers together, so that the tracker gives them to different peers.
 func (p *Peer) flushOffers(isOverdue bool) {
 	j := &p.join
-	if len(j.offers) == 0 {
+	if len(j.offers) == 0 || j.tracker != trackerConnected {
 		return
 	}
 	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isFromTracker && l.peer == 0 && l.state == linkDescribing }) {
@@ -89,39 +95,71 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 	p.finishCall()
 }
 
-// acceptTrackerOffer answers an offer, or holds it until this peer is a router.
+// acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
 func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
-	j := &p.join
 	if !offer.isFromReceiveOnly {
-		j.attempts.candidateOfferCount++
+		p.join.attempts.candidateOfferCount++
 	}
-	if !offer.isFromRouter {
-		j.newcomerSeenAt = p.now
-	}
-	if p.role == roleRouter || (offer.isFromRouter && len(p.table.routers) == 0) {
+	if p.role == roleRouter || len(p.table.routers) > 0 || offer.isFromRouter {
 		p.answerTrackerOffer(offer)
 		return
 	}
 	offer.description = slices.Clone(offer.description)
-	j.heldOffers = appendBounded(j.heldOffers, offer, maxHeldOffers)
+	p.join.heldOffers = appendBounded(p.join.heldOffers, offer, maxHeldOffers)
 }
 
 func (p *Peer) answerTrackerOffer(offer trackerOffer) {
 	existing := p.links.getByPeer(offer.peer)
 	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
-	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.mayAdmitNewcomer() || !p.resolveGlare(offer.peer) {
-		if offer.isFromRouter && p.role == roleRouter && offer.component.Component != p.share.account.GetState().Component {
+	next := p.selectRoomyRouter([]PeerID{offer.peer})
+	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.routers) == 0 && p.hasLinkCapacity(reserveTracker))
+	switch {
+	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
+		l := p.addLink(offer.peer, nil)
+		l.isFromTracker, l.setup.offerID, l.setup.isAttachment = true, offer.id, !offer.isFromRouter
+		p.host.AcceptOffer(l.id, offer.description)
+	case offer.isFromRouter && p.role == roleRouter:
+		if offer.component.Component != p.share.account.GetState().Component {
 			// The other component would take silence for a sleeping tab.
-			p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(nil)})
+			p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
 		}
+	case next != nil:
+		p.forwardTrackerOffer(next, offer)
+	}
+}
+
+// forwardTrackerOffer sends an offer into the mesh. The peer stays on the tracker for the answer.
+func (p *Peer) forwardTrackerOffer(next *link, offer trackerOffer) {
+	j := &p.join
+	if p.expireForwardedOffers(); len(j.forwardedOffers) >= maxForwardedOffers || p.isCongested() || !p.takeDialTokens(transport.UrgencyLow) {
 		return
 	}
-	l := p.addLink(offer.peer, nil)
-	l.isFromTracker, l.setup.offerID = true, offer.id
-	p.host.AcceptOffer(l.id, offer.description)
+	m := p.newOpenOffer()
+	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true}.encode(), offer.description...)
+	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.now})
+	p.sendRoutedOver(next, m)
+}
+
+func (p *Peer) expireForwardedOffers() {
+	p.join.forwardedOffers = slices.DeleteFunc(p.join.forwardedOffers, func(o trackerOffer) bool { return p.now-o.receivedAt > p.getFindTimeout() })
+}
+
+// returnTrackerAnswer passes on a router's answer to a forwarded offer.
+func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer PeerID, description []byte) {
+	j := &p.join
+	index := slices.IndexFunc(j.forwardedOffers, func(o trackerOffer) bool { return o.peer == newcomer && o.id == offerID })
+	if index < 0 || j.tracker != trackerConnected {
+		return
+	}
+	if j.forwardedOffers = slices.Delete(j.forwardedOffers, index, index+1); len(description) > 0 {
+		p.host.AnswerThroughTracker(Signal{Peer: newcomer, OfferID: offerID, Payload: p.encodeSignal(answerer, description)})
+	}
 }
 
 func (p *Peer) answerHeldOffers() {
+	if p.role != roleRouter && len(p.table.routers) == 0 {
+		return
+	}
 	for _, held := range p.join.heldOffers {
 		if p.now-held.receivedAt < heldOfferTimeout {
 			p.answerTrackerOffer(held)
@@ -141,7 +179,7 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	switch {
 	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
 	case len(description) > 0:
-		if p.join.attempts.answerCount++; p.assignPeer(l, answer.Peer) {
+		if p.join.attempts.answerCount++; p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:

@@ -75,7 +75,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	if !p.isBuyingAlone(f) {
 		route = p.selectNextHop(uint64(f.id), 0)
 	}
-	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
+	isCarried := f.isCarried()
 	if p.now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
@@ -147,7 +147,7 @@ func (p *Peer) mayKeepParent(f *feed) bool {
 	if p.role != roleRouter {
 		return true
 	}
-	changeAt := max(f.parentSince+parentHoldInterval, p.table.promotedAt+time.Duration(uint64(f.id)%uint64(parentHoldInterval)))
+	changeAt := max(f.parentSince+parentHoldInterval, p.roles.changedAt+time.Duration(uint64(f.id)%uint64(parentHoldInterval)))
 	if p.isCongested() {
 		changeAt = p.now + tickInterval
 	}
@@ -281,7 +281,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (p.role != roleRouter && (!child.IsPlaced || !p.mayServeChildren())) || (child.Weight == 0 && !child.IsDirect && p.isCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || (child.Weight == 0 && !child.IsDirect && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)

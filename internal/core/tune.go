@@ -11,5 +11,3 @@ func tune(name string, value int) int {
 	}
 	return value
 }
-
-var hackLeaf = tune("LEAF", 0)

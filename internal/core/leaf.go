@@ -1,0 +1,136 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+)
+
+// A leaf is attached to two routers, and prefers those to which a tree or an election links it anyway.
+// Without any, it sends its subscriptions and offers through an uplink: a neighbor that has a router.
+
+const (
+	maxAttachInterval = time.Minute
+	// handoverTimeout is how long a spare link stays open for the subscriptions that are routed over it.
+	handoverTimeout = 10 * time.Second
+)
+
+// attachment is the state of a leaf's search for routers.
+type attachment struct {
+	uplink *link
+	// hasRouter is what the neighbors were last told.
+	hasRouter      bool
+	attachAt       Time
+	attachAttempts uint8
+}
+
+// selectUplink keeps the uplink while it works.
+func (p *Peer) selectUplink() (best *link) {
+	if len(p.table.routers) > 0 {
+		return nil
+	}
+	for _, l := range p.links.all {
+		isCandidate := l.isUsable() && l.hasRouter && l.via == nil && l.declaredRole != roleRouter
+		if isCandidate && (best == nil || (!l.isAvoided(p.now) && (l == p.table.uplink || best.isAvoided(p.now)))) {
+			best = l
+		}
+	}
+	return best
+}
+
+// mayRelayFor reports whether this peer routes the subscriptions of l's neighbor. A router that takes a leaf for a next hop has missed a change of role.
+func (p *Peer) mayRelayFor(l *link) bool {
+	return p.role == roleRouter || (len(p.table.routers) > 0 && l.declaredRole != roleRouter)
+}
+
+// isOverlayLink reports whether l, which leads to a leaf, is an attachment or may be an uplink in either direction.
+func (p *Peer) isOverlayLink(l *link) bool {
+	if p.role == roleRouter {
+		return !l.isRemoteSpare
+	}
+	return l == p.table.uplink || (!l.hasRouter && len(p.table.routers) > 0)
+}
+
+// advertiseRouter tells the neighbors when this peer ceases or starts to be a possible uplink.
+func (p *Peer) advertiseRouter() {
+	if t := &p.table; t.hasRouter != (len(t.routers) > 0) {
+		t.hasRouter = !t.hasRouter
+		for _, l := range p.links.all {
+			if l.state >= linkOpen && l.declaredRole != roleRouter && l.hasHello && !l.IsSilent() {
+				p.sendHello(l)
+			}
+		}
+	}
+}
+
+func (p *Peer) isNeededElsewhere(l *link) bool { return p.isDataLink(l) || p.now < l.pinnedUntil }
+
+// rankAttachment orders a leaf's links to routers, best first. Zero does not count as an attachment.
+func (p *Peer) rankAttachment(l *link) int {
+	switch {
+	case l.via != nil || (l.isAskedToMove && !p.isNeededElsewhere(l)):
+		return 0
+	case p.isNeededElsewhere(l):
+		return 3 + compareBools(!l.isSpare, false)
+	}
+	return 1 + compareBools(!l.isSpare, false)
+}
+
+// maintainAttachments closes the spare links to routers, and dials the missing ones.
+func (p *Peer) maintainAttachments() {
+	t := &p.table
+	var links []*link
+	for _, r := range t.routers {
+		links = append(links, r.link)
+	}
+	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(p.rankAttachment(b), p.rankAttachment(a)) })
+	attachedCount := 0
+	for index, l := range links {
+		isSpare := index >= overlay.AttachmentCount
+		if !isSpare && p.rankAttachment(l) > 0 {
+			attachedCount++
+		}
+		if isSpare && !p.isNeededElsewhere(l) && !p.isRouteInUse(l) {
+			p.closeLink(l)
+		} else if isSpare != l.isSpare {
+			l.isSpare, l.spareSince = isSpare, p.now
+			p.sendHello(l)
+		}
+	}
+	if attachedCount >= min(overlay.AttachmentCount, int(p.estimatePeerCount()+0.5)) && attachedCount > 0 {
+		t.attachAttempts, t.attachAt = 0, min(t.attachAt, p.now)
+		return
+	}
+	if p.now >= t.attachAt {
+		p.dialAttachment()
+	}
+	t.maintainAt = min(t.maintainAt, t.attachAt)
+}
+
+// isRouteInUse reports whether other members may address this peer through l, or a subscription still has time to leave it.
+func (p *Peer) isRouteInUse(l *link) bool {
+	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		f := entry.feed
+		return (f.membership != nil && p.selectNextHop(uint64(f.id), 0) == l) ||
+			((f.parent == l || f.backup == l) && (!l.isSpare || p.now-l.spareSince < handoverTimeout))
+	})
+}
+
+// dialAttachment sends an open dial, which the first router with room answers.
+func (p *Peer) dialAttachment() {
+	t := &p.table
+	urgency, isUrgent := transport.UrgencyLow, len(t.routers) == 0
+	if isUrgent {
+		urgency = transport.UrgencyHigh
+	}
+	firstHop := p.selectNextHop(p.random.Uint64(), 0)
+	if t.attachAt = p.now + tickInterval; firstHop == nil || !p.makeRoom(reserveEssential) || !p.takeDialTokens(urgency) {
+		return
+	}
+	p.dial(0, p.newOpenOffer(), offerTerms{purpose: purposeAttachment, isUrgent: isUrgent}).setup.firstHop = firstHop
+	t.attachAt = p.now + p.addJitter(min(p.getFindTimeout()*3/2<<(t.attachAttempts/2), maxAttachInterval))
+	t.attachAttempts = min(t.attachAttempts+1, 16)
+}

@@ -1,0 +1,231 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Every tab starts as a leaf. Routers whose neighborhood is loaded, or that are few, invite the leaf with the highest ticket.
+
+const (
+	// maxInvitationCount bounds the leaves that build their tables through one router.
+	invitationTimeout = 8 * time.Second
+	newcomerAge       = 20 * time.Second
+	// minDesktopRouters keep a mesh above the size at which a phone that has stepped down would be invited again.
+	minDesktopRouters = 8
+	// mobilePressure is the overlay.Sample.GetPressure from which phones are invited.
+	mobilePressure = 0.7
+)
+
+var maxInvitationCount = tune("INV", 2)
+
+var leadFactor = tune("LEAD", 4)
+
+// roleState is what a peer knows of the routers' load and of its own fitness.
+type roleState struct {
+	// changedAt is when the peer took its role.
+	changedAt    Time
+	reportedLoad overlay.Load
+	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
+	tabsPerRouter float64
+	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
+	missingLeafCount             int
+	setupCount, failedSetupCount int
+}
+
+// estimateTabCount returns the estimated number of tabs in the mesh.
+func (p *Peer) estimateTabCount() float64 {
+	return p.estimatePeerCount() * max(p.roles.tabsPerRouter, 1)
+}
+
+func (l *link) isAttachedLeaf() bool {
+	if l.state < linkReady {
+		return l.setup.isAttachment
+	}
+	return l.declaredRole == roleLeaf && !l.isRemoteSpare && !l.IsSilent()
+}
+
+func (p *Peer) getLoad() overlay.Load {
+	limit := p.options.Config.MaxLinkCount
+	leafCount, freeCount := 0, limit-p.links.directCount
+	for _, l := range p.links.all {
+		if l.isAttachedLeaf() {
+			leafCount++
+		} else if l.isReplaceable(p.now) {
+			freeCount++
+		}
+	}
+	return overlay.Load{LeafCount: leafCount, FreeLinkCount: max(freeCount, 0) * overlay.LinkScale / limit}
+}
+
+// sampleLoads counts a joining neighbor as the idle router that it is about to be.
+func (p *Peer) sampleLoads() (sample overlay.Sample) {
+	sample.Add(p.getLoad())
+	for _, l := range p.links.all {
+		if l.isUsable() && l.declaredRole != roleLeaf {
+			sample.Add(l.load)
+		}
+	}
+	return sample
+}
+
+func (p *Peer) getTicket() overlay.Ticket {
+	if p.options.IsReceiveOnly || p.transport.IsSlow() {
+		return overlay.TicketNone
+	}
+	return overlay.Candidate{
+		Age: p.now - p.startedAt, FreeLinkCount: p.getLoad().FreeLinkCount, IsMobile: p.options.IsMobile,
+		SetupCount: p.roles.setupCount, FailedSetupCount: p.roles.failedSetupCount,
+	}.GetTicket()
+}
+
+// encodeLoad writes the part of a hello or a gossip message that roles depend on.
+func (p *Peer) encodeLoad(w *wire.Writer) {
+	load := p.getLoad()
+	if p.role != roleRouter {
+		load.LeafCount = 0
+	}
+	load.Encode(w)
+	w.PutByte(byte(p.getTicket()))
+	w.PutFlags(p.now-p.startedAt < newcomerAge)
+	w.PutByte(byte(min(4*p.roles.tabsPerRouter, 255)))
+}
+
+type loadReport struct {
+	load          overlay.Load
+	ticket        overlay.Ticket
+	isNewcomer    bool
+	tabsPerRouter float64
+}
+
+func decodeLoadReport(r *wire.Reader) (report loadReport) {
+	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
+	r.GetFlags(&report.isNewcomer)
+	report.tabsPerRouter = float64(r.GetByte()) / 4
+	return report
+}
+
+func (p *Peer) mergeLoad(l *link, report loadReport) {
+	l.loadReport = report
+	if p.role != roleRouter && l.declaredRole == roleRouter {
+		p.roles.tabsPerRouter = report.tabsPerRouter
+	}
+}
+
+// tickRole runs once per tick.
+func (p *Peer) tickRole() {
+	if p.role != roleRouter {
+		return
+	}
+	sample, routerCount := p.sampleLoads(), p.estimateRouterCountForRoles()
+	p.roles.tabsPerRouter, p.roles.missingLeafCount = sample.GetTabsPerRouter(), sample.CountMissingLeaves(p.getLoad())
+	if p.lacksWholeShare() {
+		// The other routers may return.
+		routerCount = max(routerCount, overlay.MinRouterCount)
+	}
+	isTiny := len(p.table.routers) < nearCount && !p.lacksWholeShare()
+	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) {
+		p.inviteLeaf(func(l *link) bool {
+			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
+		})
+	} else if p.now-p.roles.changedAt > establishedAge && draw > 1-p.getDemotionRate(sample) {
+		p.setRole(roleLeaf)
+	}
+}
+
+// estimateRouterCountForRoles is at least about the router's own density estimate, which follows growth sooner than gossip does.
+func (p *Peer) estimateRouterCountForRoles() float64 {
+	return max(p.estimatePeerCount(), p.distortEstimate(1/p.getLocalSpacing())*2/3)
+}
+
+func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
+	desktopCount := 0
+	for _, r := range p.table.routers {
+		if !r.link.isMobile {
+			desktopCount++
+		}
+	}
+	switch estimate := p.estimatePeerCount(); {
+	case p.lacksWholeShare() || len(p.table.routers) <= nearCount:
+		return 0
+	case p.options.IsMobile && sample.GetPressure() < 0 && ((desktopCount >= minDesktopRouters && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
+		return 0.1
+	case desktopCount < 2*minDesktopRouters:
+		return 0
+	}
+	return sample.GetDemotionRate(p.estimatePeerCount())
+}
+
+// inviteNewcomers makes every arrival a router while the routers are few.
+func (p *Peer) inviteNewcomers() {
+	if p.estimateRouterCountForRoles()*float64(leadFactor) < overlay.MinRouterCount || (p.estimateRouterCountForRoles() < overlay.MinRouterCount && !p.isMeshGrowing()) {
+		for p.inviteLeaf(func(l *link) bool {
+			return l.isNewcomer && l.ticket > overlay.TicketMobile
+		}) {
+		}
+	}
+}
+
+// inviteLeaf invites the eligible leaf with the highest ticket, and reports whether there was one.
+func (p *Peer) inviteLeaf(isEligible func(*link) bool) bool {
+	var best *link
+	openCount := 0
+	for _, l := range p.links.all {
+		switch {
+		case !l.isUsable() || l.declaredRole == roleRouter:
+		case p.now < l.invitedUntil:
+			openCount++
+		case l.declaredRole == roleLeaf && l.ticket != overlay.TicketNone && !l.isAvoided(p.now) && isEligible(l) && (best == nil || l.ticket > best.ticket):
+			best = l
+		}
+	}
+	if best == nil || openCount >= maxInvitationCount {
+		return false
+	}
+	best.invitedUntil = p.now + invitationTimeout
+	p.sendHello(best)
+	return true
+}
+
+func (p *Peer) acceptInvitation(from *link) {
+	if !from.hasInvitation || from.state != linkReady {
+		return
+	}
+	if from.hasInvitation = false; p.role == roleLeaf && from.role == roleRouter && p.getTicket() != overlay.TicketNone {
+		p.setRole(roleJoining)
+		p.table.findSelfAt = p.now + p.getFindTimeout()
+		p.findSelf(from)
+	}
+}
+
+// completePromotion makes a joining peer a router once its table is complete.
+func (p *Peer) completePromotion(isTableComplete bool) {
+	if p.table.hasFoundSelf && (isTableComplete || p.now-p.table.startedAt > 10*p.getFindTimeout()) {
+		p.setRole(roleRouter)
+	} else {
+		p.table.maintainAt = min(p.table.maintainAt, p.now+p.getFindTimeout()/4)
+	}
+}
+
+func (p *Peer) setRole(value role) {
+	t := &p.table
+	p.role, p.roles.changedAt, t.hasChanged, t.isFull = value, p.now, true, false
+	if value == roleRouter {
+		t.findSelfAt, t.nearChangedAt, t.searches = p.now+transport.InitialRoundTrip, p.now, nil
+		p.roles.reportedLoad = p.getLoad()
+	} else {
+		t.discovery = discovery{startedAt: p.now, unreachable: t.unreachable}
+		p.join.bootstrapUntil = 0
+	}
+	p.invalidateTable()
+	for _, l := range p.links.all {
+		if l.isSpare, l.isEvicting, l.invitedUntil = l.isSpare && value == roleLeaf, false, 0; l.state >= linkOpen {
+			p.sendHello(l)
+		}
+	}
+	p.answerHeldOffers()
+	p.announceShare()
+}
