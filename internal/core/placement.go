@@ -29,6 +29,8 @@ const (
 	lateSubtreeDelay  = 20 * time.Second
 	maxTopSearchCount = 3
 	maxQueriedFeeds   = 100
+	// minMeasuredLoad is the fraction of the uplink that children must fill to make a measurement worth its padding.
+	minMeasuredLoad = 0.02
 	// reserveParent links stay free for the overlay and the election when a peer links to a parent.
 	reserveParent = 4
 )
@@ -89,6 +91,9 @@ func (p *Peer) runPlacement() {
 		}
 		if f.placed != nil && f.placed.state == linkClosed {
 			p.dropPlacement(f, f.placed != f.parent)
+		}
+		if p.mayServeChildren() && p.getUplinkLoad(f) > minMeasuredLoad {
+			p.transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
 		if !f.isPlaced() || !f.isLate(lateSlack) || p.isDirect(f) || f.isTop {

@@ -48,12 +48,7 @@ func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
 	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
 }
 
-func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.getUplinkRate()) }
-
-// referenceUplinkRate is what is assumed of another tab's uplink, in bytes per second.
-const referenceUplinkRate = 125_000
-
-func (p *Peer) getUplinkRate() float64 { return referenceUplinkRate }
+func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.transport.GetUplinkRate()) }
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
 func (p *Peer) getUplinkLoad(added *feed) float64 {

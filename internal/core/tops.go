@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
@@ -38,7 +39,7 @@ func (p *Peer) computeTopCount(f *feed) int {
 	if count == 0 || p.isLiteral() {
 		return 0
 	}
-	return min(count, maxTopCount, max(int(maxTopCopyTime/f.getCopyTime(referenceUplinkRate)), 1))
+	return min(count, maxTopCount, max(int(maxTopCopyTime/f.getCopyTime(transport.AssumedUplinkRate)), 1))
 }
 
 // hasTopVacancy reports whether the root grants a place at the top. A former top gets one back even if the count is reached.

@@ -62,6 +62,9 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	baseRoundTrip := l.clock.getBaseRoundTrip()
 	l.queueDelay = t.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
 	l.sampleLoss(attempt)
+	if attempt == 0 {
+		t.sampleBurst(l, sequence, binary.BigEndian.Uint32(ack[headerBytes:]))
+	}
 	if packet.isBulk {
 		l.adaptBulkWindow(t.now)
 	}

@@ -54,6 +54,8 @@ type Link struct {
 	inFlightBytes int
 	queueDelay    time.Duration
 
+	burst burstSample
+
 	bulkAckedAt              wire.Time
 	bulkFeed                 wire.FeedID // The feed of the last update sent as fragments.
 	bulkInFlight, bulkWindow uint16

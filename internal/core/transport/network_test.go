@@ -34,6 +34,9 @@ type testNode struct {
 	// clockOffset is the node's clock minus the network's.
 	clockOffset time.Duration
 	ends        []*testEnd
+	// bytesPerSecond is the uplink, which is unlimited if it is zero.
+	bytesPerSecond float64
+	busyUntil      wire.Time
 	// onMessage and onFirstFragment may be nil.
 	onMessage       func(from *testEnd)
 	onFirstFragment func(a *Assembly)
@@ -133,6 +136,10 @@ func (node *testNode) SendPacket(l *Link, packet []byte) {
 		return
 	}
 	delay := end.latency + time.Duration((2*n.random.Float64()-1)*float64(end.jitter))
+	if node.bytesPerSecond > 0 {
+		node.busyUntil = max(node.busyUntil, n.now) + time.Duration(float64(len(packet)+packetOverheadBytes)/node.bytesPerSecond*float64(time.Second))
+		delay += node.busyUntil - n.now
+	}
 	arrivalAt := n.now + max(delay.Round(testStep), testStep)
 	n.inTransit[arrivalAt] = append(n.inTransit[arrivalAt], testPacket{end.remote, slices.Clone(packet)})
 }

@@ -33,8 +33,6 @@ const (
 	maxRetryBackoff = 2 * time.Second
 	// packetLifetime is the age at which a packet is given up, unless it is a hello.
 	packetLifetime = 10 * time.Second
-	// byteTime is the assumed uplink: 1 Mbit/s. It only delays retransmissions.
-	byteTime       = 8 * time.Microsecond
 	maxUplinkDelay = 600 * time.Millisecond
 	// maxUnacknowledged bounds the retransmission queue; further packets are sent once.
 	maxUnacknowledged = 2048
@@ -123,7 +121,11 @@ func (t *Transport) transmit(l *Link, header, head, body []byte) {
 
 // chargeUplink adds one packet to the model of the driver's queue.
 func (t *Transport) chargeUplink(packetBytes int) {
-	cost := float64(packetBytes+packetOverheadBytes) * float64(byteTime) * (initialWindow / t.window)
+	rate := t.uplink.rate
+	if rate == 0 {
+		rate = AssumedUplinkRate * t.window / initialWindow
+	}
+	cost := float64(packetBytes+packetOverheadBytes) * float64(time.Second) / rate
 	t.uplinkFreeAt = min(max(t.uplinkFreeAt, t.now)+time.Duration(cost), t.now+maxUplinkDelay)
 }
 

@@ -70,6 +70,7 @@ type Transport struct {
 	deadline                  wire.Time // The earliest retransmission.
 	unacknowledged            []unacknowledged
 	uplinkFreeAt              wire.Time
+	uplink                    uplink
 	buffer                    []byte
 	bulk                      []*bulkTransfer
 	overlay, control, updates []queuedMessage
