@@ -119,8 +119,11 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 }
 
 func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind messageType, a *transport.Assembly) {
-	if kind == msgUpdate {
-		(*Peer)(h).startStream(getOwner(from), a)
+	switch kind {
+	case msgUpdate:
+		(*Peer)(h).streamUpdate(getOwner(from), a)
+	case msgPublish:
+		(*Peer)(h).streamPublication(getOwner(from), a)
 	}
 }
 

@@ -152,6 +152,10 @@ func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 func (p *Peer) searchParent(f *feed) {
 	report := f.node.BuildReport(f.isWatched, tree.NoSlot)
 	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.hasChildren(), Limit: tree.NoSlot, Excluded: f.excluded}
+	if f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 && tune("FAST", 1) == 1 {
+		// A fast uplink can carry a subtree, and is placed like one.
+		search.Weight = max(search.Weight, 2)
+	}
 	search.MayBeTop, search.WasTop = f.isTop || p.mayBeTop(f), f.isTop
 	if f.isTop = f.isTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
 		// The subtree takes as long to spread an update wherever it is.

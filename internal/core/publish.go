@@ -54,10 +54,14 @@ func (f *feed) isCopiedToReplicas(size int) bool {
 	return size <= maxBodyBytes || f.countWatchers() >= popularWeight
 }
 
+// getPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.
+func (p *Peer) getPublishedNotice(m *routed, r *wire.Reader) notice {
+	return p.getNotice(r, r.GetUint32()-toStamp(m.stamp))
+}
+
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
 func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
-	// The notice is in the fetcher's clock, and m.stamp is that clock's reading converted.
-	n := p.getNotice(r, r.GetUint32()-toStamp(m.stamp))
+	n := p.getPublishedNotice(m, r)
 	if !r.HasFailed && len(r.Bytes) == 0 {
 		p.acceptAtTop(m, n)
 		return

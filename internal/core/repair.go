@@ -17,6 +17,9 @@ const (
 	// minOutlierDelay is the floor of the delivery delay from which an update teaches nothing about the next.
 	minOutlierDelay = 3 * time.Second
 
+	// transferCopyCount copies may be ahead in the uplinks on the way.
+	transferCopyCount = 4
+
 	maxRepairInterval = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
 	backupInterval    = 15 * time.Second
@@ -34,9 +37,17 @@ func (p *Peer) getBackupDelay() time.Duration {
 	return max(minBackupDelay, 5*p.transport.GetTypicalRoundTrip())
 }
 
+// getTransferTime returns what the size of f's content may add to its delivery.
+func (p *Peer) getTransferTime(f *feed) time.Duration {
+	if !f.isLarge() {
+		return 0
+	}
+	return p.transport.EstimateSlowStart(len(f.record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
+}
+
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
 func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
-	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay()) {
+	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay())+2*p.getTransferTime(f) {
 		if delay < f.deliveryDelay {
 			f.deliveryDelay += (delay - f.deliveryDelay) / 2
 		} else {
@@ -66,6 +77,10 @@ func (p *Peer) repairFeed(f *feed) {
 		if margin := p.getOverdueMargin(); p.now-l.GetAckTime() > margin && (p.now-l.GetHeardTime() > margin || p.now-l.GetAckTime() > FreshnessBound) {
 			p.probeLink(l)
 		}
+	case f.isLarge() && l.IsReceivingFragments(p.now) && p.now < f.notice.dueAt+2*FreshnessBound:
+		// A backup would send the content a second time.
+		f.repairAt = p.now + p.getBackupDelay()
+		return
 	case p.isCongested() || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
 		return
@@ -76,7 +91,7 @@ func (p *Peer) repairFeed(f *feed) {
 			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
 		}
 	}
-	f.repairAt = p.now + min(p.getBackupDelay()<<min(f.repairCount, 4), maxRepairInterval)
+	f.repairAt = p.now + min((p.getBackupDelay()+p.getTransferTime(f))<<min(f.repairCount, 4), maxRepairInterval)
 	f.repairCount = min(f.repairCount+1, 100)
 }
 

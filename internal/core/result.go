@@ -130,6 +130,9 @@ func (p *Peer) resendResult(f *feed) Time {
 	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
 		own.outbox = nil
 		return never
+	case f.isLarge() && p.transport.GetUsage().TransferCount > 0 && p.now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
+		// A second copy would only delay the first.
+		sent.resendAt = p.now + p.getStep()
 	default:
 		sent.resendCount++
 		sent.resendAt, e.askedAt = p.now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.now

@@ -170,6 +170,9 @@ func (p *Peer) receiveRouted(m *routed) {
 		p.routeOpenDial(m)
 	case m.kind == msgSearch:
 		p.routeSearch(m)
+	case m.kind == msgPublish && p.isDestination(m):
+		// Its stream can be accepted only while the transport delivers it.
+		p.deliverRouted(m)
 	default:
 		p.forwardRouted(m)
 	}
@@ -193,6 +196,11 @@ func (p *Peer) forwardRouted(m *routed) {
 	} else if next != nil {
 		p.sendRoutedOver(next, m)
 	}
+}
+
+func (p *Peer) isDestination(m *routed) bool {
+	_, isDestination := p.selectRoute(m)
+	return isDestination
 }
 
 func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {

@@ -14,6 +14,7 @@ var (
 	reserveSubtree = tune("RSUB", 6)
 	holderPenalty  = tune("HPEN", 150)
 	// youthPenalty, in percent of a hop, applies to a new tab, which is about three times as likely to leave as one of settledAge.
+	loadPenalty  = tune("LOADPEN", 20)
 	youthPenalty = tune("YOUTH", 30)
 )
 
@@ -25,7 +26,8 @@ const (
 	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
 	updateOverheadBytes = 110
 	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
-	maxUplinkLoad = 0.4
+	maxUplinkLoad   = 0.4
+	minSlowCopyTime = 50 * time.Millisecond
 )
 
 // mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
@@ -49,6 +51,11 @@ func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
 }
 
 func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.transport.GetUplinkRate()) }
+
+// isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay.
+func (p *Peer) isSlowFor(f *feed) bool {
+	return f.isLarge() && p.getCopyTime(f) > max(p.transport.GetTypicalRoundTrip()/2, minSlowCopyTime)
+}
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
 func (p *Peer) getUplinkLoad(added *feed) float64 {
@@ -83,6 +90,8 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 		// A holder's subtree loses a hop when a closer router joins.
 		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
 	}
+	// A copy also delays the other feeds, the more the fuller the uplink is.
+	costs.Penalty += time.Duration(float64(costs.CopyTime) * float64(loadPenalty) * p.getUplinkLoad(f))
 	return costs
 }
 

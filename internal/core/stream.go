@@ -6,27 +6,48 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// startStream passes the fragments of an update on to the children as they arrive, once the
-// announcement in the first has been verified. forwardUpdate releases the last one.
-func (p *Peer) startStream(from *link, a *transport.Assembly) {
+// streamUpdate passes a parent's update on to the children as its fragments arrive.
+func (p *Peer) streamUpdate(from *link, a *transport.Assembly) {
 	r := &wire.Reader{Bytes: a.GetFirstFragment()}
 	id, n, last := p.getUpdateHead(from, r)
-	f := p.feeds.getPublic(id)
-	if r.HasFailed || f == nil || from != f.parent || !f.hasChildren() || p.faults.RewriteRecord != nil {
+	if f := p.feeds.getPublic(id); !r.HasFailed && f != nil && from == f.parent {
+		p.startStream(f, from, a, r.Bytes, n, last.originAt)
+	}
+}
+
+// streamPublication does that at a holder or a top, for what a fetcher sends.
+func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
+	m := p.decodeRouted(msgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
+	if m == nil || p.isLiteral() || tune("SPUB", 1) == 0 {
 		return
 	}
-	announcement, err := p.options.VerifyRecord(id, f.descriptor, record.CutAnnouncement(r.Bytes))
+	r := &wire.Reader{Bytes: m.payload}
+	n, f := p.getPublishedNotice(m, r), p.feeds.getPublic(m.feed)
+	if !r.HasFailed && f != nil && p.isDestination(m) {
+		if len(r.Bytes) > 0 && f.root != nil {
+			f.root.reachedTops = r.GetPeers(maxListedTops)
+		}
+		p.startStream(f, from, a, m.record, n, p.now+p.transport.EstimateSlowStart(a.GetSizeLimit()))
+	}
+}
+
+// startStream verifies the announcement in the first fragment of a record. forwardUpdate releases the last fragment.
+func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []byte, n notice, originAt Time) {
+	if !f.hasChildren() || p.faults.RewriteRecord != nil {
+		return
+	}
+	announcement, err := p.options.VerifyRecord(f.id, f.descriptor, record.CutAnnouncement(start))
 	if err != nil || announcement.Compare(f.record) <= 0 {
 		return
 	}
 	var w wire.Writer
-	putUpdateHead(&w, f, &n, last.originAt)
-	w.PutRaw(r.Bytes)
+	putUpdateHead(&w, f, &n, originAt)
+	w.PutRaw(start)
 	var recipients []*transport.Link
 	for _, c := range f.node.ListChildren() {
-		if c.Link != from && c.Link.isUsable() {
+		if c.Link != from && c.Link.isUsable() && !f.hasOwnCopy(&c) {
 			recipients = append(recipients, &c.Link.Link)
 		}
 	}
-	p.transport.Stream(a, msgUpdate, id, w.Bytes, recipients)
+	p.transport.Stream(a, msgUpdate, f.id, w.Bytes, recipients)
 }

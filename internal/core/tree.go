@@ -177,13 +177,13 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 	if parent != nil {
 		p.sendSubscribe(f, parent)
 		if f.repairAt == 0 {
-			f.repairAt = p.now + 2*p.getBackupDelay()
+			f.repairAt = p.now + 2*p.getBackupDelay() + p.getTransferTime(f)
 		}
 	}
 	if former == nil || former.state == linkClosed {
 		return
 	}
-	if parent != nil && f.backup == nil {
+	if parent != nil && f.backup == nil && !(f.isLarge() && f.isPlaced()) {
 		// The former parent stays while the new one starts to deliver.
 		f.backup, f.backupUntil = former, p.now+2*p.getBackupDelay()
 	} else {

@@ -119,25 +119,27 @@ func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
 	return p.transport.SendUpdate(&l.Link, m.toTransport(), f.id)
 }
 
+// hasOwnCopy reports whether the fetcher has sent the latest version to c too.
+func (f *feed) hasOwnCopy(c *tree.Child[*link]) bool {
+	return (c.IsDirect && !c.IsTop) || (c.IsTop && f.root != nil && slices.Contains(f.root.reachedTops, c.Peer))
+}
+
 // forwardUpdate sends f's latest announcement down the tree, heaviest subtree first.
 func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt Time) {
 	var streamed []*transport.Link
-	if isNewVersion && source != nil {
-		streamed = p.transport.AcceptStream()
+	if isNewVersion {
+		streamed = p.transport.AcceptStream(f.id)
 	}
 	children := f.node.ListChildren()
 	if len(children) == 0 {
 		return
 	}
 	m := p.buildUpdate(f, isNewVersion && !p.isLiteral(), originAt)
-	hasOwnCopy := func(c *tree.Child[*link]) bool {
-		return (c.IsDirect && !c.IsTop) || (c.IsTop && f.root != nil && slices.Contains(f.root.reachedTops, c.Peer))
-	}
 	var buffer [64]uint16
 	sequences := buffer[:0]
 	for _, c := range children {
 		var sequence uint16
-		if c.Link != source && c.Link.isUsable() && !slices.Contains(streamed, &c.Link.Link) && !hasOwnCopy(&c) {
+		if c.Link != source && c.Link.isUsable() && !slices.Contains(streamed, &c.Link.Link) && !f.hasOwnCopy(&c) {
 			sequence = p.sendUpdate(f, c.Link, m)
 		}
 		sequences = append(sequences, sequence)
@@ -145,10 +147,10 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt 
 	isSmall := m.size() <= maxBodyBytes
 	for index, c := range children {
 		switch {
-		case hasOwnCopy(&c) && c.Link != source && c.Link.isUsable() && isSmall:
+		case f.hasOwnCopy(&c) && c.Link != source && c.Link.isUsable() && isSmall:
 			// This replaces the direct copy if that was lost.
 			p.sendUpdate(f, c.Link, m)
-		case hasOwnCopy(&c) && c.Link != source && c.Link.isUsable():
+		case f.hasOwnCopy(&c) && c.Link != source && c.Link.isUsable():
 			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
 		case isSmall && !p.isLiteral() && c.Weight >= uint32(duplicateWeight) && sequences[index] != 0 && p.transport.HasRoom():
 			p.transport.SendDuplicate(&c.Link.Link, m.toTransport(), sequences[index])

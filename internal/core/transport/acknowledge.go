@@ -67,6 +67,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	}
 	if packet.isBulk {
 		l.adaptBulkWindow(t.now)
+		t.hastenEarlierFragments(l, sentAt, sequence)
 	}
 	if attempt == 0 || sentAt == packet.sentAt {
 		t.adaptWindow(t.now, packet.getWireBytes(), t.now-sentAt-baseRoundTrip)
@@ -103,6 +104,19 @@ func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire
 	case !packet.isBulk:
 		l.variation += ((sample - l.roundTrip).Abs() - l.variation) / 8
 		l.roundTrip += (sample - l.roundTrip) / 8
+	}
+}
+
+// hastenEarlierFragments retransmits soon what left before a fragment that has been acknowledged. A fragment's
+// own timeout is long, because it may wait in the link's congestion window.
+func (t *Transport) hastenEarlierFragments(l *Link, sentAt wire.Time, sequence uint16) {
+	retryAt := t.now + l.roundTrip/4
+	for index := range t.unacknowledged {
+		packet := &t.unacknowledged[index]
+		if packet.link == l && packet.isBulk && (packet.sentAt < sentAt || (packet.attempt == 0 && int16(sequence-packet.sequence) > 0)) {
+			packet.retryAt = min(packet.retryAt, retryAt)
+			t.deadline = min(t.deadline, retryAt)
+		}
 	}
 }
 

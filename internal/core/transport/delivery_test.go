@@ -67,7 +67,7 @@ func TestStreamedMessageCompletesOnlyIfTheRelayAcceptsIt(t *testing.T) {
 		var earlyCount int
 		hub.onMessage = func(*testEnd) {
 			if earlyCount = recipient.sentCounts[wire.MsgFragment]; isAccepted {
-				hub.AcceptStream()
+				hub.AcceptStream(7)
 			}
 		}
 		body := n.drawBytes(40 * fragmentBytes)

@@ -51,6 +51,7 @@ type Assembly struct {
 	size         int
 	// The rest is set while the message is streamed. restated replaces its first fragment.
 	restated   []byte
+	feed       wire.FeedID
 	recipients []*Link
 	isAccepted bool
 }

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -11,17 +13,33 @@ import (
 // whole message, so that no recipient can complete a message that this peer would reject.
 const minStreamedFragments = 4
 
+// firstFlightBytes is what SCTP sends on an idle link without waiting for an acknowledgement.
+const firstFlightBytes = 4380
+
 // GetFirstFragment returns the start of the message.
 func (a *Assembly) GetFirstFragment() []byte { return a.fragments[0] }
+
+// GetSizeLimit returns the size of the message if its last fragment is full.
+func (a *Assembly) GetSizeLimit() int { return len(a.fragments) * fragmentBytes }
+
+// EstimateSlowStart returns how much later than the first byte the last of byteCount leaves an idle link.
+func (t *Transport) EstimateSlowStart(byteCount int) time.Duration {
+	return time.Duration(bits.Len(uint(byteCount/firstFlightBytes+1))-1) * t.typicalRoundTrip
+}
+
+// IsReceivingFragments reports whether a long message is arriving on l.
+func (l *Link) IsReceivingFragments(now wire.Time) bool {
+	return len(l.assemblies) > 0 && now-l.heardAt < 2*l.GetRetryTimeout()
+}
 
 // Stream passes a on to recipients as an update of feed, with firstFragment in place of its own.
 func (t *Transport) Stream(a *Assembly, kind wire.MessageType, feed wire.FeedID, firstFragment []byte, recipients []*Link) {
 	if len(firstFragment) > fragmentBytes {
 		return
 	}
-	a.restated = firstFragment
+	a.restated, a.feed = firstFragment, feed
 	for _, l := range recipients {
-		if t.queueTransfer(&bulkTransfer{link: l, feed: feed, stream: a, byteCount: len(a.fragments) * fragmentBytes, Message: Message{Type: kind}}) {
+		if t.queueTransfer(&bulkTransfer{link: l, feed: feed, stream: a, byteCount: a.GetSizeLimit(), Message: Message{Type: kind}}) {
 			a.recipients = append(a.recipients, l)
 		}
 	}
@@ -38,9 +56,9 @@ func (a *Assembly) getStreamed(index int) []byte {
 	return a.fragments[index]
 }
 
-// AcceptStream releases the last fragment of the update being handled, and returns the links that get it.
-func (t *Transport) AcceptStream() []*Link {
-	if t.completed == nil {
+// AcceptStream releases the last fragment of the update being handled, if it is of feed, and returns the links that get it.
+func (t *Transport) AcceptStream(feed wire.FeedID) []*Link {
+	if t.completed == nil || t.completed.feed != feed {
 		return nil
 	}
 	t.completed.isAccepted = true
