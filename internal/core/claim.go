@@ -136,9 +136,10 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	case c.kind <= claimRead:
 		p.relayToHolders(f, m, body, nil)
 	default:
-		// The sender may not know the newest members. A tab that closes sends its resignation only once.
+		// The sender may not know the newest members. A tab that closes sends its resignation only once,
+		// and a leaf's own route to another leaf is twice as long as this one.
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
-			return !e.shortlist.IsRanked(peer) || (c.kind >= claimDefer && p.links.getUsable(peer) != nil)
+			return !e.shortlist.IsRanked(peer) || ((c.kind >= claimDefer || (c.kind == claimRequest && m.origin.Gateway != m.origin.Peer)) && p.links.getUsable(peer) != nil)
 		})
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 	}

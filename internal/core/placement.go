@@ -52,6 +52,13 @@ type placement struct {
 	excluded []PeerID
 }
 
+// searchEntry is a router's knowledge of where else than at the root a search can enter a tree.
+type searchEntry struct {
+	// known started a search long enough ago to be placed, and candidate did so at candidateAt.
+	known, candidate      address
+	candidateAt, passedAt Time
+}
+
 // isPlaced reports whether f comes from the parent that the peer chose.
 func (f *feed) isPlaced() bool { return f.parent != nil && f.parent == f.placed }
 
@@ -62,9 +69,9 @@ func addPercent(value time.Duration, percent int) time.Duration {
 	return value * time.Duration(100+percent) / 100
 }
 
-// needsParent reports whether f should be taken off its route: a leaf always relieves its router.
+// needsParent reports whether f should be taken off its route. Routers stay on theirs, so that no route depends on a leaf.
 func (p *Peer) needsParent(f *feed) bool {
-	return f.placed == nil && f.parent != nil && f.isHub() && !p.isHolding(f) && (p.role == roleLeaf || f.isLate(reuseSlack))
+	return f.placed == nil && f.parent != nil && f.isHub() && p.role == roleLeaf
 }
 
 // isLate reports whether f's subtree gets its updates more than percent after the frontier.
@@ -79,7 +86,7 @@ func (f *feed) isLate(percent int) bool {
 // runPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
 // few watchers go first, because the parents that they find are likely to have the popular ones too.
 func (p *Peer) runPlacement() {
-	if p.join.joinedAt == 0 || p.role == roleJoining {
+	if p.join.joinedAt == 0 || p.role != roleLeaf {
 		return
 	}
 	var due, unqueried []*feed
@@ -105,7 +112,7 @@ func (p *Peer) runPlacement() {
 		switch {
 		case p.now < f.searchingUntil || (f.placed != nil && f.placed.state < linkReady):
 			openCount++
-		case f.needsRoot() && !p.isHolding(f):
+		case f.needsRoot():
 			if p.now >= f.searchAt {
 				due = append(due, f)
 			}
@@ -139,7 +146,7 @@ func (p *Peer) isWorthQuery(f *feed) bool {
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
-	if f.isTop = f.isTop && !p.isHolding(f) && f.isHub(); hasFailed {
+	if f.isTop = f.isTop && p.role == roleLeaf && f.isHub(); hasFailed {
 		f.excluded = appendBounded(f.excluded, f.placed.peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
@@ -160,7 +167,7 @@ func (p *Peer) searchParent(f *feed) {
 	if f.isTop = f.isTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
 		// The subtree takes as long to spread an update wherever it is.
 		search.Target = f.frontier - max(report.MeanArrival-report.Arrival, 0)
-		if f.placed != nil || p.role != roleLeaf {
+		if f.placed != nil {
 			search.Limit = report.Arrival - f.frontier*time.Duration(minGain)/100
 		}
 	}

@@ -123,13 +123,10 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 		if isFirst {
 			f.backupWinCount = 0
 		}
-		if !f.mustKeepRoute() {
-			p.setBackup(f, nil, 0)
-		}
+		p.setBackup(f, nil, 0)
 	case f.isPlaced() && isFirst && f.repairCount > 1 && f.backupWinCount > 0:
 		// The placed parent withholds, or gets its updates from this peer's own subtree.
 		p.dropPlacement(f, true)
-	case f.isPlaced() && f.repairCount <= 1 && f.mustKeepRoute():
 	case f.isPlaced() && isFirst && f.repairCount <= 1:
 		if f.backupWinCount++; f.backupWinCount > maxBackupWinCount {
 			p.dropPlacement(f, true)

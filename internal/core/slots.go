@@ -22,7 +22,10 @@ const (
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second
-	idleLinkTimeout    = 8 * time.Second
+	// A router passes one search per minRootSearchInterval on to a feed's root.
+	minRootSearchInterval = 500 * time.Millisecond
+	maxEntryAge           = 30 * time.Second
+	idleLinkTimeout       = 8 * time.Second
 	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
 	updateOverheadBytes = 110
 	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
@@ -97,9 +100,13 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 
 // computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
 func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
-	reserve := reserveChild + p.countLinksKeptForLeaves()
-	if weight > 1 || p.isDirect(f) {
-		reserve = reserveSubtree
+	reserve := reserveChild
+	switch {
+	case p.role != roleLeaf && !p.isHolding(f) && !isLinked:
+		// A router's links are for the overlay.
+		return tree.NoSlot
+	case weight > 1 || p.isDirect(f):
+		reserve = reserveSubtree + p.countLinksKeptForLeaves()
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.parent != nil && (f.isPlaced() || p.role == roleRouter))
 	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
@@ -120,8 +127,11 @@ func (p *Peer) routeSearch(m *routed) {
 	if r.HasFailed {
 		return
 	}
-	// A subtree's search starts at the top, because the first peer on its route could be below it.
-	if search.Phase == tree.PhaseRoute && (f == nil || (f.root == nil && (!f.isPlaced() || search.HasChildren || search.WasTop || m.origin.Peer == p.id))) {
+	if search.Phase == tree.PhaseRoute && (f == nil || !p.isDestination(m)) {
+		// A subtree's search starts at the top, because any other entry could be below it.
+		if f != nil && m.mode == routeToKey && !search.HasChildren && !search.WasTop {
+			p.divertSearch(f, m)
+		}
 		if next, _ := p.selectRoute(m); next != nil {
 			p.sendRoutedOver(next, m)
 		}
@@ -156,6 +166,21 @@ func (p *Peer) routeSearch(m *routed) {
 		p.sendRoutedOver(f.parent, m)
 	case tree.ActionDescend:
 		p.sendRoutedOver(child.Link, m)
+	}
+}
+
+// divertSearch addresses a search to an earlier searcher if another has just passed toward the root.
+func (p *Peer) divertSearch(f *feed, m *routed) {
+	e := &f.entry
+	if age := p.now - e.candidateAt; age > maxEntryAge {
+		*e = searchEntry{candidate: m.origin, candidateAt: p.now}
+	} else if age > reservationTimeout {
+		e.known, e.candidate, e.candidateAt = e.candidate, m.origin, p.now
+	}
+	if p.now-e.passedAt < minRootSearchInterval && e.known.Peer != 0 && e.known.Peer != m.origin.Peer {
+		m.addressTo(e.known)
+	} else {
+		e.passedAt = p.now
 	}
 }
 

@@ -24,6 +24,7 @@ type subscription struct {
 	parent      *link
 	parentSince Time
 	placement
+	entry searchEntry
 	// backup is a second parent, kept until backupUntil or until the parent delivers.
 	backup      *link
 	backupUntil Time
@@ -51,7 +52,7 @@ type subscription struct {
 }
 
 // childFlags are the flags of a tree.Child.
-type childFlags struct{ isPlaced, needsRoute, isDirect, isTop bool }
+type childFlags struct{ isPlaced, isDirect, isTop bool }
 
 func (f *feed) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
 
@@ -88,7 +89,7 @@ func (p *Peer) reviewFeed(f *feed) {
 		best, f.repairAt, f.placement, p.feeds.hasIdle = nil, 0, placement{}, true
 		p.setBackup(f, nil, 0)
 	}
-	if f.backup != nil && (f.backup.state == linkClosed || (p.now >= f.backupUntil && !f.mustKeepRoute())) {
+	if f.backup != nil && (f.backup.state == linkClosed || p.now >= f.backupUntil) {
 		p.setBackup(f, nil, 0)
 	}
 	if best != f.parent {
@@ -101,22 +102,16 @@ func (p *Peer) reviewFeed(f *feed) {
 		f.node.SetArrival(0)
 		f.frontier, f.popularity = f.node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.sumWeights()))
 	}
-	if f.mustKeepRoute() && route != nil && route != f.parent && (f.backup == nil || (f.backup != route && p.now >= f.backupUntil)) {
-		p.setBackup(f, route, p.now+2*p.getBackupDelay())
-	}
 	if f.backup != nil && p.now < f.backupUntil {
 		p.scheduleReview(f, f.backupUntil)
 	}
 }
 
-// mustKeepRoute reports whether the peer needs the route beside its placed parent, which may be below one of its children.
-func (f *feed) mustKeepRoute() bool { return f.isPlaced() && f.node.NeedsRoute() }
-
 // selectParent returns the placed parent while it works, and otherwise one on the route.
 func (p *Peer) selectParent(f *feed, route *link) *link {
 	switch l := f.placed; {
 	case l == nil || l.state < linkReady && l.state != linkClosed:
-	case p.isHolding(f) || p.isBuyingAlone(f) || !f.isHub():
+	case p.role != roleLeaf || p.isBuyingAlone(f) || !f.isHub():
 		p.dropPlacement(f, false)
 	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.now < l.distrustedUntil:
 		p.dropPlacement(f, l.state != linkClosed || l != f.parent)
@@ -210,17 +205,17 @@ func (p *Peer) encodeChild(w *wire.Writer, f *feed, l *link) {
 		f.reported, f.reportedFlags = report, flags
 	}
 	w.PutUint64(uint64(f.id))
-	w.PutFlags(flags.isPlaced, flags.needsRoute, flags.isDirect, flags.isTop)
+	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isTop)
 	report.Encode(w)
 }
 
 func (p *Peer) getChildFlags(f *feed, l *link) childFlags {
-	return childFlags{isPlaced: l == f.placed, needsRoute: l != f.placed && f.node.HasPlacedDescendant(), isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop}
+	return childFlags{isPlaced: l == f.placed, isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop}
 }
 
 func decodeChild(l *link, r *wire.Reader) (FeedID, tree.Child[*link]) {
 	id, child := FeedID(r.GetUint64()), tree.Child[*link]{Link: l, Peer: l.peer}
-	r.GetFlags(&child.IsPlaced, &child.NeedsRoute, &child.IsDirect, &child.IsTop)
+	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsTop)
 	child.Report = tree.DecodeReport(r)
 	return id, child
 }
@@ -320,7 +315,7 @@ func (p *Peer) removeChild(l *link) {
 }
 
 func (p *Peer) noteChildChange(f *feed) {
-	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() || (f.mustKeepRoute() && f.backup == nil) {
+	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() {
 		p.reviewFeed(f)
 	} else {
 		p.scheduleReview(f, p.now+reportDelay)

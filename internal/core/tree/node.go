@@ -64,9 +64,6 @@ type Child[L comparable] struct {
 	Report
 	// IsPlaced means that the child chose this peer by its slot, and not as the next hop toward the feed's id.
 	IsPlaced bool
-	// NeedsRoute means that the child follows the route and has placed peers below it. This
-	// peer's own placed parent could be one of those, so it must follow the route too.
-	NeedsRoute bool
 	// IsDirect means that the fetchers send to the child too, and IsTop that they do so although it is not a holder.
 	IsDirect, IsTop bool
 }
@@ -145,19 +142,9 @@ func (n *Node[L]) SumWeights() (weight uint32) {
 	return weight
 }
 
-// HasPlacedDescendant reports whether a subscription of this peer that follows the route must go on to a holder.
-func (n *Node[L]) HasPlacedDescendant() bool {
-	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return c.IsPlaced || c.NeedsRoute })
-}
-
 // HasPlacedChild reports whether some child chose this peer by its slot.
 func (n *Node[L]) HasPlacedChild() bool {
 	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return c.IsPlaced })
-}
-
-// NeedsRoute reports whether this peer must follow the route for a child.
-func (n *Node[L]) NeedsRoute() bool {
-	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return c.NeedsRoute })
 }
 
 // Reserve counts peer as a child until it subscribes, or until the given time.
