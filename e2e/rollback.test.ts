@@ -77,6 +77,25 @@ test("direct mode shows the provider's value after a peer has spread a wrong one
   assertMonotonicVersions(tab.name, [...states, ...reloadedStates]);
 });
 
+test('the mesh and direct mode follow a restarted sequence in a new epoch, which a reload keeps', async (context) => {
+  let firstVersion = 0;
+  const provider = await startJsonProvider(context, KEY, PERIOD_MS, () => ({ version: buildProductionBody().version - firstVersion, usd: firstVersion ? 2 : 1 }));
+  const deployment = await Deployment.start(context, (await startTracker(context)).url, [provider.source]);
+  const meshTab = await deployment.openTab(await launchChromium(context));
+  const peers = [meshTab, await deployment.openTab(await launchChromium(context), { options: { mode: 'direct' } }), ...deployment.startNativePeers(2)];
+  await waitForUpdates(peers, KEY, 2);
+
+  firstVersion = buildProductionBody().version;
+  await waitForPrice(peers, 2);
+  for (const peer of peers) {
+    assertMonotonicVersions(peer.name, await peer.listStates());
+    assert.equal((await peer.getState(KEY))?.epoch, 1, `epoch of ${peer.name}`);
+  }
+  await meshTab.page.reload();
+  await waitForPrice(peers, 2);
+  assert.deepEqual((await meshTab.listStates()).filter(({ version, epoch }) => version !== undefined && epoch !== 1), []);
+});
+
 test('the remote file caps the mesh, turns it off and rolls it back', async (context) => {
   let remoteConfig: object = { mode: 'mesh' };
   const { url } = await startHttpServer(context, (_, response) => response.writeHead(200, { 'access-control-allow-origin': '*' }).end(JSON.stringify(remoteConfig)));
