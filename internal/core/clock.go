@@ -63,6 +63,8 @@ type providerClock struct {
 	provider providerKey
 	// bounds ends leases.
 	bounds lease.Clock
+	// arrivals stands in for it where records have no AsOf.
+	arrivals lease.Arrivals
 	// reports are those of the last distinct neighbors. They expose a relay that replays old records to a new tab.
 	reports      []clockReport
 	hasOwnSample bool
@@ -106,11 +108,15 @@ func (p *Peer) getWallClock() int64 { return p.options.WallClock.Add(p.now - p.s
 
 // sampleUpdateClock takes a sample from a record that another peer fetched, no earlier than checkedAt.
 func (p *Peer) sampleUpdateClock(f *feed, received *Record, checkedAt Time) {
-	if order := received.Compare(f.record); received.AsOf == 0 || order < 0 || (order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf) {
+	if order := received.Compare(f.record); max(received.AsOf, received.PublishedAt) == 0 || order < 0 || (order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf) {
 		return
 	}
 	p.changeClock(f.clock, func(c *providerClock) {
-		c.bounds.Observe(&f.descriptor.Contract, f.proof, received, checkedAt, p.now, p.getWallClock())
+		if received.AsOf == 0 {
+			c.arrivals.Add(f.id, received.PublishedAt, p.now)
+		} else {
+			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, checkedAt, p.now, p.getWallClock())
+		}
 	})
 }
 

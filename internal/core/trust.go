@@ -68,7 +68,7 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 		context.Fetcher = p.id
 	}
 	p.changeClock(f.clock, func(c *providerClock) {
-		context.HasLaggingSibling = c.hasLag(p.now)
+		context.HasLaggingSibling, context.ExistedAt = c.hasLag(p.now), c.arrivals.GetExistenceTime(fetched.PublishedAt, p.now)
 		o.verdict = o.evidence.Observe(&f.descriptor.Contract, &c.bounds, e.record, fetched, &context)
 		c.hasOwnSample = c.hasOwnSample || fetched.AsOf != 0
 	})

@@ -40,6 +40,8 @@ type Observation struct {
 	// IsShared means that many tabs rely on the lease, and that a schedule repeats a request which gave none.
 	// A timed feed then allows for lagging replicas before it has seen one.
 	IsShared bool
+	// ExistedAt is Arrivals.GetExistenceTime of the response's publish time, or zero.
+	ExistedAt wire.Time
 }
 
 // Evidence is what a feed's responses have shown. It passes from each fetcher to the next. Its zero value is no evidence.
@@ -169,7 +171,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
 	}
 	// Where PublishedAt is the start of a slot, versions appear at varying times after it.
-	limit := before + e.maxDelay - e.minDelay
+	limit := min(before, cmp.Or(o.ExistedAt, before)) + e.maxDelay - e.minDelay
 	_, isTimed := getMaxInterval(contract, fetched)
 	shift := interval - interval/driftDivisor
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
@@ -234,7 +236,8 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		return
 	}
 	// An unchanged answer from as late as a request that found its version is not evidence of the phase.
-	limit := e.publishedBefore + e.maxDelay - e.minDelay - e.roundTrip
+	before := min(e.publishedBefore, cmp.Or(o.ExistedAt, e.publishedBefore))
+	limit := before + e.maxDelay - e.minDelay - e.roundTrip
 	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
 	if o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
 		// Any one response may lag, so a bound needs two.
@@ -255,7 +258,7 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	case o.IsShared && e.CheckedAt > earliest:
 		// The version is late, and the schedule asks again after a quarter of the jitter. The lease lasts until that
 		// answer is delivered, but never assumes a publication later than the earliest that was seen.
-		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, e.publishedBefore+interval+e.maxDelay-e.roundTrip-resolution))
+		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, before+interval+e.maxDelay-e.roundTrip-resolution))
 	}
 	e.LeaseAt = max(e.LeaseAt, earliest)
 }

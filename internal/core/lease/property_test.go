@@ -261,3 +261,27 @@ func TestUnversionedContentNeverGoesBackward(t *testing.T) {
 		}
 	}
 }
+
+func TestArrivalsOfSiblingsRefuteAPhaseFromLaggingResponses(t *testing.T) {
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second, Jitter: 4 * time.Second}
+	var arrivals Arrivals
+	arrivals.Add(1, providerOrigin, localOrigin+2*time.Second)
+	if at := arrivals.GetExistenceTime(providerOrigin, localOrigin); at != 0 {
+		t.Errorf("one feed gives the time %v, expected none", at)
+	}
+	arrivals.Add(2, providerOrigin, localOrigin+3*time.Second)
+	var tab testTab
+	// Each slot is requested twice, 10 s after its start, and the first answer lags.
+	for index := range 8 {
+		slot, version := index/2, (index-1)>>1
+		sentAt := localOrigin + time.Duration(slot)*contract.Period + 10*time.Second + time.Duration(index%2)*500*time.Millisecond
+		fetched := &record.Record{Version: uint64(100 + version), PublishedAt: providerOrigin + int64(version)*12_000}
+		tab.observe(contract, fetched, &Observation{
+			SentAt: sentAt, ReceivedAt: sentAt + 100*time.Millisecond, WallClock: providerOrigin + (sentAt - localOrigin).Milliseconds(),
+			IsShared: true, ExistedAt: arrivals.GetExistenceTime(fetched.PublishedAt, sentAt),
+		})
+		if nextAt := localOrigin + time.Duration(version+1)*contract.Period; tab.evidence.LeaseAt > nextAt {
+			t.Errorf("response %d gives a lease from %v after the next slot", index, tab.evidence.LeaseAt-nextAt)
+		}
+	}
+}
