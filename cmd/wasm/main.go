@@ -116,7 +116,7 @@ func HandleSleep(nowMs float64) {
 	// The timer must not run first: it would act on leases that the stopped clock makes look valid.
 	d := &instance
 	d.advanceClock(nowMs)
-	d.peer.HandleSleep(d.now)
+	d.peer.HandleSleep(d.now, time.Now())
 }
 
 //go:wasmexport setTimersThrottled

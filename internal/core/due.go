@@ -48,7 +48,7 @@ func (p *Peer) getFreshGap(f *feed) time.Duration {
 }
 
 // getVerdict returns what an observation means for a round whose record is previous, which may be later than its fetcher's.
-func getVerdict(previous, current *Record, o *observation) record.Verdict {
+func getVerdict(contract *Contract, previous, current *Record, o *observation) record.Verdict {
 	switch order := current.Compare(previous); {
 	case !o.verdict.IsAccepted():
 		return o.verdict
@@ -58,10 +58,16 @@ func getVerdict(previous, current *Record, o *observation) record.Verdict {
 		return record.VerdictSame
 	case previous != nil && current.Epoch != previous.Epoch:
 		return record.VerdictNewEpoch
-	case previous != nil && current.Version == previous.Version:
+	case previous == nil || current.Version != previous.Version:
+		return record.VerdictNew
+	case contract.HasReorgs:
 		return record.VerdictAmended
+	case o.evidence.History.IsFirstAmendment() && contract.Timing != record.TimingSampled:
+		// Two fetchers disagree, which calls for a third.
+		return record.VerdictHeld
 	}
-	return record.VerdictNew
+	// Content that differs in each response is no update, so it earns no further requests.
+	return record.VerdictSame
 }
 
 // planRequest settles the request of o in ledger, and returns the plan that follows previous and
@@ -70,7 +76,7 @@ func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, cu
 	next, share := previous.plan, p.getElectionShare(f)
 	ledger.AddRequest(o.requestID, o.sentAt, share)
 	observed := schedule.Observation{
-		Verdict: getVerdict(previous.record, current, o), Previous: previous.record, Current: current, IsHeartbeat: o.isHeartbeat,
+		Verdict: getVerdict(&f.descriptor.Contract, previous.record, current, o), Previous: previous.record, Current: current, IsHeartbeat: o.isHeartbeat,
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.options.Config.RequestBudget, Share: share, Terms: o.input.terms,
 	}

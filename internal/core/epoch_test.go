@@ -135,6 +135,18 @@ func TestLaggingReplicaStartsNoEpoch(t *testing.T) {
 	}
 }
 
+func TestGetReturnsTheVersionOfTheLatestEpoch(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 12)
+	s := newTestSource(n, 2*time.Second, "times")
+	n.subscribeAll(s.descriptor)
+	n.run(time.Minute)
+	s.shift -= 20
+	n.contentBytes++
+	s.requireRecovery(recoveryLimit)
+	n.requireGet(n.tabs[5], s.descriptor, s.getVersion()-2, 3*time.Second)
+}
+
 // encodeForeignRecord returns a record as an earlier release stored it, with a signature that is not valid for any current feed.
 func encodeForeignRecord(version uint64, publishedAt int64) []byte {
 	stored := Record{
@@ -240,7 +252,7 @@ func TestContentThatDiffersInEachResponseAffectsNoOtherFeed(t *testing.T) {
 		if descriptor.Source != noisy.Source {
 			return n.buildResponse(descriptor)
 		}
-		version := uint64(n.now / (12 * time.Second))
+		version := uint64(min(n.now, 2*time.Minute) / (12 * time.Second))
 		requestCounts[version]++
 		return FetchResult{Version: version, Content: fmt.Append(nil, n.now)}
 	}

@@ -64,7 +64,7 @@ func TestResumedPeerIsStaleAtOnceAndCatchesUp(t *testing.T) {
 		paidCount := tab.peer.stats.PaidRequestCount
 		if isSleep {
 			tab.origin += time.Minute
-			tab.call(tab.peer.HandleSleep)
+			tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now)) })
 		} else {
 			tab.call(tab.peer.HandleTimer)
 		}

@@ -118,12 +118,12 @@ func (p *Peer) HandleTimer(now Time) {
 
 // HandleSleep tells the peer that the monotonic clock may have stopped, because
 // the wall clock advanced over a second more than it did. The peer marks every
-// feed stale and joins again.
-func (p *Peer) HandleSleep(now Time) {
+// feed stale and joins again. wallClock replaces Options.WallClock.
+func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.clocks = nil
+	p.clocks, p.options.WallClock = nil, wallClock.Add(p.startedAt-p.now)
 	p.cancelFetches()
 	for _, entry := range p.feeds.entries {
 		p.forgetTimes(entry.feed)

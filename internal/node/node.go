@@ -188,7 +188,7 @@ func (n *Node) call(action func(now core.Time)) bool {
 		for _, w := range n.watches {
 			w.liveUntil = 0
 		}
-		n.peer.HandleSleep(now)
+		n.peer.HandleSleep(now, wallClock)
 	}
 	if now >= n.peer.NextDeadline() {
 		n.peer.HandleTimer(now)

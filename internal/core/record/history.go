@@ -91,8 +91,8 @@ type History struct {
 
 const digestCount = 8
 
-// NeedsConfirmation reports whether a further response, if possible from another device, would settle a disagreement.
-func (h *History) NeedsConfirmation() bool { return h.dispute.count > 0 || h.amendmentCount == 1 }
+// IsFirstAmendment reports whether the last accepted response was the first to disagree about the content of a version that cannot have reorgs.
+func (h *History) IsFirstAmendment() bool { return h.amendmentCount == 1 }
 
 // Judge compares fetched with known, which may be nil, and adds it to the history. If the verdict is accepted and
 // the provider has not signed fetched, it sets the Epoch, Revision and, in an unversioned feed, Version that order it.
@@ -136,7 +136,9 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	isSigned := len(fetched.Signature) != 0
 	hasTimes := known.PublishedAt != 0 && fetched.PublishedAt != 0
 	tolerance := WallClockTolerance.Milliseconds()
-	isKnownInFuture := known.PublishedAt > max(response.WallClock, fetched.PublishedAt)+tolerance
+	// The device's clock decides only if fetched agrees with it.
+	isKnownInFuture := known.PublishedAt > max(response.WallClock, fetched.PublishedAt)+tolerance &&
+		max(fetched.PublishedAt-response.WallClock, response.WallClock-fetched.PublishedAt) <= tolerance
 	isEarlier := hasTimes && fetched.PublishedAt < known.PublishedAt && !isKnownInFuture
 	switch isSameVersion := contract.IsUnversioned || fetched.Version == known.Version; {
 	case isSigned && fetched.Compare(known) < 0:

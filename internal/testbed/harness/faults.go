@@ -29,7 +29,7 @@ func (s *Slot) applyAction(a action) {
 	case scenario.EventClockJump:
 		s.clockJump += a.event.Offset
 		if a.event.Offset > sleepThreshold && !s.IsPaused() {
-			s.Peer.HandleSleep(s.GetPeerTime())
+			s.Peer.HandleSleep(s.GetPeerTime(), s.readWallClock())
 		}
 	}
 	if !a.isEnd {

@@ -77,6 +77,10 @@ func (s *Slot) GetClass() *scenario.Class { return s.tab.Class }
 // GetPeerTime returns Now on the tab's monotonic clock.
 func (s *Slot) GetPeerTime() core.Time { return s.Now + s.clockOffset }
 
+func (s *Slot) readWallClock() time.Time {
+	return s.harness.options.Epoch.Add(s.Now + s.tab.ClockSkew + s.clockJump)
+}
+
 // IsAlive reports whether the slot has a tab that has not crashed.
 func (s *Slot) IsAlive() bool { return s.Peer != nil && !s.isCrashing }
 
@@ -193,7 +197,7 @@ func (s *Slot) openTab() {
 	s.driver.StartTab()
 	peer, err := core.NewPeer(s.GetPeerTime(), core.Options{
 		Config: s.harness.options.Config, Namespace: workload.Namespace, Seed: s.tab.Seed,
-		WallClock: s.harness.options.Epoch.Add(s.Now + s.tab.ClockSkew + s.clockJump),
+		WallClock: s.readWallClock(),
 		IsMobile:  s.tab.Class.IsMobile, VerifyRecord: s.harness.records.VerifyRecord, Storage: s,
 	}, s.driver)
 	if err != nil {

@@ -91,7 +91,10 @@ export class History {
     const holdBack = (verdict: Verdict, isImplausible = isInFuture): Verdict => (isImplausible && this.addDispute(false, fetched, response).count < 2 ? 'held' : verdict);
     if (!known) return holdBack('new');
     const hasTimes = known.publishedAt !== 0 && fetched.publishedAt !== 0;
-    const isKnownInFuture = known.publishedAt > Math.max(response.wallClock, fetched.publishedAt) + WALL_CLOCK_TOLERANCE;
+    // The device's clock decides only if `fetched` agrees with it.
+    const isKnownInFuture =
+      known.publishedAt > Math.max(response.wallClock, fetched.publishedAt) + WALL_CLOCK_TOLERANCE &&
+      Math.abs(fetched.publishedAt - response.wallClock) <= WALL_CLOCK_TOLERANCE;
     const isEarlier = hasTimes && fetched.publishedAt < known.publishedAt && !isKnownInFuture;
     if (contract.isUnversioned || fetched.version === known.version) {
       if (hasSameContent(known, fetched)) return holdBack('same');
