@@ -125,7 +125,7 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
 func (r *round) buildNotice(contract *Contract) (notice, bool) {
 	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, dueAt: r.getDueTime(), failure: r.failure}
-	if r.record == nil || !r.plan.HasVersion() {
+	if r.record == nil || r.evidence.CheckedAt == 0 {
 		return n, false
 	}
 	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == StatusLive {

@@ -78,9 +78,6 @@ type Plan struct {
 // GetDueTime returns when the next request should reach the provider. It is zero for a new feed.
 func (p *Plan) GetDueTime() wire.Time { return p.dueAt }
 
-// HasVersion reports whether the plan has seen an accepted response.
-func (p *Plan) HasVersion() bool { return p.hasVersion }
-
 // SetDueTime replaces the due time, as after a failure that is only its fetcher's.
 func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 
