@@ -119,3 +119,17 @@ func TestMergeCountsEachRequestOnce(t *testing.T) {
 		t.Errorf("balances are %d and %d, expected %d", first.getBalance(f.now), second.getBalance(f.now), expected)
 	}
 }
+
+func TestObserverWithoutAShareDoesNotInflateAnotherPeersRequests(t *testing.T) {
+	var observer, payer Ledger
+	for id := range uint32(4) {
+		at := time.Hour + wire.Time(id)*testPeriod
+		observer.AddRequest(id, at, 0)
+		payer.AddRequest(id, at, 1)
+	}
+	now := time.Hour + 4*testPeriod
+	expected := payer.getBalance(now)
+	if payer.Merge(&observer, now); payer.getBalance(now) != expected {
+		t.Errorf("the balance is %d after the merge, expected %d", payer.getBalance(now), expected)
+	}
+}
