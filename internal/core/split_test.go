@@ -80,14 +80,14 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 		if n.run(10 * time.Second); isTrackerDown {
 			n.stopTracker()
 		}
-		group := n.tabs[40:45]
+		group := []*testTab{n.tabs[19], n.tabs[39], n.tabs[59], n.tabs[79], n.tabs[99]}
 		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
 		n.run(4 * time.Second)
 		for range 60 {
 			n.requireShare(group, 0, 0)
 			n.run(time.Second)
 		}
-		n.requireShare(n.tabs[:40], 0.9, 1)
+		n.requireShare(n.tabs[:19], 0.9, 1)
 	}
 }
 
