@@ -116,7 +116,10 @@ func (p *Peer) reviewSample() {
 		p.announceShare()
 		return
 	}
-	if loss := s.countLoss(); s.isComplete && loss.IsSignificant() && p.role == roleRouter {
+	loss := s.countLoss()
+	// Links that were not probed are no evidence of a split.
+	ofAllLinks := share.Loss{LinkCount: len(s.links), LostCount: loss.LostCount}
+	if s.isComplete && ofAllLinks.IsSignificant() && p.role == roleRouter {
 		for _, l := range s.links {
 			if s.isLost(l) {
 				l.loss = &loss

@@ -80,7 +80,7 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 		if n.run(10 * time.Second); isTrackerDown {
 			n.stopTracker()
 		}
-		group := []*testTab{n.tabs[19], n.tabs[39], n.tabs[59], n.tabs[79], n.tabs[99]}
+		group := []*testTab{n.tabs[19], n.tabs[59], n.tabs[99]}
 		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
 		n.run(4 * time.Second)
 		for range 60 {

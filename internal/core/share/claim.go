@@ -22,6 +22,8 @@ const (
 	// minEvidence is the negative logarithm of the probability that all offers of an attempt miss one member of the tracker.
 	// Sleeping members answer none, so the number of offers and not the time decides whether a contender is found.
 	minEvidence = 5
+	// averagingTime is the time in which a loss of one router is spread over many, or restored.
+	averagingTime = 1500 * time.Millisecond
 	// yieldDelay is the time for which two components try to merge before the lower ranked gives up its share.
 	yieldDelay = 6 * time.Second
 	// A component outranks another with rankFactor times fewer other members, whatever their labels.
@@ -72,7 +74,10 @@ func (d Advertisement) outranks(other Advertisement) bool {
 // claim is one peer's view of the current attempt.
 type claim struct {
 	labelAt wire.Time
-	// splitComponent is the component at the last loss. The other side may still use that name.
+	// suspectedAt is the time of a loss that may be this router's alone, and suspectedState the state before it.
+	suspectedAt    wire.Time
+	suspectedState State
+	// splitComponent is the component at the last loss that the neighbors shared. The other side may still use that name.
 	splitComponent uint32
 	isContested    bool
 	// evidence is this peer's part of minEvidence. It leaves out the last announce, whose answers may be on their way.
@@ -160,6 +165,14 @@ func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (has
 	c, s := &a.claim, a.state
 	if s.GetShare() == 1 {
 		return false
+	}
+	if c.suspectedAt != 0 {
+		if now-c.suspectedAt < averagingTime {
+			return false
+		}
+		if c.suspectedAt = 0; s.Deficit-c.suspectedState.Deficit >= minLostFraction || s.Grant != c.suspectedState.Grant {
+			c.splitComponent = c.suspectedState.Component
+		}
 	}
 	isNewMesh := s.Grant == 0 && !isRecent(now, c.disruptedAt) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
 	duration := claimTime

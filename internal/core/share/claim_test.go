@@ -69,7 +69,7 @@ func TestTimeToClaimFollowsTheEvidence(t *testing.T) {
 		{"among four sleepers", newComponent(0, 1), 4, newMeshClaimTime, 10 * time.Second},
 		{"among 100 sleepers", newComponent(0, 1), 100, 5 * time.Minute, 6 * time.Minute},
 		{"after a tracker outage", afterOutage, 0, claimTime, claimTime + time.Second},
-		{"after a mass departure", newComponent(0.1, 300), 30, claimTime, claimTime + time.Second},
+		{"after a mass departure", newComponent(0.1, 300), 30, claimTime, claimTime + 2*time.Second},
 	} {
 		if elapsed := runTracker(1, 7*time.Minute, test.sleeperCount, test.component); elapsed < test.minTime || elapsed > test.maxTime {
 			t.Errorf("%s: claimed after %v, expected %v to %v", test.name, elapsed, test.minTime, test.maxTime)
@@ -129,8 +129,21 @@ func TestLossAbortsAnAttemptAndRenamesTheComponent(t *testing.T) {
 	runTracker(1, claimTime-time.Second, 0, c)
 	previous, now := c.GetState().Label, testStart+claimTime+time.Second
 	c.RecordLoss(now, &Loss{LinkCount: 9, LostCount: 5})
-	c.ReviewClaim(now, Census{testStart, 1, now, c.size}, 77)
+	for _, at := range []wire.Time{now, now + averagingTime} {
+		c.ReviewClaim(at, Census{testStart, 1, at, c.size}, 77)
+	}
 	if state := c.GetState(); state.GetShare() > 0.26 || state.Component == previous.Component || !state.isAfter(previous) {
 		t.Errorf("got %+v after %+v, expected a share of 0.25 and a later label with another component", state, previous)
+	}
+}
+
+func TestLossThatIsRestoredDoesNotAbortAnAttempt(t *testing.T) {
+	c := newComponent(0.5, 10)
+	runTracker(1, claimTime, 0, c)
+	now, loss := testStart+claimTime, &Loss{LinkCount: 9, LostCount: 1}
+	c.RecordLoss(now, loss)
+	c.RestoreLink(loss)
+	if c.ReviewClaim(now+averagingTime, Census{testStart, 1, now, c.size}, 77); c.GetState().GetShare() != 1 {
+		t.Errorf("got %+v, expected a share of 1", c.GetState())
 	}
 }

@@ -29,10 +29,11 @@ const (
 	deficitDecay = 0.8
 	// spreadTime bounds the time in which a state reaches all routers of a component.
 	spreadTime = 4 * time.Second
-	// mergeTimePerDoubling of a component's size is the time that its overlay takes to merge with another.
-	mergeTimePerDoubling = 3 * time.Second
+	// An overlay merges with another within minMergeTime, and mergeTimePerDoubling of its size.
+	minMergeTime         = 10 * time.Second
+	mergeTimePerDoubling = 1500 * time.Millisecond
 	// MaxLimitTime bounds the duration of a Limit.
-	MaxLimitTime = 20 * mergeTimePerDoubling
+	MaxLimitTime = minMergeTime + 20*mergeTimePerDoubling
 	// Tolerance is the difference of deficits under which two routers agree.
 	Tolerance = 0.03
 )
@@ -171,7 +172,7 @@ func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent b
 	}
 	if other.Grant != own.Grant && other.isPreferredTo(own) {
 		if other.Grant != own.getGrant() {
-			a.limit = Limit{a.GetLevel(now), now + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
+			a.limit = Limit{a.GetLevel(now), now + minMergeTime + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
 		}
 		a.setGrant(now, other.Grant, other.Deficit)
 	}
@@ -255,8 +256,10 @@ func (l *Loss) getDeficit() float64 { return -math.Log(l.GetSurvivingFraction())
 func (a *Account) RecordLoss(now wire.Time, loss *Loss) {
 	loss.recordedAt, loss.generation = now, a.generation
 	a.lastLoss = loss
+	if c := &a.claim; c.suspectedAt == 0 || now-c.suspectedAt > claimTime {
+		c.suspectedAt, c.suspectedState = now, a.state
+	}
 	a.addDeficit(loss.getDeficit())
-	a.claim.splitComponent = a.state.Component
 	a.NoteDisruption(now)
 }
 

@@ -208,7 +208,7 @@ func TestGrantFromBeforeALossDoesNotUndoIt(t *testing.T) {
 func TestComponentKeepsItsLowerShareUntilTheOverlaysHaveMerged(t *testing.T) {
 	a := newAccount(State{Label: Label{Component: 3, Attempt: 5}})
 	a.Merge(testStart, grantedState, 1024)
-	if during, after := a.GetLevel(testStart+29*time.Second), a.GetLevel(testStart+30*time.Second); during != 0 || after != 1 {
+	if during, after := a.GetLevel(testStart+24*time.Second), a.GetLevel(testStart+25*time.Second); during != 0 || after != 1 {
 		t.Errorf("the level is %v during the merge and %v after it, expected 0 and 1", during, after)
 	}
 	if a.GetState().Label != grantedState.Label {
