@@ -150,7 +150,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 		// An answer from anyone but a runner-up only shows that the lookup met a gap.
 		isRunnerUp := slices.ContainsFunc(p.listClosest(key, HolderCount), func(r router) bool { return r.peer == responder })
 		if isRunnerUp || !isClosest {
-			p.handleRootProbe(m.feed, isClosest)
+			p.handleRootProbe(m.feed, isClosest, p.links.getUsable(path[min(1, len(path)-1)]))
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.

@@ -45,17 +45,30 @@ func TestTabsBehindMixedNATsAreLiveAtOneRequestPerUpdate(t *testing.T) {
 	}
 }
 
-func TestNearestRoutersWithoutACommonNeighborGetALink(t *testing.T) {
+func TestATabWithOneReachableRouterStaysLiveAndLinksToItsNearest(t *testing.T) {
 	for seed := range uint64(5) {
 		n := newSeededTestNetwork(t, seed, 40)
 		// The tab can reach only the router farthest from it, which its nearest routers have little reason to link to.
 		tab := n.addTab(Options{})
+		descriptors := []*Descriptor{newTestDescriptor("eth"), newTestDescriptor("btc"), newTestDescriptor("sol")}
+		for _, descriptor := range descriptors {
+			n.subscribeAll(descriptor)
+		}
 		byDistance := n.listClosestTabs(FeedID(tab.peer.id))
 		byDistance = slices.DeleteFunc(byDistance, func(other *testTab) bool { return other == tab })
 		reachable := slices.DeleteFunc(slices.Clone(byDistance), func(other *testTab) bool { return !other.isOnTracker })
 		relay := reachable[len(reachable)-1]
 		n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != relay && to != relay }
-		n.run(3 * time.Minute)
+		for deadline := n.now + 10*time.Minute; tab.peer.join.joinedAt == 0 && n.now < deadline; {
+			n.run(time.Second)
+		}
+		n.run(10 * time.Second)
+		for range 90 {
+			n.run(time.Second)
+			for _, descriptor := range descriptors {
+				n.requireLive([]*testTab{tab}, descriptor)
+			}
+		}
 		for _, near := range byDistance[:HolderCount] {
 			if near.peer.links.getUsable(tab.peer.id) == nil {
 				t.Errorf("seed %d: tab %d has no link to the tab, of which it is one of the nearest routers", seed, near.index)

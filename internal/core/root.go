@@ -62,8 +62,8 @@ func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	}))
 }
 
-// handleRootProbe counts the answer to a lookup of the feed that avoided this peer.
-func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
+// handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.
+func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 	f := p.feeds.getPublic(id)
 	if f == nil || f.root == nil {
 		return
@@ -72,6 +72,10 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool) {
 	if !isClosest {
 		root.confirmationCount = 0
 		root.probeAt = min(root.probeAt, p.now+rootProbeRetry)
+		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
+		if firstHop != nil && f.backup == nil && f.sumWeights() > 0 && p.takeRepairToken() {
+			p.setBackup(f, firstHop, p.now+backupInterval)
+		}
 	} else if root.confirmationCount++; root.confirmationCount == rootProbeCount {
 		root.probeAt, root.probeCount = p.now+p.addJitter(p.getRootProbeInterval()), 0
 	}
