@@ -37,3 +37,34 @@ responses lagging, 9 of 40 simulated runs of 1 or 10 tabs had an `unmarked_stale
 good samples out of the nine; ignoring repeats, with a tighter test of agreement, left **1 of 1,200**, late by 202 ms. A lag common to all samples cannot be seen at all. The price is that the first tab of a mesh may show a value as stale for one poll.
 
 **One content, two versions.** Two fetchers of a feed without versions numbered the same content 15 ms apart, and the second looked like a publication, which moved the lease by 229 ms. A reorg did the same. Neither now changes the publish bounds.
+
+## One-sided bounds
+
+The estimator above had no invariant. A quantile of recent samples follows whatever most responses say, so a frozen replica made a 5 minute old value live once the good samples had expired, and four lagging
+feeds kept a fifth live for 35 s. Splitting the round trip in half counted a slow server as network time: 134 late marks at 30 tabs (simulated).
+
+A response proves only one thing whatever its age: the provider's clock had passed `as_of` when the response arrived. So the clock is now the highest such lower bound, and leases add the shortest round trip to it.
+Three alternatives were rejected on paper:
+
+- **The highest `as_of` minus send time** is safe but keeps the slowest request ever made. At 100 parts per million, one cold connection costs 500 ms of every lease for over an hour.
+- **The lowest upper bound that is consistent with the lower one** is tight, but a response that lags by less than the server's time passes as consistent, and then lengthens every lease.
+- **A clock that travels with the round** is converted two or three times per update. A maximum over converted values ratchets up their errors. Each tab now keeps its own, from its own receipt times, and reports only what it has sampled itself.
+
+## Without `as_of`
+
+Only a request that came too early bounds the publish time from below, and a lagging replica gives the same answer. Those bounds do travel, and lose 4 ms per conversion, so that the random walk of the errors stays below them.
+`mainnet` (2% of responses one version behind, simulated) showed each way in which one or two lagging answers become a wrong lease. Runs differ in other changes too, so the counts show only which kind remained.
+
+| rule | `unmarked_stale` | cause of the rest |
+| --- | --- | --- |
+| two responses per bound, once a lagging replica has been seen | 49 at 500 tabs | Lag is rarely visible: a version behind looks like "not yet". The violations came before the first proof. |
+| two responses from the start, for shared feeds with a period | 109 at 500 tabs, 37 at 2,000 | One lagging answer at the start gave a phase 9 s late. The schedule then asked at that phase in every slot, until a second one confirmed it. |
+| siblings' arrival times refute a phase | 0 in 6 runs of 30 to 1,000 tabs; 3 and 4 in two runs of 100 | Two lagging answers in a row while the phase was unknown: 0.04% each time, but 200 feeds start per run. |
+| while the phase is unknown, no answer counts once a newer version may exist | see `docs/performance.md` | |
+
+We first assumed that two responses make a false bound negligible. They do for one trial, not for a schedule that repeats the trial every slot.
+
+A tab that polls for itself at a fixed interval cannot repeat a request, and two responses 4 s apart leave it live for a quarter of the time. It keeps the first rule.
+
+The price is stale time while a feed learns its phase. The contract allows a block anywhere in 4 s, so a miss at 3 s into the slot proves only that the next slot starts no earlier than 1 s before its true time.
+One late answer may extend that lease by a quarter of the jitter, which is the wait for the retry. That is wrong only if this answer and the next both lag and the version was earlier than any seen before.

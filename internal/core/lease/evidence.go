@@ -252,9 +252,14 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	switch {
 	case contract.Timing == record.TimingSampled:
 		earliest = confirmedAt + contract.Period
-	case !isTimed || max(e.publishedBefore-after, contract.Jitter+e.earliness) > maxCoveredWindow:
+	case !isTimed || contract.Jitter+e.earliness > maxCoveredWindow:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)
+	case e.publishedBefore-after > maxCoveredWindow:
+		// The phase is still unknown. A shared lease uses only an answer from before the next version may have existed.
+		if !o.IsShared || confirmedAt <= min(e.publishedBefore, before+interval) {
+			earliest = max(earliest, confirmedAt)
+		}
 	case o.IsShared && e.CheckedAt > earliest:
 		// The version is late, and the schedule asks again after a quarter of the jitter. The lease lasts until that
 		// answer is delivered, but never assumes a publication later than the earliest that was seen.

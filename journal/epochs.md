@@ -1,0 +1,39 @@
+# Epochs
+
+## Problem
+
+Versions never went backward, so one wrong version was final. A provider that returned 9000000000000 once, a time an hour ahead, or a restarted sequence froze the feed on every peer,
+and a wiped peer got the bad version back from the others. The defenses made it worse: the bound on growth refused the true block after a stuck node's, and banning the signer of amended content made honest peers ban each other on all feeds.
+
+## Options
+
+- **Let a version go down when the provider says so.** Without a total order, two holders never agree on the latest record, and a lagging replica rolls the feed back.
+- **Order by fetch time.** Every lagging answer is then the latest, and wall clocks are 30 s apart.
+- **An epoch that leads the order** (chosen). Relays and holders keep comparing records, and only the fetcher needs judgment. A counter cannot be part of a provider's signature, and an unsigned one would let
+  any relay roll a signed feed back, so there the signed publish time leads.
+
+The mesh's counter starts at zero again when all its peers have left, while disks remember higher ones. The application therefore sees the peer's own count, which rises only when its displayed version goes down.
+That needs a live record, because a holder with an old disk can bring back any epoch, but no lease.
+
+## Telling a restart from a lagging replica
+
+With publish times it is easy: a replica's are earlier. Without them the two look alike for a while, and three facts separate them: a replica returns content that the feed has had, it is at most minutes behind at the usual
+rate, and a current answer ends the dispute. A first response has no such history, so a version a thousand times higher than three later ones is dropped even if they do not advance.
+
+Holding a jump back until a second device agrees costs one request, and keeps a single glitch from being displayed at all. It is no defense against a forger, who does not run this code; the epoch is.
+
+## Results (simulated)
+
+`TestFeedIsLiveAgainAfterAWrongVersion` runs the three inputs on signed, timed and untimed feeds, with 1 and 8 tabs, periods of 2 and 12 s, and as the first response or a later one. All 60 cases are live within 30 s.
+A replica a minute behind for 35 s starts no epoch. `TestNoWrongVersionIsPermanent` repeats the inputs on 400 random providers each, without a mesh.
+
+## Wrong guesses
+
+- "In the future" first meant ahead of the device's clock. A tab that has slept has a slow clock, so the true version looked wrong and a stuck replica right. The device's clock now decides only if the new response agrees with it.
+- Amended content first counted as an update. A field that differs in each response then paid for its own polling without limit. Only the first disagreement now gets an extra request.
+- Behind caches half of the samples of an unversioned source are older than the last one. Backing off from them, as from a lagging replica, left the content 67 s old.
+
+## The restored value
+
+An old disk cannot be told from a current one, so a restarted peer could show a version below one that it had shown before. Waiting for the mesh on every start would delay the first value of every reload by 2 s.
+The peer waits only if the stored record's own times show it to be outdated. A record without times is still shown at once.
