@@ -36,4 +36,4 @@ A replica a minute behind for 35 s starts no epoch. `TestNoWrongVersionIsPermane
 ## The restored value
 
 An old disk cannot be told from a current one, so a restarted peer could show a version below one that it had shown before. Waiting for the mesh on every start would delay the first value of every reload by 2 s.
-The peer waits only if the stored record's own times show it to be outdated. A record without times is still shown at once.
+The peer waits only if the stored record's own times, or the time of its write, show it to be over 5 s out of date.

@@ -59,7 +59,7 @@ Only a request that came too early bounds the publish time from below, and a lag
 | --- | --- | --- |
 | two responses per bound, once a lagging replica has been seen | 49 at 500 tabs | Lag is rarely visible: a version behind looks like "not yet". The violations came before the first proof. |
 | two responses from the start, for shared feeds with a period | 109 at 500 tabs, 37 at 2,000 | One lagging answer at the start gave a phase 9 s late. The schedule then asked at that phase in every slot, until a second one confirmed it. |
-| siblings' arrival times refute a phase | 0 in 6 runs of 30 to 1,000 tabs; 3 and 4 in two runs of 100 | Two lagging answers in a row while the phase was unknown: 0.04% each time, but 200 feeds start per run. |
+| siblings' arrival times refute a phase | 0 in 7 runs of 30 to 1,000 tabs; 3 and 4 in two runs of 100 | Two lagging answers in a row while the phase was unknown: 0.04% each time, but 200 feeds start per run. |
 | while the phase is unknown, no answer counts once a newer version may exist | see `docs/performance.md` | |
 
 We first assumed that two responses make a false bound negligible. They do for one trial, not for a schedule that repeats the trial every slot.

@@ -105,6 +105,8 @@ type SubscribeOptions struct {
 	Restored []byte
 	// RestoredEpoch is the Value.Epoch with which Restored was displayed.
 	RestoredEpoch uint64
+	// RestoredAge is the time since Restored was stored, or zero if unknown. An old value is displayed only if the mesh has no newer one.
+	RestoredAge time.Duration
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// Descriptor.Source. It may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64

@@ -35,14 +35,17 @@ type display struct {
 // floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
 type floor struct {
 	restoredAt, reviewedAt Time
-	history                record.History
+	// isOld means that the record's times or its age in storage show it to be out of date.
+	isOld   bool
+	history record.History
 }
 
 // startDisplay begins with the restored value. Its signature is not checked: an earlier release signed it for another feed id.
 func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, catchUpUntil: p.now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && restored.HasContent && sha256.Sum256(restored.Content) == restored.Hash {
-		f.displayed, f.floor = restored, &floor{restoredAt: p.now}
+		isOld := options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
+		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld}
 	}
 	p.updateDisplay(f, OriginPeer)
 }
@@ -98,10 +101,10 @@ func (p *Peer) isOutdated(f *feed) bool {
 }
 
 // releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
-// has shown, so a value whose times show it to be old waits until the mesh has answered or is unreachable.
+// has shown, so an old value waits until the mesh has answered or is unreachable.
 func (p *Peer) releaseRestored(f *feed) bool {
 	isWaiting := p.now < f.catchUpUntil && f.status == StatusUnconfirmed && p.isOutdated(f)
-	if f.displayed != nil && (!isWaiting || !lease.IsExpiredAt(&f.descriptor.Contract, f.displayed, p.getWallClock())) {
+	if f.floor != nil && (!isWaiting || !f.floor.isOld) {
 		return true
 	}
 	if p.now < f.catchUpUntil {

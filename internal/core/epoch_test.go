@@ -183,15 +183,20 @@ func TestMeshOverrulesAWrongRestoredVersion(t *testing.T) {
 
 func TestOldDiskIsShownOnlyWhereTheMeshIsUnreachable(t *testing.T) {
 	t.Parallel()
+	checkRestartWithOldDisk(t, "signed", 0)
+	checkRestartWithOldDisk(t, "no times", time.Minute)
+}
+
+func checkRestartWithOldDisk(t *testing.T, kind string, age time.Duration) {
 	n := newTestNetwork(t, 8)
-	descriptor := newTestDescriptor("eth")
+	descriptor := newTestSource(n, 2*time.Second, kind).descriptor
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
 	old := n.tabs[0].values[id].Record
 	n.run(time.Minute)
 	startTab := func() (first Value) {
 		tab := n.addTab(Options{})
-		tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded})
+		tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: age})
 		for deadline := n.now + catchUpTimeout; tab.values[id].Record == nil && n.now <= deadline; {
 			n.run(time.Millisecond)
 		}

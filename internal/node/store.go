@@ -22,7 +22,8 @@ import (
 // A state directory has one bbolt database. Its bucket "meta" has the key
 // "format", and "records" maps each big-endian FeedID to core.Record.Encoded.
 // "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
-// maps an id of release 0.1.0 to the FeedID that has taken over its record. Both may be absent.
+// maps an id of release 0.1.0 to the FeedID that has taken over its record. "saved" maps
+// a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent.
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
@@ -35,6 +36,7 @@ var (
 	formatKey        = []byte("format")
 	recordsBucket    = []byte("records")
 	epochsBucket     = []byte("epochs")
+	savedBucket      = []byte("saved")
 	successorsBucket = []byte("successors")
 )
 
@@ -42,6 +44,8 @@ var (
 type storedValue struct {
 	record []byte
 	epoch  uint64
+	// age is the time since the write, or zero if unknown. Only load sets it.
+	age time.Duration
 }
 
 // store keeps the last displayed record of each feed. It is safe for concurrent use.
@@ -191,6 +195,9 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 		if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
 			value.epoch = binary.BigEndian.Uint64(epoch)
 		}
+		if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
+			value.age = time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt))))
+		}
 		if value.record = getEntry(transaction, recordsBucket, feed); value.record == nil && getEntry(transaction, successorsBucket, format1ID) == nil {
 			format1Record = getEntry(transaction, recordsBucket, format1ID)
 		}
@@ -206,8 +213,9 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 
 func (s diskStore) save(records map[core.FeedID]storedValue) error {
 	return s.database.Update(func(transaction *bbolt.Tx) error {
+		savedAt := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))
 		for feed, value := range records {
-			err := putEntry(transaction, recordsBucket, feed, value.record)
+			err := errors.Join(putEntry(transaction, recordsBucket, feed, value.record), putEntry(transaction, savedBucket, feed, savedAt))
 			if err == nil && value.epoch != 0 {
 				err = putEntry(transaction, epochsBucket, feed, binary.BigEndian.AppendUint64(nil, value.epoch))
 			}

@@ -121,7 +121,7 @@ func (n *Node) writePendingValues() {
 			sleepCount = n.sleepCount
 			for id, w := range n.watches {
 				if w.pending != nil {
-					writes[w], records[id] = write{w.pending, n.peer.GetStaleTime(id)}, storedValue{w.pending.Record.Encoded, w.pending.Epoch}
+					writes[w], records[id] = write{w.pending, n.peer.GetStaleTime(id)}, storedValue{record: w.pending.Record.Encoded, epoch: w.pending.Epoch}
 				}
 			}
 		})
@@ -181,7 +181,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
 			n.watches[id] = w
 			options := feed.BuildSubscribeOptions(restored.record)
-			options.RestoredEpoch = restored.epoch
+			options.RestoredEpoch, options.RestoredAge = restored.epoch, restored.age
 			if _, err = n.peer.Subscribe(now, feed.Descriptor, options); err != nil {
 				delete(n.watches, id)
 				return
