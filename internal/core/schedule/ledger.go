@@ -21,6 +21,8 @@ const (
 	maxEntryCount      = 2 * MaxRequestsPerVersion
 	// entryLifetime exceeds costWindow by the error of a request's time.
 	entryLifetime = costWindow + 3*time.Second
+	// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
+	maxDuplicateDelay = 2 * time.Second
 	// timeTolerance is how much two peers' times for one request may differ.
 	timeTolerance = 150 * time.Millisecond
 	// initialMeanInterval is the first of the samples of Ledger.meanInterval.
@@ -280,7 +282,7 @@ func (e *expiries) getLimitEnd(limit int) wire.Time {
 
 // listExpiries returns the requests that may have returned the current version and those that returned an older one.
 // An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
-func (l *Ledger) listExpiries(contract *record.Contract) (current, older expiries) {
+func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, older expiries) {
 	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == AnswerNew || e.kind == AnswerSame {
@@ -292,6 +294,10 @@ func (l *Ledger) listExpiries(contract *record.Contract) (current, older expirie
 		case e.kind == AnswerFailed:
 		case e.kind == AnswerOlder:
 			older.add(e.at + entryLifetime)
+		case e.kind != AnswerNew && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit >= 2 && limit < MaxRequestsPerVersion/2:
+			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
+			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
+			current.add(l.foundAt + min(longest, entryLifetime))
 		case e.at > confirmedAt && longest != 0 && confirmedAt <= l.foundAt+longest:
 			current.add(e.at + min(longest+timeTolerance, entryLifetime))
 		default:
@@ -321,7 +327,7 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	if contract.Timing == record.TimingSampled {
 		limit = MaxRequestsPerVersion
 	}
-	current, older := l.listExpiries(contract)
+	current, older := l.listExpiries(contract, limit)
 	unsettledCount := l.countUnsettled()
 	if unsettledCount > 1 && limit > 2 {
 		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
@@ -351,7 +357,7 @@ type quota struct {
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
 	limit := max(computeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
-	current, older := l.listExpiries(contract)
+	current, older := l.listExpiries(contract, limit)
 	for _, e := range [...]*expiries{&current, &older} {
 		if first, _ := slices.BinarySearch(e.times[:e.count], now); limit-(e.count-first) < q.remainingCount {
 			q.remainingCount, q.renewedAt = limit-(e.count-first), e.times[first]
