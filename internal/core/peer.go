@@ -213,7 +213,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.updateAllStatuses()
 	p.transport.DiscardQueued()
 	p.recoverShareFromPause(gap)
-	if gap > 3*longPause {
+	if gap >= transport.LinkTimeout {
 		// The neighbors have closed their links.
 		p.restartJoin()
 	} else if gap >= longPause && p.role == roleRouter {

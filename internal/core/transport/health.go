@@ -14,8 +14,8 @@ import (
 const (
 	// schedulingAllowance is how long a working neighbor may be busy with something else.
 	schedulingAllowance = 400 * time.Millisecond
-	// linkTimeout is the least silence after which a link is closed.
-	linkTimeout = 25 * time.Second
+	// LinkTimeout is the least silence after which a link is closed.
+	LinkTimeout = 25 * time.Second
 	// maxSelfSuspicion bounds the delay that a peer attributes to itself.
 	maxSelfSuspicion = 6 * time.Second
 	// maxProbeInterval ends the exponential backoff of the probes of a silent link.
@@ -190,7 +190,7 @@ func (t *Transport) checkLink(l *Link) {
 		t.suspectSelf(min(silence, time.Duration(t.countReadyLinks()-1)*unresponsiveTimeout/2))
 	}
 	switch blamed := silence - 2*t.getSelfSuspicion(); {
-	case silence >= max(linkTimeout, 2*unresponsiveTimeout) || (l.isUnverified && silence >= unresponsiveTimeout):
+	case silence >= max(LinkTimeout, 2*unresponsiveTimeout) || (l.isUnverified && silence >= unresponsiveTimeout):
 		t.handler.HandleLinkEvent(l, EventTimedOut)
 	case blamed >= unresponsiveTimeout:
 		t.setHealth(l, HealthUnresponsive)
