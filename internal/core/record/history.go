@@ -47,9 +47,10 @@ const (
 	growthSlack = 2 * time.Second
 	// maxReplicaLag is the lag beyond which an advancing sequence without times is taken for a restart.
 	maxReplicaLag = 10 * time.Minute
-	// contradictionCount consecutive responses over contradictionTime start an epoch where times cannot.
+	// contradictionCount consecutive responses start an epoch where times cannot.
 	contradictionCount = 3
-	contradictionTime  = 5 * time.Second
+	// ContradictionTime is the least time that those responses must span.
+	ContradictionTime = 5 * time.Second
 )
 
 // Response is the context of one fetched record.
@@ -167,7 +168,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	h.addDispute(true, fetched, response)
 	d := &h.dispute
 	isKnownGlitch := h.rate == 0 && isOfHigherMagnitude(known.Version, fetched.Version)
-	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= contradictionTime && (d.hasAdvanced || isKnownGlitch) {
+	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime && (d.hasAdvanced || isKnownGlitch) {
 		return VerdictNewEpoch
 	}
 	return VerdictHeld

@@ -196,6 +196,10 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 	case o.Verdict == record.VerdictHeld && p.confirmationCount < maxConfirmationCount:
 		p.confirmationCount++
 		return o.ServedAt
+	case o.Verdict == record.VerdictHeld && p.confirmationCount == maxConfirmationCount:
+		// A restart without times is accepted only once it has lasted and advanced.
+		p.confirmationCount++
+		return o.ServedAt + max(record.ContradictionTime, getLongestInterval(contract)) + minRetryDelay
 	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= probeSurplus:
 		// One response could be from a lagging replica, so it is not live yet.
 		p.confirmationCount++

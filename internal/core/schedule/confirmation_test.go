@@ -1,0 +1,26 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+func TestHeldResponseIsRequestedAgainOnceItCanStartAnEpoch(t *testing.T) {
+	contract := &record.Contract{Timing: record.TimingSampled, Period: time.Second}
+	var plan Plan
+	var ledger Ledger
+	o := Observation{Verdict: record.VerdictNew, Current: &record.Record{Version: 1000}, ServedAt: time.Hour, Budget: 1.4, Share: 1}
+	var gaps []time.Duration
+	for id := range uint32(4) {
+		ledger.AddRequest(id+1, o.ServedAt, 1)
+		plan.Observe(contract, &ledger, id+1, &o)
+		gaps = append(gaps, plan.GetDueTime()-o.ServedAt)
+		o.Verdict, o.Previous, o.ServedAt = record.VerdictHeld, o.Current, plan.GetDueTime()
+	}
+	if expected := []time.Duration{time.Second, 0, 0, record.ContradictionTime + minRetryDelay}; !slices.Equal(gaps, expected) {
+		t.Errorf("the gaps between requests are %v, expected %v", gaps, expected)
+	}
+}
