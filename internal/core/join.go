@@ -104,7 +104,7 @@ func (p *Peer) runJoin() {
 	p.reviewBootstrapRole()
 	isLingering := p.role == roleJoining || j.isDeferring || (p.role == roleRouter && p.now-p.table.promotedAt < lingerInterval)
 	isNeeded := len(p.table.routers) == 0 || p.hasLostMostRouters() || p.now < j.bootstrapUntil || (isLingering && j.tracker == trackerConnected)
-	if p.lacksWholeShare() {
+	if p.lacksWholeShare() || p.isGetCutOff() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
 	}
 	if j.tracker == trackerConnected && j.reply.expire(p.now) {
@@ -157,7 +157,7 @@ func (p *Peer) isDelegate() bool {
 // of a partition falls apart into such groups, and most of their offers go to the other side.
 func (p *Peer) hasLostMostRouters() bool {
 	t := &p.table
-	return p.role == roleRouter && len(t.routers) < nearCount && p.now-t.lostAt[len(t.lostAt)-1] < bootstrapTerm
+	return p.isGetCutOff() || p.role == roleRouter && len(t.routers) < nearCount && p.now-t.lostAt[len(t.lostAt)-1] < bootstrapTerm
 }
 
 // mayStayAlone reports whether a router without links remains a mesh of its own.

@@ -97,10 +97,10 @@ func (p *Peer) retryGets() {
 		}
 		return isComplete
 	})
-	isLinked := slices.ContainsFunc(p.links.all, (*link).isUsable)
+	isCutOff := p.isGetCutOff()
 	for _, get := range p.gets {
 		switch f := p.feeds.get(get.feed); {
-		case !isLinked || (f != nil && f.isPrivate):
+		case isCutOff || (f != nil && f.isPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
 		case p.now >= get.retryAt && (get.attemptCount == 0 || p.transport.TakeRepairTokens(1, p.getRetryUrgency())):
@@ -109,6 +109,12 @@ func (p *Peer) retryGets() {
 		}
 		p.getAt = min(p.getAt, max(get.retryAt, p.now+getPollInterval), get.startedAt+GetTimeout)
 	}
+}
+
+// isGetCutOff reports whether a Get waits while no link answers. The peer keeps those links, in case the
+// fault is its own, but the time limit of a Get does not let it wait for them before it asks the tracker for others.
+func (p *Peer) isGetCutOff() bool {
+	return len(p.gets) > 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isUsable() && !l.IsSilent() })
 }
 
 // scheduleRetry follows an attempt, which serves every pending Get of its version.

@@ -146,3 +146,17 @@ func TestGetRetriesWaitForRepairTokens(t *testing.T) {
 		t.Errorf("the peer sent %d retries in %v, expected 1 to %d", retryCount, duration, limit)
 	}
 }
+
+func TestGetDoesNotWaitForLinksThatHaveAllFallenSilent(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	requester := n.addTab(Options{IsReceiveOnly: true})
+	n.run(20 * time.Second)
+	// Every link of the requester stops working, as after a change of its address. New ones would work.
+	for id, remote := range requester.remotes {
+		delete(remote.tab.remotes, remote.link)
+		delete(requester.remotes, id)
+	}
+	n.requireGet(requester, descriptor, n.getVersion(descriptor)-3, 10*time.Second)
+}

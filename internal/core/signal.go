@@ -233,7 +233,8 @@ func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
 // false if another link to that peer takes precedence.
 func (p *Peer) assignPeer(l *link, peer PeerID) bool {
 	if existing := p.links.getByPeer(peer); existing != nil {
-		if existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id) {
+		// A peer that answers has given up its end of a silent link.
+		if !existing.IsSilent() && (existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id)) {
 			p.closeLink(l)
 			return false
 		}
