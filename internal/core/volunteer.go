@@ -135,6 +135,10 @@ func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 			list.Remove(m.Peer, p.now, p.now)
 		}
 	}
+	if f.membership == nil && list.Contains(p.id) {
+		// A message sent just before this peer resigned has listed it again. No timeout removes a peer from its own list.
+		list.Remove(p.id, p.now, p.now)
+	}
 	list.RemoveSilent(p.id, p.now)
 	if overdueAt = list.GetAttemptTime(0, p.getTiming(f)); p.now < overdueAt {
 		return overdueAt
