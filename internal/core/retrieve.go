@@ -30,7 +30,7 @@ const (
 	// A walk ends after maxWalkHops, or at a peer with minCompleteRouterCount routers, whose routes probably work.
 	minCompleteRouterCount = 3 * nearCount
 	maxWalkHops            = 8
-	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time, and each at most once in minSweepPeriod attempts.
+	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time. Only a peer with fewer routers asks them again, after minSweepPeriod attempts.
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
@@ -151,7 +151,8 @@ func (p *Peer) sendGet(get *pendingGet) {
 
 // sweepNeighbors passes an attempt to its part of the neighbors. In a small mesh whose routes are broken, a holder is probably one of them.
 func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
-	if attemptCount < sweepAttempt || p.isCongested() {
+	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
+	if attemptCount < sweepAttempt || p.isCongested() || (isRepeated && p.hasCompleteTable()) {
 		return
 	}
 	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() })
@@ -161,11 +162,13 @@ func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
 	}
 }
 
+func (p *Peer) hasCompleteTable() bool { return len(p.table.routers) >= minCompleteRouterCount }
+
 // walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
 func (p *Peer) walkGet(m *routed) bool {
 	r := wire.Reader{Bytes: m.payload}
 	r.GetUvarint()
-	if len(m.path) == 0 || m.excluded != 0 || len(p.table.routers) >= minCompleteRouterCount || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
+	if len(m.path) == 0 || m.excluded != 0 || p.hasCompleteTable() || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
 		return false
 	}
 	routers := slices.DeleteFunc(slices.Clone(p.table.routers), func(r router) bool { return r.isAvoided || slices.Contains(m.path, r.peer) })
