@@ -25,7 +25,7 @@ func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
 	}))
 	expectSame(readCodeBlock(t, "sources.md", "node.example"))(NewEthereumSource(EthereumSource{
 		Query: QueryBalances, ChainID: 1, Addresses: []string{"0x00000000219ab540356cbb839cbe05303d7705fa"},
-		Scope: ScopePublic, Trust: Trust{TrustPeers: true}, URL: "https://node.example/YOUR_KEY",
+		Scope: ScopePublic, Trust: Trust{TrustPeers: true}, URL: "https://node.example/{apiKey}", Secrets: map[string]string{"apiKey": "YOUR_KEY"},
 	}))
 	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "http://api.test/rpc"})
 	if err != nil || source.parsed.Contract.Timing != record.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
