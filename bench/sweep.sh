@@ -6,7 +6,7 @@ cd "$(dirname "$0")"
 
 # An empty list skips its sweep.
 : "${TAB_COUNTS=100 1000 10000 50000 150000 500000}"
-: "${REQUEST_BUDGETS=1.1 1.25 1.43 1.6 1.75 2}"
+: "${REQUEST_BUDGETS=1.1 1.2 1.3 1.43}"
 : "${LINK_LIMITS=24 32 48 64 96 128}"
 : "${SWEEP_TABS:=20000}" "${DURATION:=2m}" "${RESULTS:=results/sweep}" "${PLOTS:=../docs/plots}"
 

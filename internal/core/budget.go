@@ -30,6 +30,8 @@ type budget struct {
 	unsent schedule.Pool
 }
 
+func (p *Peer) getRequestBudget() float64 { return min(p.options.Config.RequestBudget, schedule.MaxBudget) }
+
 // getBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.
 func (p *Peer) getBudget(provider providerKey) *budget {
 	g := &p.gossip
@@ -63,7 +65,7 @@ func (p *Peer) getTerms(f *feed) schedule.Terms {
 	savingRate, freshGap := 0.0, p.getFreshGap(f)
 	for _, entry := range p.feeds.entries {
 		if other, seen := entry.feed, &entry.feed.publications; other != f && other.isWatched && other.provider == f.provider && seen.sampleCount >= minIntervalSamples {
-			savingRate += schedule.EstimateSavingRate(&other.descriptor.Contract, max(seen.meanInterval, (p.now-seen.lastAt)/4), freshGap, p.options.Config.RequestBudget)
+			savingRate += schedule.EstimateSavingRate(&other.descriptor.Contract, max(seen.meanInterval, (p.now-seen.lastAt)/4), freshGap, p.getRequestBudget())
 		}
 	}
 	return p.getBudget(f.provider).pool.GetTerms(savingRate)

@@ -35,7 +35,7 @@ type Config struct {
 	Retention time.Duration
 	// RequestBudget is the mean of requests per update, over a provider's feeds,
 	// up to which feeds with unknown publish times may poll. A higher value
-	// lowers their stale time.
+	// lowers their stale time. Values above schedule.MaxBudget have its effect.
 	RequestBudget float64
 }
 

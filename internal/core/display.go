@@ -162,7 +162,7 @@ func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
 	if f.proof == nil {
 		return StatusUnconfirmed, 0
 	}
-	leaseAt := f.notice.leaseAt
+	leaseAt := p.getLeaseTime(f)
 	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {
 		// A relay could attach a new notice to an old record.
 		c, limit, isKnown := p.findClock(f.clock), Time(0), false

@@ -20,13 +20,15 @@ const (
 // planInput is what only the fetcher knows of the inputs to the feed's plan.
 type planInput struct {
 	freshGap, age, maxAge time.Duration
-	hasAge                bool
-	terms                 schedule.Terms
+	// slotDelay is the time from the response to the next slot by the evidence of other feeds, or zero.
+	slotDelay time.Duration
+	hasAge    bool
+	terms     schedule.Terms
 }
 
 func (i *planInput) encode(w *wire.Writer) {
 	w.PutFlags(i.hasAge)
-	for _, duration := range [...]time.Duration{i.freshGap, i.age, i.maxAge} {
+	for _, duration := range [...]time.Duration{i.freshGap, i.age, i.maxAge, i.slotDelay} {
 		w.PutDuration(duration)
 	}
 	i.terms.Encode(w)
@@ -35,11 +37,16 @@ func (i *planInput) encode(w *wire.Writer) {
 func (i *planInput) decode(r *wire.Reader) {
 	r.GetFlags(&i.hasAge)
 	i.freshGap, i.age, i.maxAge = r.GetDuration(), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
+	i.slotDelay = r.GetDuration()
 	i.terms = schedule.DecodeTerms(r)
 }
 
-func (p *Peer) buildPlanInput(f *feed, result *FetchResult) planInput {
-	return planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
+func (p *Peer) buildPlanInput(f *feed, result *FetchResult, current *Record, readAt Time) planInput {
+	input := planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
+	if bound := p.getSlotBound(f, current); bound != 0 {
+		input.slotDelay = bound - readAt
+	}
+	return input
 }
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
@@ -77,8 +84,8 @@ func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, cu
 	ledger.AddRequest(o.requestID, o.sentAt, share)
 	observed := schedule.Observation{
 		Verdict: getVerdict(&f.descriptor.Contract, previous.record, current, o), Previous: previous.record, Current: current, IsHeartbeat: o.isHeartbeat,
-		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
-		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.options.Config.RequestBudget, Share: share, Terms: o.input.terms,
+		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
+		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: share, Terms: o.input.terms,
 	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)

@@ -168,7 +168,7 @@ func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, 
 		return o, current
 	}
 	o.isHeartbeat = result.IsHeartbeat
-	o.input = p.buildPlanInput(f, result)
+	o.input = p.buildPlanInput(f, result, current, o.readAt)
 	_, pooled := p.planAfterResponse(f, &f.election.round, current, &o)
 	p.addToPool(f, pooled)
 	return o, current

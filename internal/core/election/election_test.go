@@ -44,11 +44,15 @@ func TestAttemptTimes(t *testing.T) {
 	}{
 		"no news": {func(*Shortlist, []wire.PeerID) {}, [3]time.Duration{step, 2 * step, 3 * step}},
 		"the first announces a request": {
-			func(list *Shortlist, peers []wire.PeerID) { list.Announce(peers[0], 0, dueAt+time.Second, dueAt, testTiming) },
+			func(list *Shortlist, peers []wire.PeerID) {
+				list.Announce(peers[0], 0, dueAt+time.Second, dueAt, testTiming)
+			},
 			[3]time.Duration{time.Second + step, time.Second + 2*step, time.Second + 3*step},
 		},
 		"the first resigns early": {
-			func(list *Shortlist, peers []wire.PeerID) { list.Remove(peers[0], dueAt-5*time.Second, dueAt-5*time.Second) },
+			func(list *Shortlist, peers []wire.PeerID) {
+				list.Remove(peers[0], dueAt-5*time.Second, dueAt-5*time.Second)
+			},
 			[3]time.Duration{0, step, 2 * step},
 		},
 		"the first defers when due": {
@@ -56,7 +60,9 @@ func TestAttemptTimes(t *testing.T) {
 			[3]time.Duration{step / 2, step/2 + 2*step, step/2 + 3*step},
 		},
 		"the last announces a request out of order": {
-			func(list *Shortlist, peers []wire.PeerID) { list.Announce(peers[4], 0, dueAt-step, dueAt-step, testTiming) },
+			func(list *Shortlist, peers []wire.PeerID) {
+				list.Announce(peers[4], 0, dueAt-step, dueAt-step, testTiming)
+			},
 			[3]time.Duration{step, 2 * step, 3 * step},
 		},
 		"a list omits all but one": {

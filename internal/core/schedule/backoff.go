@@ -49,7 +49,9 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		if o.HasClock {
 			latestAt = p.phase.expectedAt - p.phase.shift
 		}
-		if isTimed && p.lateCount == 2 && latestAt > o.ServedAt+minRetryDelay/2 {
+		// After a long run of versions in a narrower band, only a surplus pays for the rest of the jitter.
+		isSlotLikelyMissed := !o.HasClock && p.phase.isConfirmed && p.pace.sampleCount >= maxDamping && q.surplus < MaxRequestsPerVersion
+		if isTimed && p.lateCount == 2 && latestAt > o.ServedAt+minRetryDelay/2 && !isSlotLikelyMissed {
 			return max(latestAt, o.ServedAt+minRetryDelay)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	// MaxRequestsPerVersion limits the requests that return one version in 10 minutes.
 	// A new or quiet feed may also exceed the average by that many.
 	MaxRequestsPerVersion = 8
+	// MaxBudget is the most requests per update that a plan can aim at and seldom be refused.
+	MaxBudget = 1.45
 	// updateIncome is what an update adds to the balance.
 	updateIncome cost = 146
 	// updateReserve is the further income per update that is usable in proportion
@@ -83,8 +85,12 @@ type Ledger struct {
 	sampleCount int
 }
 
+// computeCost returns the cost of a request. A peer whose share allows none can only hear of another peer's, whose ledger has the cost.
 func computeCost(share float64) cost {
-	return cost(math.Ceil(float64(requestCost) / min(max(share, 1.0/MaxRequestsPerVersion), 1)))
+	if computeVersionLimit(share) < 1 {
+		return requestCost
+	}
+	return cost(math.Ceil(float64(requestCost) / min(share, 1)))
 }
 
 func computeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
@@ -108,7 +114,7 @@ func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 	}
 	if l.findEntry(id) == nil {
 		l.start(at)
-		l.window.add(at, -computeCost(share))
+		l.window.add(at, bucket{spending: computeCost(share)})
 		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
 	}
 }
@@ -180,14 +186,14 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	})
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
-	l.window.add(at, cost(math.Round(transfer*float64(requestCost))))
+	l.window.add(at, bucket{income: cost(math.Round(transfer * float64(requestCost)))})
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
 		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), l.getMeanInterval())*time.Duration(index)
 		if index == 0 && (l.sampleCount == 0 || at-answer.PublishedAfter <= costWindow) {
 			publishedAt = at
 		}
-		l.window.add(publishedAt, updateIncome)
+		l.window.add(publishedAt, bucket{income: updateIncome})
 	}
 	if l.sampleCount > 0 && updateCount > 0 {
 		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
@@ -210,7 +216,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 	completed := other.window
 	for _, e := range l.entries[:l.entryCount] {
 		if other.findEntry(e.id) == nil && e.at > other.removedAt+timeTolerance {
-			completed.add(e.at, -e.cost)
+			completed.add(e.at, bucket{spending: e.cost})
 		}
 	}
 	for _, e := range other.entries[:other.entryCount] {
@@ -227,7 +233,7 @@ func (l *Ledger) mergeEntry(e entry, now wire.Time) {
 	}
 	e.at = min(e.at, now)
 	if !isCounted {
-		l.window.add(e.at, -e.cost)
+		l.window.add(e.at, bucket{spending: e.cost})
 	}
 	l.addEntry(e)
 }
@@ -243,16 +249,22 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	}
 	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
 	// The steps are fixed in time, so that the result does not depend on when it is asked for.
-	for coveredAt := l.getCoveredTime(contract, share); l.getBalance(at)+l.getAllowance(at, coveredAt, contract, share) < computeCost(share); {
-		at += searchStep - ((at-l.foundAt)%searchStep+searchStep)%searchStep
+	for end := l.getCoveredTime(contract, share); at < end && l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share); {
+		at = min(at+searchStep-((at-l.foundAt)%searchStep+searchStep)%searchStep, end)
 	}
 	return at
 }
 
 // getCoveredTime returns when the current version is overdue, if no request has followed that time. One request
-// is then allowed as for a quiet feed: it is expected to find an update, and so to lower the average.
+// is then allowed at any balance: it is expected to find an update, and so to lower the average.
 func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
 	overdueAt := l.foundAt + l.getReplacementTime(contract)
+	if contract.Timing == record.TimingDeclared {
+		overdueAt = l.foundAt + min(contract.Period-min(contract.Jitter, contract.Period)/2, costWindow)
+	} else if getLongestInterval(contract) == 0 {
+		// A longer wait would itself lengthen the mean.
+		overdueAt = l.foundAt + min(l.getMeanInterval(), costWindow)
+	}
 	if share < 1 || l.removedAt >= overdueAt-timeTolerance ||
 		slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.at >= overdueAt-timeTolerance && e.kind != AnswerNew }) {
 		return wire.Never
@@ -352,11 +364,14 @@ type quota struct {
 	renewedAt             wire.Time
 	// surplus is the number of requests that the balance pays for.
 	surplus float64
+	// hasRetry means that a request which comes too early can be repeated at once.
+	hasRetry bool
 }
 
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
 	limit := max(computeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
+	q.hasRetry = share >= 1 && l.getBalance(now)+l.getAllowance(now, contract, share) >= 2*requestCost
 	current, older := l.listExpiries(contract, limit)
 	for _, e := range [...]*expiries{&current, &older} {
 		if first, _ := slices.BinarySearch(e.times[:e.count], now); limit-(e.count-first) < q.remainingCount {
@@ -387,14 +402,15 @@ func (l *Ledger) getReserve() cost { return updateReserve * cost(costWindow/l.ge
 
 // getAllowance returns how far a request may overdraw the balance: by the income of
 // the updates that it is expected to find. A quiet feed keeps that debt, up to the limit.
-func (l *Ledger) getAllowance(at, coveredAt wire.Time, contract *record.Contract, share float64) cost {
+func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share float64) cost {
 	const limit = MaxRequestsPerVersion * requestCost
-	if l.sampleCount == 0 || at >= coveredAt || at-l.foundAt >= costWindow {
+	if l.sampleCount == 0 || at-l.foundAt >= costWindow {
 		return limit
 	}
 	reserve := requestCost + l.getReserve()
-	if l.window.usedCount < bucketCount {
-		reserve = limit
+	if l.window.hasStart(at) {
+		// The other half is left for the requests that earn an income.
+		reserve = max(reserve, limit/2)
 	}
 	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
 	return min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)

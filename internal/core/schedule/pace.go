@@ -47,7 +47,7 @@ func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64
 }
 
 func getDeficitFactor(surplus float64) float64 {
-	return 1 + min(max(probeSurplus-surplus, 0), MaxRequestsPerVersion)/MaxRequestsPerVersion
+	return 1 + min(max(pollSurplus-surplus, 0), MaxRequestsPerVersion)/MaxRequestsPerVersion
 }
 
 // addUpdates corrects the gap after a request that found updateCount versions, delay after it was due.

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -24,6 +25,8 @@ const (
 // estimate earlier, and one that does not moves it later, so errors of clock conversions do not accumulate.
 type phase struct {
 	isKnown bool
+	// isConfirmed means that a request at the estimated time has come too early. The one that led to it may have met a lagging replica.
+	isConfirmed bool
 	// expectedAt is a time at which the next version is likely to exist. The first request is made probe earlier.
 	expectedAt wire.Time
 	probe      time.Duration
@@ -79,6 +82,18 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 	p.probe = max(min(p.probe, p.expectedAt-o.ServedAt-minRetryDelay), 0)
 }
 
+// fitLease moves the first request toward the last time at which its result arrives before the lease ends. Without
+// a provider clock, only a request that comes too early can show that leases may end later.
+func (p *phase) fitLease(o *Observation, jitter time.Duration) {
+	excess := p.getDueTime() - (3*lease.FreshnessBound+o.FreshGap)/4
+	if o.SlotDelay > 0 && excess-o.ServedAt-o.SlotDelay > jitter {
+		// The other feeds have found an earlier phase.
+		p.probe += excess - o.ServedAt - o.SlotDelay - jitter/4
+	} else if excess -= max(o.LeaseAt, o.ServedAt+o.SlotDelay); excess > 0 && excess < jitter {
+		p.probe += min(excess, jitter/32)
+	}
+}
+
 // correctPunctual returns the correction where the provider's clock gives the time, and only delays on the way remain.
 func (p *phase) correctPunctual(expectedAt, missedAt, foundAt wire.Time, next prediction) time.Duration {
 	p.probe = 0
@@ -103,12 +118,18 @@ func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next p
 			// Requests that keep coming too early are not moved earlier again.
 			p.probe = max(window/2-minRetryDelay/2, 0)
 		}
-		p.hitCount = 0
+		p.hitCount, p.isConfirmed = 0, missedAt <= expectedAt+next.jitter/2+onTimeTolerance
 	case foundAt <= dueAt+max(onTimeTolerance, p.probe/2):
 		correction, p.hitCount = -p.probe, min(p.hitCount+1, 100)
 		switch {
+		case !p.isConfirmed && next.slack > minProbeGain && p.probe < 2*retryDelay:
+			p.probe = max(p.probe*3/2, retryDelay/2)
 		case p.hitCount >= settledHitCount:
 			p.probe = max(p.probe*3/2, minProbe, retryDelay/16)
+			if retryDelay > minRetryDelay && p.hitCount < 3*settledHitCount {
+				// Within a wide jitter, a run of hits is no sign that the estimate is far off.
+				p.probe = min(p.probe, retryDelay/16)
+			}
 		case p.probe > retryDelay:
 			p.probe /= 2
 		default:

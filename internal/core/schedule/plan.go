@@ -18,8 +18,8 @@ const (
 	maxConfirmationCount = 2
 	// minPause exceeds the delays that a failed fetcher or a lost message causes.
 	minPause = 15 * time.Second
-	// probeSurplus is the surplus from which a request may be risked to learn the phase.
-	probeSurplus = 2
+	// pollSurplus is the surplus below which polls slow down.
+	pollSurplus = 2
 )
 
 // Observation is a successful response, as its fetcher sees it. Times are on the fetcher's clock.
@@ -33,6 +33,8 @@ type Observation struct {
 	ServedAt wire.Time
 	// LeaseAt is the earliest time at which a version after Current can exist.
 	LeaseAt wire.Time
+	// SlotDelay is the time from ServedAt to the next slot by the evidence of other feeds with the same slots, or zero.
+	SlotDelay time.Duration
 	// ClockOffset estimates the provider's clock minus the fetcher's, if HasClock.
 	ClockOffset time.Duration
 	HasClock    bool
@@ -170,6 +172,9 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	}
 	switch longest := getLongestInterval(contract); {
 	case next.isDeclared && p.phase.isKnown:
+		if !o.HasClock && next.jitter <= o.FreshGap+time.Second {
+			p.phase.fitLease(o, next.jitter)
+		}
 		p.overdueAt = p.phase.getDueTime()
 	case next.isDeclared:
 		p.overdueAt = o.ServedAt + next.untilNext + next.jitter
@@ -200,7 +205,7 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 		// A restart without times is accepted only once it has lasted and advanced.
 		p.confirmationCount++
 		return o.ServedAt + max(record.ContradictionTime, getLongestInterval(contract)) + minRetryDelay
-	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= probeSurplus:
+	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= pollSurplus:
 		// One response could be from a lagging replica, so it is not live yet.
 		p.confirmationCount++
 		return o.ServedAt + minRetryDelay
@@ -239,7 +244,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		// A request that came too early would be the version's last.
 		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
 	case isDeclared:
-		if o.isNew() && (q.surplus < probeSurplus || o.Share < 1) {
+		if o.isNew() && !q.hasRetry {
 			if p.overdueAt = p.phase.expectedAt; p.phase.probe <= 2*onTimeTolerance {
 				// The request would pass for the probe.
 				p.phase.probe = 0
@@ -259,7 +264,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return max(min(start+max(gap, (end-start)/time.Duration(max(requestCount, 1))), end), o.ServedAt+minRetryDelay)
 	}
 	// The time until a predicted version is divided evenly.
-	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= probeSurplus {
+	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= pollSurplus {
 		return start + (end-start)/partCount
 	}
 	return end
@@ -288,7 +293,8 @@ func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 	for index, t := range times {
 		presence[index] = *t != 0 && *t != wire.Never
 	}
-	w.PutFlags(append(presence[:], p.hasVersion, p.wasWoken, p.phase.isKnown)...)
+	w.PutFlags(presence[:]...)
+	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed)
 	for index, t := range times {
 		if presence[index] {
 			w.PutDuration(*t - stamp)
@@ -307,7 +313,8 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	*p = Plan{overdueAt: wire.Never}
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
-	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &p.hasVersion, &p.wasWoken, &p.phase.isKnown)
+	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4])
+	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed)
 	for index, t := range times {
 		if presence[index] {
 			*t = cmp.Or(stamp+r.GetDuration(), 1)

@@ -78,9 +78,9 @@ func TestCostLimitsHoldUnderFaults(t *testing.T) {
 			if until < costWindow {
 				continue
 			}
-			// The ledger knows the time of an update to one bucket.
+			// The ledger knows the time of an update to one bucket, and counts the one that is overdue.
 			requestCount, _ := result.countIn(span{until - costWindow, until})
-			if _, updateCount := result.countIn(span{until - costWindow - bucketLength, until}); float64(requestCount) > 1.5*float64(updateCount)+MaxRequestsPerVersion {
+			if _, updateCount := result.countIn(span{until - costWindow - bucketLength, until}); float64(requestCount) > 1.5*float64(updateCount+1)+MaxRequestsPerVersion {
 				t.Errorf("seed %d: %d requests for %d updates from %v in %+v", seed, requestCount, updateCount, until-costWindow, w)
 				break
 			}
@@ -95,7 +95,11 @@ func TestSteadyFeedsAreCheapAndPrompt(t *testing.T) {
 		measured := span{max(12*minute, 8*w.interval.until), w.duration - 5*minute}
 		delays := result.listDelays(measured)
 		// A timed feed is found within its jitter. A blind one is polled at least once per interval.
-		maxDelay := w.contract.Jitter*5/4 + second + w.interval.until/100
+		maxDelay := w.contract.Jitter*5/4 + second
+		if !w.reportsTime && w.interval.until > minute {
+			// So few updates pay for few probes.
+			maxDelay += w.interval.until / 4
+		}
 		if w.contract.Timing == record.TimingNone {
 			maxDelay = max(2*w.interval.until, 2*testFreshGap)
 		}

@@ -20,13 +20,23 @@ type cost int32
 
 const requestCost cost = 100
 
-// window is a balance, income minus spending, over the last costWindow. Only the
-// start of its newest bucket is a time, so clock conversions never change an amount.
+func limitCost[T cost | int64](amount T) cost {
+	return cost(min(max(amount, -maxBucketCost), maxBucketCost))
+}
+
+type bucket struct{ income, spending cost }
+
+func (b bucket) getBalance() cost { return b.income - b.spending }
+
+// window holds the income and spending of the last costWindow. Only the start
+// of its newest bucket is a time, so clock conversions never change an amount.
 type window struct {
 	newestAt wire.Time
 	// buckets[0] is the newest. Those from usedCount on precede the feed's start.
-	buckets   [bucketCount]cost
+	buckets   [bucketCount]bucket
 	usedCount int
+	// isStartRemoved means that the feed's first bucket has left the window.
+	isStartRemoved bool
 }
 
 // advance makes the newest bucket the one that contains now, unless now precedes it.
@@ -39,15 +49,15 @@ func (w *window) advance(now wire.Time) {
 		count := int(min(shift, wire.Time(bucketCount)))
 		copy(w.buckets[count:], w.buckets[:])
 		clear(w.buckets[:count])
-		w.usedCount = min(w.usedCount+count, bucketCount)
+		w.usedCount, w.isStartRemoved = min(w.usedCount+count, bucketCount), w.isStartRemoved || w.usedCount+count > bucketCount
 	}
 }
 
-func (w *window) add(at wire.Time, amount cost) {
+func (w *window) add(at wire.Time, added bucket) {
 	w.advance(at)
 	if age := (w.newestAt - at + bucketLength - 1) / bucketLength; age < wire.Time(bucketCount) {
-		index := min(int(age), w.usedCount-1)
-		w.buckets[index] = min(max(w.buckets[index]+amount, -maxBucketCost), maxBucketCost)
+		b := &w.buckets[min(int(age), w.usedCount-1)]
+		b.income, b.spending = limitCost(b.income+added.income), limitCost(b.spending+added.spending)
 	}
 }
 
@@ -55,9 +65,9 @@ func (w *window) add(at wire.Time, amount cost) {
 func (w window) getBalance(now wire.Time, initial cost) (balance cost) {
 	w.advance(now)
 	for index := range w.buckets {
-		amount := w.getBucket(index, initial)
+		amount := w.getBucketBalance(index, initial)
 		if index == bucketCount-1 && amount > 0 {
-			// Income leaves the window gradually, and spending only with its whole bucket.
+			// A surplus leaves the window gradually, and a deficit only with its whole bucket.
 			amount -= cost(int64(amount) * int64(max(now-w.newestAt, 0)) / int64(bucketLength))
 		}
 		balance += amount
@@ -65,51 +75,63 @@ func (w window) getBalance(now wire.Time, initial cost) (balance cost) {
 	return balance
 }
 
-func (w *window) getBucket(index int, initial cost) cost {
+// hasStart reports whether the window at now includes the feed's first requests.
+func (w window) hasStart(now wire.Time) bool {
+	w.advance(now)
+	return !w.isStartRemoved
+}
+
+func (w *window) getBucketBalance(index int, initial cost) cost {
 	if index >= w.usedCount {
 		return initial
 	}
-	return w.buckets[index]
+	return w.buckets[index].getBalance()
 }
 
-// merge lowers the sum of the newest n buckets to that of other, for each n. A cost
-// that the two windows have in different buckets is therefore counted once.
+// merge raises the spending of the newest n buckets to that of other, for each n, so a request that the
+// two have in different buckets counts once. w keeps its own income, because the least of all peers' incomes would
+// lack every update that one of them has missed. For the time before its start it takes that of other, up to its own balance.
 func (w *window) merge(other window, now wire.Time, initial cost) {
 	w.advance(now)
 	other.advance(w.newestAt + bucketLength/2)
 	if other.newestAt > w.newestAt+bucketLength/2 {
 		// The newest bucket of other begins where that of w ends.
-		other.buckets[1] += other.buckets[0]
+		other.buckets[1].spending += other.buckets[0].spending
 		copy(other.buckets[:], other.buckets[1:])
-		other.usedCount = max(other.usedCount-1, 1)
+		other.buckets[bucketCount-1], other.usedCount = bucket{}, max(other.usedCount-1, 1)
 	}
-	usedCount := max(w.usedCount, other.usedCount)
 	var ownSum, otherSum, mergedSum cost
-	for index := range usedCount {
-		own := w.getBucket(index, initial)
-		ownSum, otherSum = ownSum+own, otherSum+other.getBucket(index, own)
-		w.buckets[index] = min(max(min(ownSum, otherSum)-mergedSum, -maxBucketCost), maxBucketCost)
-		mergedSum += w.buckets[index]
+	for index := range max(w.usedCount, other.usedCount) {
+		b, ownBalance := &w.buckets[index], w.getBucketBalance(index, initial)
+		ownSum, otherSum = ownSum+b.spending, otherSum+other.buckets[index].spending
+		b.spending = limitCost(max(ownSum, otherSum) - mergedSum)
+		mergedSum += b.spending
+		if index >= w.usedCount || (index == w.usedCount-1 && other.usedCount > w.usedCount) {
+			b.income = limitCost(min(b.spending+ownBalance, max(b.income, other.buckets[index].income)))
+		}
 	}
-	w.usedCount = usedCount
+	w.usedCount, w.isStartRemoved = max(w.usedCount, other.usedCount), w.isStartRemoved || other.isStartRemoved
 }
 
 func (w *window) encode(writer *wire.Writer, stamp wire.Time) {
 	writer.PutUvarint(uint64(w.usedCount))
 	if w.usedCount > 0 {
 		writer.PutDuration(stamp - w.newestAt)
+		writer.PutFlags(w.isStartRemoved)
 	}
-	for _, amount := range w.buckets[:w.usedCount] {
-		writer.PutVarint(int64(amount))
+	for _, b := range w.buckets[:w.usedCount] {
+		writer.PutVarint(int64(b.income))
+		writer.PutUvarint(uint64(b.spending))
 	}
 }
 
 func (w *window) decode(r *wire.Reader, stamp wire.Time) {
 	if w.usedCount = r.GetCount(bucketCount); w.usedCount > 0 {
 		w.newestAt = getPastTime(r, stamp)
+		r.GetFlags(&w.isStartRemoved)
 	}
 	for index := range w.usedCount {
-		w.buckets[index] = cost(min(max(r.GetVarint(), -maxBucketCost), maxBucketCost))
+		w.buckets[index] = bucket{income: limitCost(r.GetVarint()), spending: cost(r.GetCount(maxBucketCost))}
 	}
 }
 

@@ -1,0 +1,55 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// hasSlotEvidence reports whether f's lease comes from the phase of its slots, and not from its last response alone.
+func (f *feed) hasSlotEvidence() bool {
+	return f.proof != nil && f.notice.leaseAt > f.notice.checkedAt+leaseMargin
+}
+
+// getLeaseTime returns the earliest time at which a version after f.proof can exist.
+func (p *Peer) getLeaseTime(f *feed) Time {
+	switch bound := p.getSlotBound(f, f.proof); {
+	case bound == 0:
+		return f.notice.leaseAt
+	case f.hasSlotEvidence():
+		// The siblings also overrule a feed whose requests met lagging replicas.
+		return min(max(bound, f.notice.leaseAt), bound+f.descriptor.Contract.Jitter/4)
+	default:
+		return max(bound, f.notice.leaseAt)
+	}
+}
+
+// getSlotBound returns the earliest start of the slot after current by the evidence of f's siblings, or zero.
+//
+// Without a provider clock, only a request that comes too early shows when slots start, and one feed
+// can afford few of those. Watched feeds of one source with the same slots share what theirs have shown.
+// The result is never passed on, so errors do not accumulate, and it needs two feeds or a third of all.
+func (p *Peer) getSlotBound(f *feed, current *Record) Time {
+	contract := &f.descriptor.Contract
+	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 {
+		return 0
+	}
+	var buffer [32]Time
+	bounds := buffer[:0]
+	for _, entry := range p.feeds.entries {
+		other := entry.feed
+		if !other.isWatched || other.clock != f.clock || !other.hasSlotEvidence() {
+			continue
+		}
+		distance := time.Duration(current.PublishedAt-other.proof.PublishedAt) * time.Millisecond
+		if distance.Abs() <= 2*contract.Period && distance%contract.Period == 0 && other.descriptor.Contract == *contract && len(bounds) < len(buffer) {
+			bounds = append(bounds, other.notice.leaseAt+distance)
+		}
+	}
+	if len(bounds) < 2 {
+		return 0
+	}
+	slices.Sort(bounds)
+	return bounds[min(len(bounds)*2/3, len(bounds)-2)]
+}
