@@ -14,22 +14,22 @@ func (f *feed) hasSlotEvidence() bool {
 
 // getLeaseTime returns the earliest time at which a version after f.proof can exist.
 func (p *Peer) getLeaseTime(f *feed) Time {
-	switch bound := p.getSlotBound(f, f.proof); {
-	case bound == 0:
+	bound, maxExcess := p.getSlotBound(f, f.proof), f.descriptor.Contract.Jitter
+	if bound == 0 {
 		return f.notice.leaseAt
-	case f.hasSlotEvidence():
-		// The siblings also overrule a feed whose requests met lagging replicas.
-		return min(max(bound, f.notice.leaseAt), bound+f.descriptor.Contract.Jitter/4)
-	default:
-		return max(bound, f.notice.leaseAt)
 	}
+	if f.hasSlotEvidence() {
+		maxExcess /= 4
+	}
+	// The siblings also overrule a feed whose requests met lagging replicas.
+	return min(max(bound, f.notice.leaseAt), bound+maxExcess)
 }
 
 // getSlotBound returns the earliest start of the slot after current by the evidence of f's siblings, or zero.
 //
 // Without a provider clock, only a request that comes too early shows when slots start, and one feed
 // can afford few of those. Watched feeds of one source with the same slots share what theirs have shown.
-// The result is never passed on, so errors do not accumulate, and it needs two feeds or a third of all.
+// The result is never passed on, so errors do not accumulate, and it needs two feeds or a fifth of all.
 func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 	contract := &f.descriptor.Contract
 	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 {
@@ -51,5 +51,5 @@ func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 		return 0
 	}
 	slices.Sort(bounds)
-	return bounds[min(len(bounds)*2/3, len(bounds)-2)]
+	return bounds[min(len(bounds)*4/5, len(bounds)-2)]
 }
