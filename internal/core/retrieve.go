@@ -27,15 +27,16 @@ const (
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval = 200 * time.Millisecond
 	maxAskedHolders = 2
-	// A walk ends after maxWalkHops, or at a peer with minCompleteRouterCount routers, whose routes probably work.
-	minCompleteRouterCount = 3 * nearCount
-	maxWalkHops            = 8
-	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time. Only a peer with fewer routers asks them again, after minSweepPeriod attempts.
+	// A walk ends after maxWalkHops, or at a peer whose table is complete: under damagedLossCount of its links failed in tableRepairTime.
+	damagedLossCount = 3
+	tableRepairTime  = time.Minute
+	maxWalkHops      = 8
+	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time. Only a peer with a damaged table asks them again, after minSweepPeriod attempts.
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
 	// The retries of more than maxUrgentGets calls leave half of the repair tokens to the links and trees that they need.
-	maxUrgentGets  = 8
+	maxUrgentGets  = 4
 	maxPendingGets = 256
 	// maxRecentAnswers bounds the answers of several packets that a holder remembers.
 	maxRecentAnswers = 32
@@ -162,7 +163,9 @@ func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
 	}
 }
 
-func (p *Peer) hasCompleteTable() bool { return len(p.table.routers) >= minCompleteRouterCount }
+func (p *Peer) hasCompleteTable() bool {
+	return len(p.table.routers) >= nearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
+}
 
 // walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
 func (p *Peer) walkGet(m *routed) bool {
@@ -321,5 +324,5 @@ func (p *Peer) getRetryUrgency() transport.Urgency {
 	if len(p.gets) > maxUrgentGets {
 		return transport.UrgencyLow
 	}
-	return transport.UrgencyHigh
+	return transport.UrgencyDeadline
 }

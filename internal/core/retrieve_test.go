@@ -160,3 +160,21 @@ func TestGetDoesNotWaitForLinksThatHaveAllFallenSilent(t *testing.T) {
 	}
 	n.requireGet(requester, descriptor, n.getVersion(descriptor)-3, 10*time.Second)
 }
+
+func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	requester := n.tabs[0]
+	requester.call(func(now Time) { _, _ = requester.peer.Get(now, newTestDescriptor("eth"), 1) })
+	for range getTimeLimit / time.Millisecond {
+		requester.call(func(now Time) {
+			requester.peer.beginCall(now)
+			for requester.peer.takeRepairToken() {
+				continue
+			}
+		})
+		n.run(time.Millisecond)
+	}
+	if count := requester.peer.gets[0].attemptCount; count < 8 {
+		t.Errorf("the Get had %d attempts in %v, expected at least 8", count, getTimeLimit)
+	}
+}

@@ -16,6 +16,8 @@ type Urgency int
 
 // The urgencies.
 const (
+	// UrgencyDeadline is for a few retries with a promised time limit. It overdraws the bucket, which other repairs may keep empty.
+	UrgencyDeadline Urgency = -MaxRepairTokens / 8
 	// UrgencyHigh is for what restores delivery.
 	UrgencyHigh Urgency = 0
 	// UrgencyLow is for what can wait a few seconds.
