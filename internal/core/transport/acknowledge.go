@@ -93,6 +93,9 @@ func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire
 	l.sampledSentAt = sentAt
 	sample := max(t.now-sentAt-packet.uplinkDelay, l.clock.getBaseRoundTrip())
 	t.gradeRoundTrip(l, sample)
+	if !l.hasClock && !l.isSlow {
+		t.noteFirstSample()
+	}
 	switch {
 	case !l.hasClock || sample < l.roundTrip/3 || (l.isSilent && sample > 3*l.roundTrip):
 		// Smoothing would take dozens of samples to follow a step, and an idle link gives few.

@@ -16,8 +16,8 @@ const (
 	schedulingAllowance = 400 * time.Millisecond
 	// LinkTimeout is the least silence after which a link is closed.
 	LinkTimeout = 25 * time.Second
-	// maxSelfSuspicion bounds the delay that a peer attributes to itself.
-	maxSelfSuspicion = 6 * time.Second
+	// maxSelfSuspicion bounds the delay that a peer attributes to itself. At this value it blames no link before the link times out.
+	maxSelfSuspicion = LinkTimeout / 2
 	// maxProbeInterval ends the exponential backoff of the probes of a silent link.
 	maxProbeInterval = 4 * time.Second
 
@@ -90,6 +90,19 @@ func (t *Transport) NoteLateTimer(lateness time.Duration) {
 func (t *Transport) suspectSelf(delay time.Duration) {
 	if delay = min(delay, maxSelfSuspicion); delay >= t.getSelfSuspicion() {
 		t.selfSuspicion, t.selfSuspicionEnd = delay, t.now+2*delay
+	}
+}
+
+// noteFirstSample ends the self-suspicion if a new link works while all older ones are silent, as after a change of address.
+func (t *Transport) noteFirstSample() {
+	if t.getSelfSuspicion() == 0 || slices.ContainsFunc(t.links, func(other *Link) bool { return other.hasClock && !other.isSilent }) {
+		return
+	}
+	t.selfSuspicionEnd = t.now
+	for _, other := range t.links {
+		if other.isSilent {
+			t.scheduleCheck(other, t.now)
+		}
 	}
 }
 

@@ -65,6 +65,24 @@ func TestNoLinkIsBlamedWhileAllAreSlow(t *testing.T) {
 	}
 }
 
+func TestNewLinkThatWorksEndsTheSelfSuspicion(t *testing.T) {
+	n, hub := newStar(30, testLatency)
+	former := hub.ends
+	for _, end := range former {
+		end.setCut(true)
+	}
+	n.runWithTraffic(15*time.Second, former[:3]...)
+	for _, expected := range []Health{HealthGood, HealthUnresponsive} {
+		for index, end := range former {
+			if end.GetHealth() != expected {
+				t.Fatalf("link %d has health %d at %v, expected %d", index, end.GetHealth(), n.now, expected)
+			}
+		}
+		n.connect(hub, n.addNode(), testLatency, testLatency)
+		n.run(4 * testLatency)
+	}
+}
+
 func TestLateTimersLengthenTimeoutsForAWhile(t *testing.T) {
 	n, hub := newStar(10, testLatency)
 	hub.NoteLateTimer(2 * time.Second)
