@@ -120,24 +120,34 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 }
 
 func TestEarlyPublicationShortensLaterLeases(t *testing.T) {
-	t.Parallel()
-	n := newTestNetwork(t, 12)
-	descriptor := newTestDescriptor("eth")
-	descriptor.Contract.Period = 12 * time.Second
-	getReplacedAt := func(version uint64) Time {
-		return Time(version)*descriptor.Contract.Period - Time(version%3/2)*7*time.Second
-	}
-	n.respond = func(descriptor *Descriptor) FetchResult {
-		version := n.getVersion(descriptor)
-		if n.now >= getReplacedAt(version) {
-			version++
-		}
-		return n.signResponse(descriptor, version, getReplacedAt(version-1))
-	}
-	id := n.subscribeAll(descriptor)
-	n.run(time.Minute)
-	if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getReplacedAt); live < 0.6 {
-		t.Errorf("the feed was live for %.0f%% of the time, expected at least 60%%", 100*live)
+	for hasAsOf, expectedLive := range map[bool]float64{true: 0.6, false: 0.45} {
+		t.Run(fmt.Sprint("as_of ", hasAsOf), func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 12)
+			const period = 12 * time.Second
+			getReplacedAt := func(version uint64) Time { return Time(version)*period - Time(version%3/2)*7*time.Second }
+			n.respond = func(descriptor *Descriptor) FetchResult {
+				result := n.buildResponse(descriptor)
+				if version := result.Version; descriptor.Name == "early" {
+					if n.now >= getReplacedAt(version) {
+						version++
+					}
+					result = n.signResponse(descriptor, version, getReplacedAt(version-1))
+				}
+				if !hasAsOf {
+					result.AsOf = 0
+				}
+				return result
+			}
+			var id FeedID
+			for _, name := range []string{"punctual 1", "punctual 2", "punctual 3", "early"} {
+				id = n.subscribeAll(&Descriptor{Source: "s", Name: name, Contract: Contract{Timing: record.TimingDeclared, Period: period}})
+			}
+			n.run(time.Minute)
+			if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getReplacedAt); live < expectedLive {
+				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
+			}
+		})
 	}
 }
 

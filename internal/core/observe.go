@@ -124,7 +124,7 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
 func (r *round) buildNotice(contract *Contract) (notice, bool) {
-	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, dueAt: r.getDueTime(), failure: r.failure}
+	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, isEarly: r.evidence.IsEarly(), dueAt: r.getDueTime(), failure: r.failure}
 	if r.record == nil || r.evidence.CheckedAt == 0 {
 		return n, false
 	}

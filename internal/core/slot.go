@@ -32,7 +32,7 @@ func (p *Peer) getLeaseTime(f *feed) Time {
 // The result is never passed on, so errors do not accumulate, and it needs two feeds or a fifth of all.
 func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 	contract := &f.descriptor.Contract
-	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 {
+	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 || f.notice.isEarly {
 		return 0
 	}
 	var buffer [32]Time

@@ -24,6 +24,8 @@ type notice struct {
 	// leaseAt is the earliest time at which a newer version can exist. A watcher
 	// limits it by the provider's signed times, where there are any.
 	leaseAt Time
+	// isEarly means that the feed has published ahead of its contract, so the slots of its siblings say nothing about it.
+	isEarly bool
 	// dueAt is when the provider is expected to answer the next request, or zero if unknown.
 	dueAt Time
 	// failure is the status after the last request: StatusLive unless it failed.
@@ -38,6 +40,7 @@ func putNotice(w *wire.Writer, n *notice) {
 	w.PutUint32(toStamp(n.checkedAt))
 	w.PutDuration(n.leaseAt - n.checkedAt)
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
+	w.PutFlags(n.isEarly)
 	w.PutByte(byte(n.failure))
 	w.PutByte(byte(n.callLevel))
 	w.PutByte(n.depth)
@@ -49,6 +52,7 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
+	r.GetFlags(&n.isEarly)
 	n.failure, n.callLevel, n.depth = getFailure(r), election.CallLevel(r.GetByte()), min(r.GetByte(), maxHops)+1
 	return n
 }

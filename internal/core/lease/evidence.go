@@ -97,6 +97,9 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	return verdict
 }
 
+// IsEarly reports whether leases allow for publications ahead of the contract.
+func (e *Evidence) IsEarly() bool { return e.earliness > 0 }
+
 // IsUnbounded reports whether leaseAt, an Evidence.LeaseAt, rests on no evidence at all.
 func IsUnbounded(leaseAt, now wire.Time) bool { return now-leaseAt > unknownAge/2 }
 
