@@ -65,4 +65,4 @@ and that phones among 6 or 7 desktops changed role every 20 s, because the estim
 
 **The choice has a price.** A second review ran the large versions at 5% loss, where random losses engage the limit: 77 to 121 of 150 were saved, against 145 to 147 without it. Waiting for a fifth loss restores
 that, but misses a relay that drops 40%. We kept the limit, because the largest feeds of the scenarios need a fifth of that rate, and an overloaded relay delays hundreds of feeds.
-Applying it only while other links' messages wait might get both, and was not tried.
+Applying it only while other links' messages wait might get both, and was not tried. [failure-detection.md](failure-detection.md#loss-on-relayed-links) has the rule that replaced it.
