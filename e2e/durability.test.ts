@@ -1,9 +1,11 @@
 // A tab that is a holder keeps the saved versions in IndexedDB.
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { launchChromium } from './harness/browser.ts';
-import { startMockDeployment } from './harness/deployment.ts';
+import type { Browser } from 'puppeteer-core';
+import { firefoxPath, launchChromium, launchFirefox } from './harness/browser.ts';
+import { startMockDeployment, type Deployment } from './harness/deployment.ts';
 import type { Peer, Tab } from './harness/peers.ts';
+import { skipIfMissing } from './harness/process.ts';
 import { createTemporaryDirectory } from './harness/scope.ts';
 import { waitUntil } from './harness/wait.ts';
 
@@ -22,31 +24,44 @@ function getVersions(tab: Tab, versions: number[]): Promise<number[]> {
   }, versions);
 }
 
+/** Saves versions on `holder` and two native peers, kills those, and returns the versions. */
+async function leaveLastHolder(deployment: Deployment, holder: Tab): Promise<number[]> {
+  const nativePeers = deployment.startNativePeers(2);
+  await waitUntil('versions are saved', async () => (await listSavedVersions([holder, ...nativePeers])).length >= SAVED_COUNT);
+  await Promise.all(nativePeers.map((peer) => peer.killProcess()));
+  return listSavedVersions([holder, ...nativePeers]);
+}
+
+async function assertRetrievable(deployment: Deployment, browser: Browser, versions: number[]): Promise<void> {
+  const requester = await deployment.openTab(browser, { options: { receiveOnly: true } });
+  assert.deepEqual(await getVersions(requester, versions), versions);
+  await requester.page.close();
+}
+
 test('the last holder of saved versions is a tab', async (context) => {
   const { deployment } = await startMockDeployment(context);
   const profileDirectory = createTemporaryDirectory();
-  const nativePeers = deployment.startNativePeers(2);
   const holder = await deployment.openTab(await launchChromium(context, { profileDirectory }));
-  await waitUntil('versions are saved', async () => (await listSavedVersions([holder, ...nativePeers])).length >= SAVED_COUNT);
-  const versions = await listSavedVersions([holder, ...nativePeers]);
-  await Promise.all(nativePeers.map((peer) => peer.killProcess()));
+  const versions = await leaveLastHolder(deployment, holder);
   const requesterBrowser = await launchChromium(context);
-
-  async function assertRetrievable(): Promise<void> {
-    const requester = await deployment.openTab(requesterBrowser, { options: { receiveOnly: true } });
-    assert.deepEqual(await getVersions(requester, versions), versions);
-    await requester.page.close();
-  }
 
   await context.test('they can be retrieved after its reload', async () => {
     await holder.page.reload();
-    await assertRetrievable();
+    await assertRetrievable(deployment, requesterBrowser, versions);
     assert.deepEqual(await holder.listEventsOfType('error'), []);
   });
 
   await context.test('they can be retrieved from a new tab after its browser was killed', async () => {
     await holder.killProcess();
     await deployment.openTab(await launchChromium(context, { profileDirectory }));
-    await assertRetrievable();
+    await assertRetrievable(deployment, requesterBrowser, versions);
   });
+});
+
+test('a Firefox tab serves saved versions after its reload', { skip: skipIfMissing('Firefox', firefoxPath) }, async (context) => {
+  const { deployment } = await startMockDeployment(context);
+  const holder = await deployment.openTab(await launchFirefox(context));
+  const versions = await leaveLastHolder(deployment, holder);
+  await holder.page.reload();
+  await assertRetrievable(deployment, await launchChromium(context), versions);
 });

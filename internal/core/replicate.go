@@ -112,13 +112,15 @@ func (p *Peer) replicate(f *feed) {
 	}
 	latest := h.history.Get(store.GetID(h.getLatest()))
 	p.reviewSpares(f)
+	// In the literal order every watcher waits for the save, which is worth a second copy.
+	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(latest.Record.Encoded))
 	for _, r := range f.listReplicas() {
 		if r.sent == latest.Record || store.Contains(r.stored, store.GetID(latest.Record)) {
 			continue
 		}
 		// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
 		sendAt := latest.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(latest.Record)
-		if len(r.stored) > 0 && len(h.spares) == 0 && p.now < sendAt && f.isCopiedToReplicas(len(latest.Record.Encoded)) {
+		if isCopied && len(r.stored) > 0 && p.now < sendAt {
 			h.maintainAt = min(h.maintainAt, sendAt)
 			continue
 		}

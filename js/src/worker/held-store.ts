@@ -64,12 +64,7 @@ export class HeldStore {
           const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'strict' });
           transaction.oncomplete = resolve;
           transaction.onabort = () => reject(toError(transaction.error));
-          const store = transaction.objectStore(STORE_NAME);
-          for (const [key, value] of changes) {
-            if (value) store.put(value, key);
-            else store.delete(key);
-          }
-          transaction.commit();
+          applyChanges(transaction, changes);
         };
         this.getDatabase().then(write).catch(reject);
       });
@@ -105,5 +100,20 @@ export class HeldStore {
     if (this.hasReportedError) return;
     this.hasReportedError = true;
     this.onError(`IndexedDB failed, so this tab does not count as a holder of new versions: ${toError(error).message}`);
+  }
+}
+
+/** Commits all changes, or aborts and throws: a transaction would otherwise commit the changes before an exception. */
+function applyChanges(transaction: IDBTransaction, changes: Change[]): void {
+  try {
+    const store = transaction.objectStore(STORE_NAME);
+    for (const [key, value] of changes) {
+      if (value) store.put(value, key);
+      else store.delete(key);
+    }
+    transaction.commit();
+  } catch (error) {
+    transaction.abort();
+    throw error;
   }
 }

@@ -1,0 +1,63 @@
+import { IDBFactory, IDBKeyRange, IDBObjectStore } from 'fake-indexeddb';
+import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import type { Bytes } from '../src/engine/messages.ts';
+import { HeldStore } from '../src/worker/held-store.ts';
+
+const onError = vi.fn<(message: string) => void>();
+
+beforeEach(() => {
+  onError.mockClear();
+  vi.stubGlobal('indexedDB', new IDBFactory());
+  vi.stubGlobal('IDBKeyRange', IDBKeyRange);
+});
+afterEach(() => {
+  vi.restoreAllMocks();
+  vi.unstubAllGlobals();
+});
+
+const encodeNumber = (value: number): Bytes => new Uint8Array([value >> 8, value & 0xff]);
+
+/** Returns the keys and values that a new tab restores, in turn. */
+async function restoreNumbers(namespace: string): Promise<number[]> {
+  const numbers: number[] = [];
+  await new HeldStore(namespace, onError).restore((page) => numbers.push(...page.map(([high = 0, low = 0]) => 256 * high + low)));
+  return numbers;
+}
+
+test('a new tab restores what all tabs of its namespace wrote, over several pages', async () => {
+  const stores = [new HeldStore('shop', onError), new HeldStore('shop', onError)];
+  const keys = Array.from({ length: 600 }, (_, index) => index);
+  for (const key of keys) stores[key % 2]?.addChange(encodeNumber(key), encodeNumber(key + 1000));
+  expect(await Promise.all(stores.map((store) => store.commit()))).toEqual([true, true]);
+  stores[0]?.addChange(encodeNumber(0));
+  await stores[0]?.commit();
+  expect(await restoreNumbers('shop')).toEqual(keys.slice(1).flatMap((key) => [key, key + 1000]));
+  expect(await restoreNumbers('staging')).toEqual([]);
+  expect(onError).not.toHaveBeenCalled();
+});
+
+test('a failed write changes nothing, is reported once, and does not stop later writes', async () => {
+  const store = new HeldStore('shop', onError);
+  store.addChange(encodeNumber(1), encodeNumber(10));
+  await store.commit();
+  const put = vi.spyOn(IDBObjectStore.prototype, 'put').mockImplementation(() => {
+    throw new DOMException('the disk is full', 'QuotaExceededError');
+  });
+  for (let attempt = 0; attempt < 2; attempt++) {
+    store.addChange(encodeNumber(1));
+    store.addChange(encodeNumber(2), encodeNumber(20));
+    expect(await store.commit()).toBe(false);
+  }
+  expect(onError.mock.calls).toEqual([[expect.stringContaining('the disk is full')]]);
+  put.mockRestore();
+  store.addChange(encodeNumber(3), encodeNumber(30));
+  expect(await store.commit()).toBe(true);
+  expect(await restoreNumbers('shop')).toEqual([1, 10, 3, 30]);
+});
+
+test('without IndexedDB nothing is restored and no write succeeds', async () => {
+  vi.stubGlobal('indexedDB', undefined);
+  expect(await restoreNumbers('shop')).toEqual([]);
+  expect(await new HeldStore('shop', onError).commit()).toBe(false);
+  expect(onError).toHaveBeenCalledTimes(2);
+});
