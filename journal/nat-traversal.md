@@ -31,7 +31,14 @@ Failed runs, virtual; each row adds one change, and other work changed the core 
 | relay as soon as a dial fails, in a large bucket after three searches | | 8 of 100, 7 of them slow joins |
 | ten offers in a swarm of up to 48 | 1 of 1,000; real: 1 of 20, 94% live | 1 of 100 |
 | count failed routers, not searches | 0 of 1,000 | 4 of 100 |
-| subscribe through the probe's first hop | 0 of 400 at a limit of 1 s stale | 0 of 100 at that limit |
+| subscribe through the probe's first hop | 0 of 400 at a limit of 1 s stale; real: 0 of 20 | 0 of 100 at that limit |
+
+The last change also helps where tables have gaps for other reasons. Simulated, seed 1, one run each, without and with it:
+
+| scenario | stale time | p99 latency | first value, p99 | requests per update |
+| --- | --- | --- | --- | --- |
+| `cold-start --tabs 30` | 5.3%, 0.8% | 35.0 s, 3.8 s | 63 s, 19 s | 1.04, 1.13 |
+| `field --tabs 1000` | 0.84%, 0.57% | 3.9 s, 3.8 s | 4.1 s, 4.1 s | 1.13, 1.13 |
 
 Wrong guess: faster relays would be enough. Every dial takes 5 s to fail, so only the last change removes the gap. Making such peers leaves was not tried: failing
 dials also describe an overloaded host, whose routers would then all step down.
