@@ -242,3 +242,18 @@ func TestTabsThatResumeTogetherHaveNoShareOfTheirOwn(t *testing.T) {
 	}
 	n.requireShare(n.tabs[len(paused):], 1, 1)
 }
+
+func TestFeedThatStalledOnASmallSideResumesWithTheShare(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	n.partition(func(tab *testTab) int { return tab.index % 3 })
+	n.run(15 * time.Second)
+	version, publishedAt := n.getVersion(descriptor), n.now.Truncate(descriptor.Contract.Period)
+	n.respond = func(descriptor *Descriptor) FetchResult { return n.signResponse(descriptor, version, publishedAt) }
+	n.run(15 * time.Second)
+	n.respond, n.isCut = n.buildResponse, nil
+	n.run(45 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// maxSplitRetryDelay bounds the first wait after an unchanged response while the mesh is split.
+	maxSplitRetryDelay = 20 * time.Second
 	// backoffExponent spreads a version's requests over 10 minutes at about 4, 18, 57, 145 and 310 s after it was due.
 	backoffExponent = 4.5
 	// firstFailureDelay triples with each failure up to steadyFailureDelay, or maxRejectionDelay.
@@ -56,6 +58,10 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		}
 	}
 	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-p.overdueAt, 0), q.renewedAt-p.overdueAt, q.remainingCount), minRetryDelay)
+	if o.Share < 1 {
+		// The share can return long before the quota is renewed. The ledger enforces the limit until then.
+		dueAt = min(dueAt, o.ServedAt+max(o.ServedAt-p.overdueAt, maxSplitRetryDelay))
+	}
 	if getLongestInterval(contract) == 0 && o.Verdict == record.VerdictSame {
 		dueAt = max(dueAt, o.ServedAt+p.pace.getGap(contract, o, q.surplus))
 	}
