@@ -63,8 +63,8 @@ The cap of 90 ms served leases: a queue toward the receiver makes a converted ti
 No measurement of one link can tell a standing queue from a long path, but the other links can hint: what a link takes beyond the median of either end is its uncertainty. Leases subtract it. The travelling round does not, because
 a bias would add up over hours; it widens its lease evidence instead.
 
-With 1 s of latency on every link, 0.1.0 forms no link at all. The mesh now forms, but feeds of 2 to 12 s are 76% stale and cost 4.5 requests per update (300 tabs, simulated). We did not find the cause of that cost.
-The election's step is capped at 4 s, which is less than a result then needs to reach the other members.
+With 1 s of latency on every link, 0.1.0 forms no link at all. The mesh now forms (300 tabs, simulated). It first cost 5.0 requests per update, because the election's step was capped at 4 s, less than a result
+then needs to reach the other members. With a cap of 10 round trips it costs 1.45. Feeds of 2 to 12 s are then 87% stale and many `Get` calls take over 10 s: five hops use up the freshness bound.
 
 ## Loss on relayed links
 

@@ -5,7 +5,9 @@ import "time"
 const (
 	// minStep covers the lateness of a busy page's timers.
 	minStep = 250 * time.Millisecond
-	maxStep = 4 * time.Second
+	// The step is at most maxStep or, on slow links, maxStepRoundTrips round trips.
+	maxStep           = 4 * time.Second
+	maxStepRoundTrips = 10
 	// A message crosses a few links, and one of them may have to send it again.
 	stepRoundTrips = 2.5
 )
@@ -27,5 +29,5 @@ func (e *StepEstimator) AddSample(transit, linkRoundTrip time.Duration) {
 
 // GetStep returns the step, given the typical round trip of this peer's links.
 func (e *StepEstimator) GetStep(linkRoundTrip time.Duration) time.Duration {
-	return min(max(minStep, time.Duration(stepRoundTrips*float64(linkRoundTrip)), e.mean+2*e.deviation+linkRoundTrip), maxStep)
+	return min(max(minStep, time.Duration(stepRoundTrips*float64(linkRoundTrip)), e.mean+2*e.deviation+linkRoundTrip), max(maxStep, maxStepRoundTrips*linkRoundTrip))
 }
