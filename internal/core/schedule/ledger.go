@@ -108,10 +108,6 @@ func getLongestInterval(contract *record.Contract) time.Duration {
 
 // AddRequest counts a request before it is sent, once for each id.
 func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
-	if computeVersionLimit(share) < 1 {
-		// No peer pays with such a share. The payer had a higher one, and Merge brings its cost.
-		share = 1
-	}
 	if l.findEntry(id) == nil {
 		l.start(at)
 		l.window.add(at, bucket{spending: computeCost(share)})
