@@ -61,7 +61,7 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation,
 	if excess := estimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)
-		transfer = updates * min(excess*o.Terms.GrantFactor, limit)
+		transfer = min(pooled.Demanded*o.Terms.GrantFactor, updates*limit)
 	} else {
 		pooled.Offered = o.Budget*updates - requestCount
 		transfer = -o.Terms.TakenFraction * pooled.Offered
