@@ -116,5 +116,4 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		delay = max(delay, min(failure.RetryAfter, MaxRetryAfter)+clockMargin+time.Duration(failure.Random*float64(time.Second)))
 	}
 	p.dueAt, p.failureCount = failure.At+delay, min(p.failureCount+1, 100)
-	p.pace.addRequest(failure.Share)
 }

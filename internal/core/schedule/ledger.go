@@ -31,6 +31,7 @@ const (
 	initialMeanInterval = 20 * time.Second
 	searchStep          = 250 * time.Millisecond
 	maxIntervalSamples  = 32
+	maxRecentCount      = 100
 	maxUpdateCount      = 1 << 12
 )
 
@@ -78,6 +79,8 @@ type Ledger struct {
 	foundAt wire.Time
 	// removedAt is the time of the latest entry that was removed. Its cost is still in window.
 	removedAt wire.Time
+	// recentCount is the number of requests since the current version was found.
+	recentCount int
 	// previousCount is the number of requests that may have returned the previous version.
 	previousCount int
 	meanInterval  time.Duration
@@ -111,6 +114,7 @@ func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 	if l.findEntry(id) == nil {
 		l.start(at)
 		l.window.add(at, bucket{spending: computeCost(share)})
+		l.recentCount = min(l.recentCount+1, maxRecentCount)
 		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
 	}
 }
@@ -171,7 +175,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if answer.Kind != AnswerNew {
 		return
 	}
-	l.previousCount = 0
+	l.previousCount, l.recentCount = 0, 0
 	for _, other := range l.entries[:l.entryCount] {
 		if other.id != id && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
 			l.previousCount++
@@ -230,6 +234,7 @@ func (l *Ledger) mergeEntry(e entry, now wire.Time) {
 	e.at = min(e.at, now)
 	if !isCounted {
 		l.window.add(e.at, bucket{spending: e.cost})
+		l.recentCount = min(l.recentCount+1, maxRecentCount)
 	}
 	l.addEntry(e)
 }
@@ -420,7 +425,7 @@ func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
 	for _, duration := range [...]time.Duration{stamp - l.foundAt, stamp - l.removedAt, l.meanInterval} {
 		w.PutDuration(duration)
 	}
-	w.PutRaw([]byte{byte(l.previousCount), byte(l.sampleCount), byte(l.entryCount)})
+	w.PutRaw([]byte{byte(l.recentCount), byte(l.previousCount), byte(l.sampleCount), byte(l.entryCount)})
 	for _, e := range l.entries[:l.entryCount] {
 		w.PutUint32(e.id)
 		w.PutDuration(stamp - e.at)
@@ -435,6 +440,7 @@ func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
 		return
 	}
 	l.foundAt, l.removedAt, l.meanInterval = getPastTime(r, stamp), getPastTime(r, stamp), min(max(r.GetDuration(), 0), record.MaxContractDuration)
+	l.recentCount = r.GetCount(maxRecentCount)
 	l.previousCount, l.sampleCount, l.entryCount = r.GetCount(maxEntryCount), r.GetCount(maxIntervalSamples), r.GetCount(maxEntryCount)
 	for index := range l.entryCount {
 		id, at, packed := r.GetUint32(), getPastTime(r, stamp), r.GetCount(int(MaxRequestsPerVersion*requestCost)<<3)

@@ -19,14 +19,8 @@ const (
 type pace struct {
 	// gap is zero until the first correction.
 	gap time.Duration
-	// requestCount is the number of requests since the last version was found.
-	requestCount, sampleCount uint8
-}
-
-func (p *pace) addRequest(share float64) {
-	if share >= 1 {
-		p.requestCount = min(p.requestCount+1, 100)
-	}
+	// sampleCount is the number of versions that were found, up to maxDamping.
+	sampleCount uint8
 }
 
 func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Duration {
@@ -52,12 +46,12 @@ func getDeficitFactor(surplus float64) float64 {
 
 // addUpdates corrects the gap after a request that found updateCount versions, delay after it was due.
 // It returns what the feed takes from its provider's other feeds, and what it offers or demands.
-func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation, updateCount int, meanInterval, delay time.Duration, surplus float64) (transfer float64, pooled Pool) {
-	requestCount := float64(p.requestCount)
-	if p.requestCount = 0; o.Share < 1 {
+func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger, o *Observation, updateCount int, delay time.Duration) (transfer float64, pooled Pool) {
+	if o.Share < 1 {
 		return 0, pooled
 	}
-	updates := float64(updateCount)
+	requestCount, updates, meanInterval := float64(ledger.recentCount), float64(updateCount), ledger.getMeanInterval()
+	surplus := ledger.getQuota(o.ServedAt, contract, o.Share).surplus + 1
 	if excess := estimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)

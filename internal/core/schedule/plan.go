@@ -94,11 +94,11 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	if o.Verdict == record.VerdictLagging {
 		answer.Kind = AnswerOlder
 	}
-	p.pace.addRequest(o.Share)
+	ledger.AddRequest(id, o.ServedAt, o.Share)
 	switch {
 	case o.isNew() || isSample(contract, o):
 		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), PublishedAfter: p.getPublishBound(o)}
-		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, o, answer.UpdateCount, ledger.getMeanInterval(), o.ServedAt-p.dueAt, ledger.getQuota(o.ServedAt, contract, o.Share).surplus+1)
+		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
 			// Other content for the same slot says nothing about when the next version is due.
@@ -328,9 +328,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [7]*uint8) {
+func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [6]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
-		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.pace.requestCount, &p.pace.sampleCount}
+		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.pace.sampleCount}
 }

@@ -12,6 +12,8 @@ const (
 	poolMemory = 90 * time.Second
 	// maxGrantFactor lets a feed have more than its mean demand, so that a run of long intervals does not slow its polls.
 	maxGrantFactor = 2
+	// grantedFraction of the savings is passed on, because the mean of noisy ratios exceeds the ratio of the sums.
+	grantedFraction = 0.85
 	// maxPoolRequests bounds a decoded Pool, so that a forged one is forgotten within minutes.
 	maxPoolRequests = 1e4
 )
@@ -46,7 +48,7 @@ func (p *Pool) Decay(elapsed time.Duration) {
 func (p Pool) GetTerms(ownSavingRate float64) Terms {
 	terms := Terms{MaxTransferRate: ownSavingRate}
 	if p.Offered > 0 && p.Demanded > 0 {
-		terms.GrantFactor = min(p.Offered/p.Demanded, maxGrantFactor)
+		terms.GrantFactor = min(grantedFraction*p.Offered/p.Demanded, maxGrantFactor)
 		terms.TakenFraction = terms.GrantFactor * p.Demanded / p.Offered
 	}
 	return terms
