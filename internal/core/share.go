@@ -23,6 +23,8 @@ type linkShare struct {
 	share          float64
 	hasShare       bool
 	shareSendCount uint64
+	// isJoined is the neighbor's Peer.isJoined.
+	isJoined bool
 	// loss is the recorded loss that counts this link, until the link answers.
 	loss *share.Loss
 	// hasFailed means that the driver closed the link.
@@ -70,7 +72,8 @@ func (p *Peer) getNeighborShare() float64 {
 // isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
 func (p *Peer) isJoined() bool {
 	if p.role != roleRouter {
-		return p.getNeighborShare() > 0
+		return slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare }) &&
+			!slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare && !r.link.isJoined })
 	}
 	return share.Round(p.share.account.GetLevel(p.now)) > 0
 }
@@ -132,13 +135,16 @@ func (p *Peer) spreadShare() {
 // announceShare passes a changed share to the feeds, and to the neighbors that are no routers.
 func (p *Peer) announceShare() {
 	s := &p.share
-	if isJoined := p.isJoined(); isJoined != s.isJoined {
+	isJoined := p.isJoined()
+	hasJoinChanged := isJoined != s.isJoined
+	if hasJoinChanged {
 		s.isJoined, s.wasJoined, p.table.hasChanged = isJoined, true, true
 		p.updateAllStatuses()
 	}
 	current := p.getShare()
 	isExtreme := current == 0 || current == 1 || s.announced == 0
-	if p.role != roleRouter || current == s.announced || (!isExtreme && math.Abs(current-s.announced) < shareStep) {
+	hasShareChanged := current != s.announced && (isExtreme || math.Abs(current-s.announced) >= shareStep)
+	if p.role != roleRouter || (!hasShareChanged && !hasJoinChanged) {
 		return
 	}
 	s.announced = current
@@ -249,6 +255,7 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 	}
 	account, other := &p.share.account, report.state
 	l.shareSendCount, l.share, l.hasShare = report.sendCount, report.share, true
+	l.isJoined = report.share > 0 || (other.GetShare() > 0 && report.limitTime == 0)
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
 	if p.role != roleRouter || isRejoining {
