@@ -30,7 +30,9 @@ type budget struct {
 	unsent schedule.Pool
 }
 
-func (p *Peer) getRequestBudget() float64 { return min(p.options.Config.RequestBudget, schedule.MaxBudget) }
+func (p *Peer) getRequestBudget() float64 {
+	return min(p.options.Config.RequestBudget, schedule.MaxBudget)
+}
 
 // getBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.
 func (p *Peer) getBudget(provider providerKey) *budget {

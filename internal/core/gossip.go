@@ -133,7 +133,7 @@ func (p *Peer) encodeEstimates(w *wire.Writer) {
 func (p *Peer) mergeEstimates(l *link, r *wire.Reader, isExchange bool) {
 	g := &p.gossip
 	if spacing := min(r.GetFloat(), 1); spacing > 0 && l.role == roleRouter {
-		if g.spacing == 0 {
+		if l.routerCount = 1 / spacing; g.spacing == 0 {
 			g.spacing = spacing
 		} else if isExchange || p.role != roleRouter {
 			g.spacing = blendGeometrically(g.spacing, spacing, 0.5)

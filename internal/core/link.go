@@ -336,6 +336,7 @@ func (p *Peer) closeAllLinks() {
 }
 
 func (p *Peer) removeLink(l *link) {
+	p.noteClosingLink(l)
 	s := &p.links
 	index := slices.Index(s.all, l)
 	s.ids, s.peers, s.all = slices.Delete(s.ids, index, index+1), slices.Delete(s.peers, index, index+1), slices.Delete(s.all, index, index+1)

@@ -63,6 +63,20 @@ func (p *Peer) noteSilentLink(l *link) {
 	}
 }
 
+// noteClosingLink counts an orderly close as a loss if l may be a small group's last link to a larger mesh.
+func (p *Peer) noteClosingLink(l *link) {
+	count := 0
+	for _, r := range p.table.routers {
+		if r.link.via == nil {
+			count++
+		}
+	}
+	if count <= nearCount && l.routerCount > 2*float64(count+1) && !p.isClosed {
+		l.hasFailed = true
+		p.noteSilentLink(l)
+	}
+}
+
 // checkNeighborLoss makes a router with idle links take part in the estimate.
 func (p *Peer) checkNeighborLoss() {
 	if p.now-p.share.sample.startedAt > lossWindow {
@@ -82,7 +96,7 @@ func (p *Peer) openSample() {
 	*s = linkSample{routerCount: p.estimatePeerCount(), startedAt: p.now, reviewAt: p.now, endAt: p.now + p.getSampleTimeout()}
 	for _, l := range p.links.all {
 		if isSampled(l) && (!l.IsSilent() || p.now-l.GetWaitStart() < lossWindow) {
-			s.links = append(s.links, l)
+			s.links, s.routerCount = append(s.links, l), max(s.routerCount, l.routerCount)
 			last, other := len(s.links)-1, p.drawIndex(len(s.links))
 			s.links[last], s.links[other] = s.links[other], s.links[last]
 		}

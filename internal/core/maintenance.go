@@ -153,6 +153,10 @@ func (p *Peer) restartTable(value role) {
 }
 
 func (p *Peer) setRole(value role) {
+	if value == roleRouter && !p.hasWorkingRouterBesides(nil) {
+		// Only routers sample their links, so the inherited share may predate a split.
+		p.forgetShare()
+	}
 	p.role = value
 	p.table.promotedAt = p.now
 	p.table.hasChanged = true

@@ -27,7 +27,9 @@ type linkShare struct {
 	isJoined bool
 	// loss is the recorded loss that counts this link, until the link answers.
 	loss *share.Loss
-	// hasFailed means that the driver closed the link.
+	// routerCount is the neighbor's estimate of the number of routers.
+	routerCount float64
+	// hasFailed means that the link has closed, and the routers behind it may still run.
 	hasFailed bool
 }
 

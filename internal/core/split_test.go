@@ -257,3 +257,31 @@ func TestFeedThatStalledOnASmallSideResumesWithTheShare(t *testing.T) {
 	n.run(45 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 }
+
+func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	tab := n.addTab(Options{})
+	for !tab.peer.table.hasFoundSelf {
+		n.run(10 * time.Millisecond)
+	}
+	n.stopTracker()
+	n.partition(func(other *testTab) int { return other.index / 60 })
+	n.run(15 * time.Second)
+	for range 60 {
+		n.requireShare(n.tabs[60:], 0, 0)
+		n.run(time.Second)
+	}
+}
+
+func TestRouterWhoseOnlyNeighborLeavesHasNoShare(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.routers[0].peer)
+	n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != neighbor && to != neighbor }
+	n.run(time.Minute)
+	n.requireShare(n.tabs, 1, 1)
+	n.stopTracker()
+	n.loss = 0
+	neighbor.call(neighbor.peer.Close)
+	n.run(3 * time.Second)
+	n.requireShare([]*testTab{tab}, 0, 0)
+}
