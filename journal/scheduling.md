@@ -2,49 +2,58 @@
 
 ## Problem
 
-Every request is paid, and a feed with random gaps of 2 to 12 s needs 1.8 requests per update to stay fresh. The budget of 1.5 holds only as an average over feeds. All figures are simulated.
+Every request is paid, and a feed with random gaps of 2 to 12 s needs 1.8 requests per update to stay fresh. The budget of 1.5 holds only as an average over feeds. All figures are simulated; "model" is the single-feed model in `schedule/model_test.go`. `ledger.md` covers the limits.
 
-## Who computes the schedule
+## Tracking the phase
 
-Members could pass the schedule from round to round, but each pass converts times between clocks, and the bounds that find a block's phase without a provider clock would drift.
-So the fetcher reports a raw observation, and every holder applies the same function to it.
+The plan travels from fetcher to fetcher, and each pass converts its times between clocks. Bounds that only narrow, as in 0.1.0, keep every error. The plan
+instead moves its estimate earlier while requests find their version and later when one does not, with a step that grows during a long run of hits.
+What the records show is kept as differences of provider times, which no conversion changes.
 
-## Sharing the budget
+Model, a 5 s period, conversion errors of up to 15 ms:
 
-A feedback controller on requests per update would need minutes to settle. Instead peers gossip three sums: updates U, timed requests R, and the sum B of the gaps of polled requests.
-Polled requests are about B / gap, so the gap that meets the budget is B / (1.43 U - R), in one step.
+| provider | requests per update | median delay |
+| --- | --- | --- |
+| with a clock | 1.00 | 49 ms |
+| without | 1.09 | 76 ms |
+| without, every conversion 30 ms early | 1.21 | 103 ms |
+| without, every conversion 30 ms late | 1.08 | 248 ms |
 
-Averaging over all peers has a flaw at scale: a root's own last request weighs 1, and its share of the mesh's total weighs 0.2 at 150,000 tabs. A root therefore gives what it
-counted to its next gossip partner. The memory was cut from 180 to 90 s in the same change.
+The third row was 1.43 until a request that came too early soon after the last such request stopped moving the estimate earlier again.
 
-We blamed that noise when `blind.yaml` at 10,000 tabs spent only 1.34 and was 14% stale. Printing the sums showed that the mesh-wide gap was itself 5.2 s, with a spread of only 6%: duplicate roots during warmup had
-spent the budget. With those fixed it spends 1.42 and is 8.3% stale.
+## Blocks that appear late in their slot
 
-`blind.yaml`, 3,000 tabs, 4 minutes:
+In `mainnet.yaml` a request that comes too early at time t shows only that the slot began after t - 4 s, and with lagging replicas a bound needs two of them.
+Leases therefore end about 0.7 s after the second latest early request, and delivery takes 0.45 s. Missed slots alone make the feeds 4% stale, against a target of 6%.
 
-| budget | spent | stale | within 5 s |
+600 tabs, seed 1, each row adding to the one before:
+
+| change | requests per update | stale | within 5 s |
 | --- | --- | --- | --- |
-| 1.1 | 1.10 | 29.4% | 78.5% |
-| 1.3 | 1.29 | 15.0% | 89.7% |
-| 1.43 | 1.41 | 7.3% | 95.1% |
-| 1.5 | 1.49 | 3.7% | 97.7% |
-| 1.8 | 1.76 | 0.15% | 99.95% |
+| phase tracking alone | 1.286 | 10.6% | 99.2% |
+| the request moves toward the lease's end | 1.334 | 9.3% | 97.9% |
+| a tab takes the lease from all its feeds with the same slots | 1.327 | 7.9% | 98.2% |
+| a later target within the lease; the ledger allows a slot's first request | 1.293 | 6.8% | 99.2% |
+| a new phase is tested at once, and the ledger cannot stop a feed in debt | 1.285 | 5.2% | 99.8% |
 
-The default is 1.43 and not 1.5 because roots cannot count the requests of fetchers that crash.
+One feed cannot afford the evidence: the second row ran many ledgers dry. The shared bound is computed by each watcher and never passed on, because a maximum
+that circulates grows with every conversion error.
 
-## Spending where the watchers are
+One answer from a lagging replica during the first search put a feed's phase 7 s late. Its requests then met further lagging answers at that phase, which
+corrupted the lease too: 1,441 unmarked stale values. A phase now counts as confirmed only after a second early request, and until then the steps stay large.
 
-A request costs the same for every feed, but freshness is counted per watcher. With Zipf popularity, the 12% of feeds above the mean have three quarters of the watchers. Gossip now carries a fourth sum,
-the watchers of each update, and those feeds poll at 0.72 times the gap. They are charged the nominal gap, so the formula above still holds and the other feeds pay for it.
+After a missed slot the next request waits a quarter of the jitter longer than usual. At the usual phase it came too early in 13 of 200 runs of the model, and the block was then 12 to 72 s late.
 
-We found this through a miss: `peak.yaml` at full size was 99.880% on time against a target of 99.9%, nearly all from blind feeds (98.8%). The timeline showed single intervals at 99.0 to 99.7%, the size of one popular
-feed. With the factor, `peak.yaml` was 99.917% on time, and `blind.yaml` went from 12.3% stale and 90.7% on time to 5.4% and 96.1%; the faster join was part of the same change.
+## Pacing blind feeds
 
-The rest was noise. At 150,000 tabs a peer's share of the totals is a fifth of an update, so one request that finds nothing can make its reading infinite. Limiting the gap's change to 4% per request gave 99.995%. That limit then
-caused two failures of its own. After a provider outage a small mesh took minutes to come down from 8 s, so the step now grows with the share. And on seed 404 one feed left the warmup with a long gap and was 96.3% on time, against a
-target of 97%, so a gap over 1.6 times the reading now falls at once.
+0.1.0 computed one gap per provider from gossiped sums, so a provider without sums had no limit. Each feed now corrects its own gap by the difference between its
+requests and its budget, 1/16 per request. Waits that the ledger imposed are left out: they always find a version, and made the gap shrink into the next debt.
 
-The factor at first applied during a partition too. In `outage.yaml` at 3,000 tabs, seed 303, both sides then polled one version four times, and one more request made nine. Without it, ten seeds have at most 8.
+0.1.0 also polled feeds with many watchers at 0.72 times the gap, which took `blind.yaml` from 12.3% to 5.4% stale (commit 6051d33). That rests on gossiped watcher counts, and in a deployment
+of only blind feeds no tab can check them, so forged counts could raise the bill to 1.76. It was removed. `blind.yaml` at 3,000 tabs is now 8% stale.
+
+In `slow-world.yaml` the pooled savings first raised the mean to 1.52 to 1.55. Demands that the fetcher's own bound had capped were granted as if uncapped; fixing that left 1.52. Duplicate
+requests were missing from the savings, and the mean of noisy ratios exceeds the ratio of the sums. Counting from the ledger and granting 85% gave 1.45.
 
 ## Learned periods
 
@@ -53,6 +62,6 @@ one version 10 times. It now takes three.
 
 ## Feeds that stop
 
-Eight requests must cover 10 minutes, so the delays grow: 0.35, 4, 25, 75, 100, 200 and 200 s. Three things that looked like a stopped feed each silenced a healthy one for up to 240 s: seven
-simultaneous winners of an open election, delayed reports of an older version, and a replaying fetcher. The first two are now recognized. For the third, the root dismisses a member that reports an obsolete record, which took `misbehave.yaml` at 5,000 tabs from 99.72-99.82% on time to 99.81-99.88% (6 seeds), and its longest wait from 105-113 s to 59-79 s. The opposite error: a
-provider whose hint kept moving while the version did not was asked 25 times, so hints are ignored after three responses. A new root that had the version but not its count started again at one; it now infers the count from how late the version is.
+The requests that a version has left must last until its first one leaves the window. A constant ratio between them (3.5) leaves 400 s between the last two. A power
+law, the time since the version was due growing as the 4.5th power of the request's index, gives 4, 18, 57, 145 and 310 s, and adapts to the smaller limit of a split.
+In a test of two feeds that resume together, one wakes the other within 5 s; without that they took 24 and 132 s.
