@@ -21,6 +21,16 @@ section cost 409 KB, and the memory image that it describes only 355 KB. The lin
 close to random bytes. If more room is needed, the runtime's program counter tables are 128 KB and function names 24 KB; blanking
 the line tables among them would cost the line numbers in a panic, and was not tried.
 
+With the election, leases, ledger, shares and stored versions the module reached 1,018 KB under a limit of 1,000 KB for the whole download. At that size less inlining
+does help. The times are of two mesh tests of the core, compiled for WASI and run three times in Node 20 on a loaded machine:
+
+| inlining | module | time | kept |
+| --- | --- | --- | --- |
+| everywhere | 1,018 KB | 26.9 to 29.3 s | no |
+| off in this module's packages | 945 KB | 30.1 to 31.7 s | yes |
+| off except in the runtime, `crypto` and `math` | 940 KB | not measured | no |
+| off everywhere | 886 KB | over 40 s | no |
+
 Packing candidate addresses with the standard library later took the download from 882 to 966 KB: `hex.DecodeString` links `fmt` through
 its error type (57 KB), and `net/netip` adds 16 KB. Later protocol work reached 900,125 B; minifying the Worker, which bundlers may serve unchanged, saved 2.0 KB.
 

@@ -12,7 +12,8 @@ rmSync(join(root, 'dist'), { recursive: true, force: true });
 
 const modulePath = join(root, 'dist/fetchmesh.wasm');
 // A WASI reactor needs neither syscall/js nor wasm_exec.js; see journal/browser-driver.md.
-const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
+// Without inlining in this module's packages the download is 74 KB smaller, and the core about 11% slower.
+const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', '-gcflags=github.com/fetchmesh/...=-l', '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
 try {
   execFileSync('go', goArguments, { cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' } });
 } catch (error) {
