@@ -242,7 +242,9 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	before := min(e.publishedBefore, cmp.Or(o.ExistedAt, e.publishedBefore))
 	limit := before + e.maxDelay - e.minDelay - e.roundTrip
 	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
-	if o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
+	// Either the response lags or the device's clock is fast.
+	seemsOverdue := isTimed && !e.hasAdvanced && fetched.PublishedAt != 0 && toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) > maxInterval
+	if seemsOverdue || o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
 		// Any one response may lag, so a bound needs two.
 		after, confirmedAt = min(e.publishedAfter[1], limit-resolution/2), min(e.confirmedAt, e.CheckedAt)
 	}

@@ -164,8 +164,10 @@ export class Evidence {
     const [maxInterval, isTimed] = getMaxInterval(contract, fetched);
     // A newer version must exist, so the response may be from a replica that lacks it.
     if (maxInterval !== 0 && this.checkedAt > this.getLatestPublication(fetched, observation) + maxInterval) return;
+    // Either the response lags or the device's clock is fast.
+    const seemsOverdue = isTimed && !this.hasAdvanced && fetched.publishedAt !== 0 && (observation.date || observation.wallClock) - fetched.publishedAt > maxInterval;
     // If any one response may lag, a bound needs two.
-    const mayLag = observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
+    const mayLag = seemsOverdue || observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
     // An unchanged answer from as late as a request that found its version is not evidence of the phase.
     const limit = this.publishedBefore + this.maxDelay - this.minDelay - this.roundTrip;
     const after = mayLag ? Math.min(this.publishedAfter[1], limit - RESOLUTION / 2) : Math.min(this.publishedAfter[0], limit);
