@@ -34,7 +34,7 @@ Leases therefore end about 0.7 s after the second latest early request, and deli
 | the request moves toward the lease's end | 1.334 | 9.3% | 97.9% |
 | a tab takes the lease from all its feeds with the same slots | 1.327 | 7.9% | 98.2% |
 | a later target within the lease; the ledger allows a slot's first request | 1.293 | 6.8% | 99.2% |
-| a new phase is tested at once, and the ledger cannot stop a feed in debt | 1.285 | 5.2% | 99.8% |
+| a new phase is tested at once, the ledger cannot stop a feed in debt, and a first lease needs two responses | 1.285 | 5.2% | 99.8% |
 
 One feed cannot afford the evidence: the second row ran many ledgers dry. The shared bound is computed by each watcher and never passed on, because a maximum
 that circulates grows with every conversion error.

@@ -57,6 +57,8 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 			return max(latestAt, o.ServedAt+minRetryDelay)
 		}
 	}
+	// A split's lower limit is left to the ledger, so that the wait ends when the share returns.
+	q.remainingCount += MaxRequestsPerVersion - q.limit
 	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-p.overdueAt, 0), q.renewedAt-p.overdueAt, q.remainingCount), minRetryDelay)
 	if o.Share < 1 {
 		// The share can return long before the quota is renewed. The ledger enforces the limit until then.

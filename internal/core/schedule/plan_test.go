@@ -191,3 +191,13 @@ func TestForgedPoolGrantsNothingWithoutOwnSavings(t *testing.T) {
 		t.Errorf("%.2f requests per update, expected at most 1.46", cost)
 	}
 }
+
+func TestFeedThatUsedUpItsSideOfASplitResumesWithItsShare(t *testing.T) {
+	w := newDeclaredWorld(5*second, 0).withClock()
+	w.split, w.shares, w.quiet = span{5 * minute, 6 * minute}, []float64{0.4, 0.3, 0.3}, span{5*minute + 10*second, 5*minute + 40*second}
+	for seed := range uint64(20) {
+		if delay := getRecoveryDelay(w.run(seed), w.split); delay > minute {
+			t.Errorf("seed %d: the feed resumed %v after the split, expected at most 1m", seed, delay)
+		}
+	}
+}
