@@ -5,6 +5,8 @@
 The tracker may only make first contact, and at most 3,000 tabs should be on it. A scenario grows the mesh from one tab to 150,000 in 90 s. We expected the
 steady state to be the hard part. It worked nearly at once; growth took more changes than everything else together. All figures are simulated.
 
+The rules below on who pays were replaced by [shares](shares.md); their last commit is 6051d33.
+
 ## Design
 
 - **Who answers.** The tracker hands an offer to a random member of the swarm, so routers must outnumber waiting tabs. Every new router stays for 6 s,

@@ -28,6 +28,8 @@ Only the chosen options were built, except where the next table says so.
 | 30% of 1,000 tabs crash within a minute, twice | the recorded level stays at 1; about 2% of routers are waiting for probes at any moment |
 | 90% of 3,000 tabs crash within 10 s | live again about 25 s after the last crash |
 | twelve-way partition of 3,000 tabs ends | one component after 4 s, live after about 22 s |
+| real sockets: four stopped peers on npm's tracker | a newcomer is live after 7.8 s; in 0.1.0 not in 240 s |
+| real sockets: twelve peers behind NATs, no STUN server | the first pays, and eleven show `isolated` |
 
 Old tabs link more to each other, so a split by age is not a random sample: two sides of 35% each measured 0.42. Splits by network or region are independent of ids and age.
 
