@@ -60,7 +60,7 @@ Only a request that came too early bounds the publish time from below, and a lag
 | two responses per bound, once a lagging replica has been seen | 49 at 500 tabs | Lag is rarely visible: a version behind looks like "not yet". The violations came before the first proof. |
 | two responses from the start, for shared feeds with a period | 109 at 500 tabs, 37 at 2,000 | One lagging answer at the start gave a phase 9 s late. The schedule then asked at that phase in every slot, until a second one confirmed it. |
 | siblings' arrival times refute a phase | 0 in 7 runs of 30 to 1,000 tabs; 3 and 4 in two runs of 100 | Two lagging answers in a row while the phase was unknown: 0.04% each time, but 200 feeds start per run. |
-| while the phase is unknown, no answer counts once a newer version may exist | see `docs/performance.md` | |
+| while the phase is unknown, no answer counts once a newer version may exist; watched siblings share their phase | 0 in 9 runs of 30 to 2,000 tabs | A first request and its repeat can still both lag, in a tab that knows no sibling. |
 
 We first assumed that two responses make a false bound negligible. They do for one trial, not for a schedule that repeats the trial every slot.
 
@@ -68,3 +68,7 @@ A tab that polls for itself at a fixed interval cannot repeat a request, and two
 
 The price is stale time while a feed learns its phase. The contract allows a block anywhere in 4 s, so a miss at 3 s into the slot proves only that the next slot starts no earlier than 1 s before its true time.
 One late answer may extend that lease by a quarter of the jitter, which is the wait for the retry. That is wrong only if this answer and the next both lag and the version was earlier than any seen before.
+
+Stale time in `mainnet` was 0.100 at 2,000 tabs while each feed learned alone, and 0.058 with shared phases and requests fitted to the lease; the empty slots cause 0.043 of that.
+A single chain feed is live for 64 to 78% of its first 2 minutes and always after that (simulated, 4 tabs). If every second response is from a stuck node, it stays stale most of the time: the ledger has no surplus to find the phase.
+Repeating those requests sooner raised its live time only from 5% to between 9 and 34%, and was not kept.
