@@ -1,5 +1,7 @@
 # Retrieval from any surviving holder
 
+The sections before "Holders write to storage" describe release 0.1.0.
+
 ## Problem
 
 A saved version must be retrievable while any one of its holders lives. After churn, growth or a partition, that holder may be far from the feed's id, and the peers now closest have never heard of it.
@@ -64,4 +66,52 @@ A second review found that a fault which ended 1 ms before the end still gained,
 Three of the first "violations" were errors of the checker: it counted a tab that received its copy during the probe as a holder throughout, a probe that its own tab abandoned as failed, and
 probes from tabs that the tracker had not let in. The last is a reading of "any connected peer", so reports count those probes as skipped. [audit.md](audit.md) reviews the changes.
 
-Holders keep versions in memory only. The promise is about living holders, and writing every relayed version to a browser's storage would cost more than it protects.
+## Holders write to storage
+
+Release 0.1.0 kept held versions in memory. We had argued that the promise was about living holders, and that writing would cost more than it protects. Both were wrong: `kill -9` of six peers one after
+another, which is an ordinary deployment, made 94 to 214 of about 220 `Get` calls fail for good. And only holders write, not relays.
+
+| question | options | choice |
+| --- | --- | --- |
+| interface | a log of held versions; opaque keys and values | keys and values, one atomic batch in progress. The core owns the format, and versions that arrive during a write share the next, in all three drivers |
+| age after a restart | the wall clock; the wall clock with a cap on the downtime; a lower bound from one run's monotonic clock | the lower bound. Any use of the wall clock lets a jump of 10 minutes delete saved versions. The price is that a visitor who returns after a week offers old versions, so a root with a full history answers with the oldest version still due |
+| tabs of one browser | a database per tab under a Web Lock; shared rows | shared rows with immutable keys. A lock leaves the rows of a closed second tab unread, and needs a secure context |
+| checks on restore | signatures; a checksum and the content hash | the checksum. The record was verified before the write, and every receiver verifies it again |
+| no state directory | never a holder; a holder in memory | in memory. It cannot restart with its storage, so the promise is unchanged, and a mesh of such peers still saves |
+| failing storage | fall back to memory; never acknowledge | never acknowledge, because the peer may restart with that storage. The root adds a spare replica |
+| native file | a bucket in `state.db`; a second file | a second file: bbolt has one writer, and display waits for `state.db` |
+
+What it costs, with storage switched off in the same build as the comparison:
+
+| | without storage | with storage |
+| --- | --- | --- |
+| real sockets: fetch to `saved`, p50 / p90, ms | 7 / 13, 7 / 13, 8 / 12 | 14 / 22, 16 / 23, 14 / 23 |
+| real sockets: the page's main thread per displayed update, ms | 2.57, 2.71 | 2.56, 2.57 |
+| simulated: `save_ms` p50 / p99 | 425 / 825, 423 / 808, 425 / 850 | 445 / 841, 442 / 832, 442 / 842 |
+| simulated: `latency_ms` p99 | 1,028, 921, 934 | 981, 892, 903 |
+
+The real runs alternate: one Chromium tab and two native peers on one busy host, 25 s each, 20 feeds (4 in the first pair, whose main thread we left out). The main thread includes the test page's own rendering.
+The simulated runs have 300 tabs, 300 feeds and seeds 1 to 3. A write adds about 8 ms on that host's disk; the simulator draws 5 to 35 ms, to allow for slower ones.
+
+The fetcher now sends a version to all three holders, so the root's copy is usually a duplicate. Waiting one retry timeout for the replica's acknowledgement first costs 60 ms of `save_ms` (384 to 443 at the median) and
+saves 1.1 to 2 kbps of 98 per tab (simulated, same runs). Nobody waits for a save, except in the literal order, where the root therefore sends at once.
+
+Two bugs that tests found: the root reported a version saved before its own `held` event, when one batch had two versions of a feed; and an IndexedDB transaction commits the requests before an exception, which could delete a revision without its replacement.
+
+## A `Get` within its time limit, at a bounded cost
+
+All simulated. We traced late calls by searching the link graph from the caller for a peer with the version.
+
+| finding | change | gain by itself |
+| --- | --- | --- |
+| A former holder reported every 15 s, which exceeds the limit of 10 s. Sweeps of neighbors hid that in small meshes only | 6 s, unless it watches its own link to the root; an inventory names the root that it expects, and is repeated until one answers | by construction. Inventories rose from 1.7 to 3.3 kbps at 150 tabs with 300 feeds; they are 0.2 to 1.1 kbps at 2,000 to 3,000 tabs with 100 |
+| The root and the caller multiplied every retry | a fixed fan-out, each neighbor once, none under congestion; retries take repair tokens; a large answer is not repeated while it travels | `overload.yaml` at 150 tabs: 1.93 to 0.76 `get` packets per tab and second, against 0.1.0, so with all other changes. A missing version costs 149 packets at 60 tabs |
+| After 80% of the tabs paused, probes and subscriptions kept the token bucket empty: one `Get` had one attempt in 24 s, next to five holders | up to four pending calls may overdraw the bucket by 16 tokens | by construction |
+| A caller whose last link had died spent its tokens on retries, and had none when it was linked again | no attempt while no link answers; the next one is free | removed the one failure in 60 seeds of a rolling restart |
+| A peer whose links all fall silent suspects itself for 12 to 16 s before it turns to the tracker | with a pending `Get` it does so at once, and keeps its links | `many-splits.yaml`: 3 of 4 runs at 100 tabs had a late `Get` before and 0 of 4 after; in a second series 0 of 6 both times. No gain at 30 tabs, where all are on the tracker already |
+| Two survivors had a silent link. The one that received an offer replaced it, and the other refused the answer because it still had the link | an answer replaces a silent link too | `many-splits.yaml` at 30 tabs: 3 of 10 runs with a late `Get`, then 1 of 10 |
+| The thin side of a split has many routers that take themselves for the root, and answers are lost as often as requests | every second attempt starts with a random walk and is answered along its path | within the noise: at 2,000 tabs 1 late `Get` in 3 runs against 2; at 30 to 300 tabs, 21 in 4 of 12 runs against 2 in 1, and every one that we traced had no path to a holder. Failed probes fell by 3% at 30 tabs and 10% at 100. Kept because it needs only a connected graph, and runs only where links have just failed |
+
+A spare replica changes nothing when 5% of the tabs withhold records (`saved_fraction` 0.9905 with, 0.9894 without). It exists for failing disks, which no scenario has.
+
+What remains is connectivity. In the late calls that we traced last, the caller had no path to any holder for most of the time limit: it was one of a few survivors of a 90% crash, or on a side of a twelve-way split, and looked for the others among the tracker's dead or unreachable members.
