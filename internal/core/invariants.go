@@ -18,6 +18,7 @@ func (p *Peer) CheckInvariants() error {
 	return errors.Join(
 		p.checkCallInvariants(),
 		p.checkElectionInvariants(),
+		p.store.CheckInvariants(),
 	)
 }
 

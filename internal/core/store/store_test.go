@@ -136,6 +136,9 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 			if batch == nil {
 				batch = p.StartWrite(p.now)
 			}
+			if err := p.CheckInvariants(); err != nil {
+				t.Fatalf("seed %d, step %d: %v", seed, step, err)
+			}
 			acknowledged = slices.DeleteFunc(acknowledged, func(v feedVersion) bool {
 				at, isSuperseded := supersededAt[feedVersion{v.feed, ID{v.id.Epoch, v.id.Version, 0}}]
 				return isSuperseded && elapsed >= at+testRetention

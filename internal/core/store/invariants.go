@@ -1,0 +1,25 @@
+//go:build !wasm
+
+package store
+
+import "fmt"
+
+// CheckInvariants returns an error unless the limits hold, and every version is durable or will be written.
+func (s *Store) CheckInvariants() error {
+	size := 0
+	for _, h := range s.histories {
+		if len(h.versions) > MaxVersionCount {
+			return fmt.Errorf("feed %x has %d versions, expected at most %d", h.feed, len(h.versions), MaxVersionCount)
+		}
+		for _, v := range h.versions {
+			if (v.state == statePending && !h.isDirty) || (v.state == stateWriting && s.batch == nil) {
+				return fmt.Errorf("version %d of feed %x is not durable, and no write will contain it", v.Record.Version, h.feed)
+			}
+		}
+		size += h.size
+	}
+	if size != s.size || size > MaxBytes {
+		return fmt.Errorf("the histories have %d bytes and the store counts %d, expected equal and at most %d", size, s.size, MaxBytes)
+	}
+	return nil
+}
