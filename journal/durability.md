@@ -106,7 +106,7 @@ All simulated. We traced late calls by searching the link graph from the caller 
 | --- | --- | --- |
 | A former holder reported every 15 s, which exceeds the limit of 10 s. Sweeps of neighbors hid that in small meshes only | 6 s, unless it watches its own link to the root; an inventory names the root that it expects, and is repeated until one answers | by construction. Inventories rose from 1.7 to 3.3 kbps at 150 tabs with 300 feeds; they are 0.2 to 1.5 kbps at 2,000 to 3,000 tabs with 100 |
 | The root and the caller multiplied every retry | a fixed fan-out, each neighbor once, none under congestion; retries take repair tokens; a large answer is not repeated while it travels | `overload.yaml` at 150 tabs: 1.93 to 0.76 `get` packets per tab and second, against 0.1.0, so with all other changes. A missing version costs 149 packets at 60 tabs |
-| After 80% of the tabs paused, probes and subscriptions kept the token bucket empty: one `Get` had one attempt in 24 s, next to five holders | up to four pending calls may overdraw the bucket by 16 tokens | by construction |
+| After 80% of the tabs paused, probes and subscriptions kept the token bucket empty: one `Get` had one attempt in 24 s, next to five holders | five retries a second may overdraw the bucket by 16 tokens, the longest overdue first | by construction. Our first rule allowed that only with up to four pending calls, and calls without a living holder then starved the others |
 | A caller whose last link had died spent its tokens on retries, and had none when it was linked again | no attempt while no link answers; the next one is free | together with shared attempts for one version, removed the one failure in 60 seeds of a rolling restart |
 | A peer whose links all fall silent suspects itself for 12 to 16 s before it turns to the tracker | with a pending `Get` it does so at once, and keeps its links | `many-splits.yaml`: 2 of 4 runs at 100 tabs had a late `Get` before and 0 of 4 after; in a second series 0 of 6 both times. No gain at 30 tabs, where all are on the tracker already |
 | Two survivors had a silent link. The one that received an offer replaced it, and the other refused the answer because it still had the link | an answer replaces a silent link too | `many-splits.yaml` at 30 tabs: 3 of 10 runs with a late `Get`, then 1 of 10, with unrelated changes in between |

@@ -63,6 +63,7 @@ type Peer struct {
 	caps               requestCaps
 	gets               []*pendingGet
 	getAt              Time // When retryGets is due.
+	getOverdraftAt     Time // See takeGetToken.
 	lastRequestID      RequestID
 	relayBuffer        []byte
 	store              *store.Store

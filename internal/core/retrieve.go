@@ -35,8 +35,6 @@ const (
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
-	// The retries of more than maxUrgentGets calls leave half of the repair tokens to the links and trees that they need.
-	maxUrgentGets  = 4
 	maxPendingGets = 256
 	// maxRecentAnswers bounds the answers of several packets that a holder remembers.
 	maxRecentAnswers = 32
@@ -104,7 +102,7 @@ func (p *Peer) retryGets() {
 		case isCutOff || (f != nil && f.isPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
-		case p.now >= get.retryAt && (get.attemptCount == 0 || p.transport.TakeRepairTokens(1, p.getRetryUrgency())):
+		case p.now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
@@ -320,9 +318,15 @@ func (p *Peer) handleGot(m *routed, _ *wire.Reader) {
 	})
 }
 
-func (p *Peer) getRetryUrgency() transport.Urgency {
-	if len(p.gets) > maxUrgentGets {
-		return transport.UrgencyLow
+// takeGetToken pays for one retry. One per getPollInterval may overdraw the bucket, so that neither other repairs nor
+// calls that cannot succeed stop all retries. The others leave half of the tokens to the links and trees that they need.
+func (p *Peer) takeGetToken() bool {
+	if p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		return true
 	}
-	return transport.UrgencyDeadline
+	if p.now < p.getOverdraftAt || !p.transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
+		return false
+	}
+	p.getOverdraftAt = p.now + getPollInterval
+	return true
 }

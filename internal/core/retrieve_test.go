@@ -162,19 +162,25 @@ func TestGetDoesNotWaitForLinksThatHaveAllFallenSilent(t *testing.T) {
 }
 
 func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
-	n := newTestNetwork(t, 20)
-	requester := n.tabs[0]
-	requester.call(func(now Time) { _, _ = requester.peer.Get(now, newTestDescriptor("eth"), 1) })
-	for range getTimeLimit / time.Millisecond {
-		requester.call(func(now Time) {
-			requester.peer.beginCall(now)
-			for requester.peer.takeRepairToken() {
-				continue
+	for getCount, minAttemptCount := range map[uint64]uint8{1: 8, 10: 4} {
+		n := newTestNetwork(t, 20)
+		requester := n.tabs[0]
+		for version := range getCount {
+			requester.call(func(now Time) { _, _ = requester.peer.Get(now, newTestDescriptor("eth"), version) })
+		}
+		for range getTimeLimit / time.Millisecond {
+			requester.call(func(now Time) {
+				requester.peer.beginCall(now)
+				for requester.peer.takeRepairToken() {
+					continue
+				}
+			})
+			n.run(time.Millisecond)
+		}
+		for _, get := range requester.peer.gets {
+			if get.attemptCount < minAttemptCount {
+				t.Errorf("one of %d calls had %d attempts in %v, expected at least %d", getCount, get.attemptCount, getTimeLimit, minAttemptCount)
 			}
-		})
-		n.run(time.Millisecond)
-	}
-	if count := requester.peer.gets[0].attemptCount; count < 8 {
-		t.Errorf("the Get had %d attempts in %v, expected at least 8", count, getTimeLimit)
+		}
 	}
 }
