@@ -108,7 +108,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	case o.Verdict == record.VerdictSame && !p.hasVersion:
 		p.observeVersion(contract, o)
 	case o.Verdict == record.VerdictSame:
-		p.observeUnchanged(contract, o)
+		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
 	}
 	if o.Verdict.IsAccepted() {
 		p.checkedAt, p.hasVersion = o.ServedAt, true
@@ -185,11 +185,11 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	}
 }
 
-// observeUnchanged follows a hint that has moved.
-func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation) {
-	if contract.Timing == record.TimingHint && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
+// observeUnchanged follows a hint that has moved, with the first half of the version's requests. The hints of a feed that has stopped can keep moving.
+func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation, q quota) {
+	if contract.Timing == record.TimingHint && q.remainingCount > q.limit/2 && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
 		p.phase.expectedAt += min(time.Duration(o.Current.NextAt-o.Previous.NextAt)*time.Millisecond, record.MaxContractDuration)
-		p.overdueAt, p.lateCount = p.phase.getDueTime(), 0
+		p.overdueAt, p.lateCount = p.phase.getDueTime(), max(p.lateCount, 2)
 	}
 }
 

@@ -201,3 +201,18 @@ func TestFeedThatUsedUpItsSideOfASplitResumesWithItsShare(t *testing.T) {
 		}
 	}
 }
+
+func TestMovingHintsDoNotUseUpAVersionsRequests(t *testing.T) {
+	var plan Plan
+	var ledger Ledger
+	contract := record.Contract{Timing: record.TimingHint, MaxInterval: 12 * second}
+	o := Observation{ServedAt: testStart, HasClock: true, ClockOffset: providerOffset, FreshGap: testFreshGap, Budget: testBudget, Share: 1}
+	for id := range uint32(MaxRequestsPerVersion - 1) {
+		o.Previous, o.Current = o.Current, &record.Record{Version: 1, AsOf: toProviderTime(o.ServedAt), NextAt: toProviderTime(o.ServedAt + 5*second)}
+		plan.Observe(&contract, &ledger, id, &o)
+		o.Verdict, o.ServedAt = record.VerdictSame, plan.GetDueTime()
+	}
+	if elapsed := o.ServedAt - testStart; elapsed < 4*minute || elapsed > 6*minute {
+		t.Errorf("the version's last request is due after %v, expected 4m to 6m", elapsed)
+	}
+}
