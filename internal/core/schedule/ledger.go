@@ -31,8 +31,10 @@ const (
 	initialMeanInterval = 20 * time.Second
 	searchStep          = 250 * time.Millisecond
 	maxIntervalSamples  = 32
-	maxRecentCount      = 100
-	maxUpdateCount      = 1 << 12
+	// maxCoveredDelay keeps the requests that are allowed at any balance to about 8 in 10 minutes.
+	maxCoveredDelay = 2 * time.Minute
+	maxRecentCount  = 100
+	maxUpdateCount  = 1 << 12
 )
 
 // AnswerKind is what a request returned.
@@ -256,8 +258,8 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	return at
 }
 
-// getCoveredTime returns when the current version is overdue, if no request has followed that time. One request
-// is then allowed at any balance: it is expected to find an update, and so to lower the average.
+// getCoveredTime returns when a request is allowed at any balance, because the update that it is expected to find pays
+// for it: when the current version is due to be replaced, and then at doubling intervals. A feed in debt earns nothing otherwise.
 func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
 	overdueAt := l.foundAt + l.getReplacementTime(contract)
 	if contract.Timing == record.TimingDeclared {
@@ -266,11 +268,19 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		// A longer wait would itself lengthen the mean.
 		overdueAt = l.foundAt + min(l.getMeanInterval(), costWindow)
 	}
-	if share < 1 || l.removedAt >= overdueAt-timeTolerance ||
-		slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.at >= overdueAt-timeTolerance && e.kind != AnswerNew }) {
-		return wire.Never
+	lastAt := l.removedAt
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind != AnswerNew {
+			lastAt = max(lastAt, e.at)
+		}
 	}
-	return overdueAt
+	switch {
+	case computeCost(share) > updateIncome:
+		return wire.Never
+	case lastAt < overdueAt-timeTolerance:
+		return overdueAt
+	}
+	return lastAt + max(overdueAt-l.foundAt, min(lastAt-l.foundAt, maxCoveredDelay))
 }
 
 // expiries holds the times, in order, at which requests stop counting toward the limit of one version.
