@@ -33,6 +33,7 @@ We first blamed the last two on the cost of probing. Printing every merge that l
 - The check is made at each request, on the 10 minutes before it. If a feed then stops, later windows hold its last spending and fewer updates.
 - Requests without an answer expire by the contract. If the feed has also stopped, and its fetchers keep crashing, a version can be bought more than 8 times:
   up to 11 in 8 of 1,500 random worlds, with 28 to 59% of the requests lost. Counting them for 10 minutes would instead stop a healthy feed for that long.
+- A feed that stops during an outage, or while its fetchers crash, cannot be told from one that goes on. Its unanswered requests can exceed the average by about 8 more.
 - A request is allowed if fewer than 8 have returned the current version. A lagging replica can still answer it with the previous one, which may have had 8.
 
 ## Pooled budget

@@ -268,19 +268,20 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		// A longer wait would itself lengthen the mean.
 		overdueAt = l.foundAt + min(l.getMeanInterval(), costWindow)
 	}
-	lastAt := l.removedAt
+	// An unchanged answer after lateAt shows that the feed has stopped. A contract allows for a few missed versions.
+	lastAt, lateAt, hasStopped := l.removedAt, overdueAt-timeTolerance+3*getLongestInterval(contract), false
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind != AnswerNew {
-			lastAt = max(lastAt, e.at)
+			lastAt, hasStopped = max(lastAt, e.at), hasStopped || (e.kind == AnswerSame && e.at >= lateAt)
 		}
 	}
 	switch {
-	case computeCost(share) > updateIncome:
+	case computeCost(share) > updateIncome || hasStopped:
 		return wire.Never
 	case lastAt < overdueAt-timeTolerance:
 		return overdueAt
 	}
-	return lastAt + max(overdueAt-l.foundAt, min(lastAt-l.foundAt, maxCoveredDelay))
+	return lastAt + max(2*(overdueAt-l.foundAt), min(lastAt-l.foundAt, maxCoveredDelay))
 }
 
 // expiries holds the times, in order, at which requests stop counting toward the limit of one version.

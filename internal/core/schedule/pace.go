@@ -63,7 +63,12 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger,
 	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.
 	if p.sampleCount > 0 && delay < p.getBaseGap(contract, o)/2 {
 		correction := min(max(requestCount*math.Sqrt(getDeficitFactor(surplus))-o.Budget*updates-transfer, -maxCorrection), maxCorrection)
-		factor := max(1+correction/float64(min(minDamping+int(p.sampleCount), maxDamping)), 0.5)
+		damping := min(minDamping+int(p.sampleCount), maxDamping)
+		if contract.MaxInterval != 0 {
+			// The declared intervals give a first gap that is worth many samples.
+			damping += maxDamping * 3 / 4
+		}
+		factor := max(1+correction/float64(damping), 0.5)
 		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), costWindow)
 	}
 	p.sampleCount = min(p.sampleCount+1, maxDamping)

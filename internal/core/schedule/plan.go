@@ -277,9 +277,9 @@ func IsPause(contract *record.Contract, interval, meanInterval time.Duration) bo
 }
 
 // Wake makes an overdue request due at resumedAt, when another feed of the provider ended a pause that
-// included this feed's last response. It uses at most one request of each version, and reports whether it did.
+// included this feed's last response and most of its own pause. It uses at most one request of each version, and reports whether it did.
 func (p *Plan) Wake(pausedAt, resumedAt wire.Time) bool {
-	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || p.checkedAt < pausedAt || p.checkedAt > resumedAt || p.dueAt <= resumedAt {
+	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || p.checkedAt < pausedAt || 2*(resumedAt-pausedAt) < resumedAt-p.overdueAt || p.checkedAt > resumedAt || p.dueAt <= resumedAt {
 		return false
 	}
 	p.dueAt, p.wasWoken = resumedAt, true

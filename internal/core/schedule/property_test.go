@@ -73,9 +73,14 @@ func TestCostLimitsHoldUnderFaults(t *testing.T) {
 		if count := result.countMaxPerVersion(isContractKept); count > MaxRequestsPerVersion {
 			t.Errorf("seed %d: %d requests for one version in %+v", seed, count, w)
 		}
+		if w.quiet.from < w.outage.until && w.outage.from < w.quiet.until {
+			// No answer can show that a feed has stopped during an outage.
+			continue
+		}
 		for _, r := range result.requests {
 			until := r.at - testStart + 1
-			if until < costWindow {
+			// Lost answers also hide that a feed has stopped.
+			if until < costWindow || (w.crashFraction > 0 && w.quiet.contains(until)) {
 				continue
 			}
 			// The ledger knows the time of an update to one bucket, and counts the one that is overdue.
