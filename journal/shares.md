@@ -42,6 +42,7 @@ Old tabs link more to each other, so a split by age is not a random sample: two 
 | a group of five had a share of 0.53 for a second | it averaged with a router whose own sample was still open | No averaging during a sample. |
 | a claim took 36 s and not 16 | one router lost two packets, and each loss aborted the attempt | Only a loss that remains after averaging aborts it. |
 | a newcomer among 40 sleeping tabs claimed beside one that was awake, in 1 of 40 seeds | three offers per member miss one in 5% of attempts, and a busy router's refusal was silent | Open refusals, and offers until the miss probability is 0.7%: 0 in 480 runs. One sleeper delays a new mesh by about 6 s, and 40 by about a minute. |
+| `many-splits` bought a version 21 times | routers whose links were all silent still advertised 3,000 tabs. Each outranked the real sides, saw none of the other 20, and claimed | The size counts only links that answer, and the estimate is scaled by the share: 5 requests. |
 | the 30% side of `long-split` was a third stale after 50 s | with a limit of 2 requests per version, two members that started together used both, and the feed stopped for 10 minutes | Such a duplicate counts only until the next version is due: the highest stale fraction from 10 to 60 s fell from 0.10 to 0.01. |
 
 We first blamed the overlay for the last row. Counting routers with an empty bucket showed that it was repaired after 8 s, and the duplicates went on for a minute.

@@ -161,15 +161,6 @@ func (p *Peer) hasLinkCapacity(reserve int) bool {
 	return excessCount < 0
 }
 
-func (p *Peer) countUsableLinks() (count int) {
-	for _, l := range p.links.all {
-		if l.isUsable() {
-			count++
-		}
-	}
-	return count
-}
-
 func (l *link) isReplaceable(now Time) bool {
 	return l.via == nil && l.IsOverdue(now)
 }

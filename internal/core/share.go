@@ -41,6 +41,8 @@ type shareState struct {
 	exchangeAt    Time
 	// announced is the share last sent to the neighbors that are no routers.
 	announced float64
+	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
+	wholeRouterCount float64
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
@@ -278,12 +280,23 @@ func (p *Peer) hasWorkingRouterBesides(excluded *link) bool {
 }
 
 // getComponentSize estimates the number of tabs in this peer's component, for comparisons with other components.
+// It must not be far too high: a fragment that outranks the real components would claim without seeing other fragments.
 func (p *Peer) getComponentSize() float64 {
-	size := float64(p.countUsableLinks() + 1)
-	if len(p.table.routers) < nearCount {
+	size, routerCount := 1.0, 0
+	for _, l := range p.links.all {
+		if l.isUsable() && !l.IsSilent() {
+			size, routerCount = size+1, routerCount+compareBools(l.role == roleRouter, false)
+		}
+	}
+	if routerCount < nearCount {
 		return size
 	}
-	return max(size, p.estimatePeerCount())
+	estimate := p.estimatePeerCount()
+	if state := p.share.account.GetState(); state.Grant != 0 {
+		// The gossiped estimate takes a minute to follow a split.
+		estimate = min(estimate, max(estimate, p.share.wholeRouterCount)*state.GetLevel())
+	}
+	return max(size, estimate)
 }
 
 // tickShare runs once per tick.
@@ -292,6 +305,9 @@ func (p *Peer) tickShare() {
 	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker == trackerConnected {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
+	}
+	if p.getShare() == 1 {
+		s.wholeRouterCount = p.estimatePeerCount()
 	}
 	p.reviewClaim()
 	p.announceShare()

@@ -82,10 +82,21 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 		}
 		group := []*testTab{n.tabs[19], n.tabs[59], n.tabs[99]}
 		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
-		n.run(4 * time.Second)
+		countGroupRequests := func() (count uint64) {
+			for _, tab := range group {
+				count += tab.peer.GetStats().PaidRequestCount
+			}
+			return count
+		}
+		previousCount := countGroupRequests()
+		// A watcher notices the split only when its next update is overdue.
+		n.run(6 * time.Second)
 		for range 60 {
 			n.requireShare(group, 0, 0)
 			n.run(time.Second)
+		}
+		if count := countGroupRequests() - previousCount; count > 1 {
+			t.Errorf("the group sent %d requests, expected at most the one of a member from before the split", count)
 		}
 		n.requireShare(n.tabs[:19], 0.9, 1)
 	}
@@ -284,4 +295,17 @@ func TestRouterWhoseOnlyNeighborLeavesHasNoShare(t *testing.T) {
 	neighbor.call(neighbor.peer.Close)
 	n.run(3 * time.Second)
 	n.requireShare([]*testTab{tab}, 0, 0)
+}
+
+func TestRouterWhoseLinksAreAllSilentAdvertisesOnlyItself(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	n.subscribeAll(newTestDescriptor("eth"))
+	n.run(10 * time.Second)
+	n.partition(getTabIndex)
+	n.run(8 * time.Second)
+	for _, tab := range n.tabs {
+		if size := tab.peer.getComponentSize(); size != 1 {
+			t.Fatalf("tab %d advertises %.0f tabs, expected 1", tab.index, size)
+		}
+	}
 }
