@@ -71,3 +71,8 @@ then needs to reach the other members. With a cap of 10 round trips it costs 1.4
 A relayed link was limited to 16 KB in flight after four losses of one packet. At 5% loss per hop, 19% of round trips fail, so that happened every few seconds, and 77 to 121 of 150 versions of 100 KB were saved.
 The limit now follows the loss rate, with a threshold of 32%, and all 150 are saved (the core's test network). An average over 64 attempts let the link rise to 84 KB behind a relay that drops 40%: the first attempts of a burst
 are acknowledged before its retransmissions, so the average dips in each burst. It is now over 256.
+
+## Subscriptions of a congested tab
+
+In `field.yaml` (300 tabs, simulated) a phone with 500 kbps was a member of 48 shortlists, and its control queue stayed about 4 s long. Subscriptions timed out in it, and four of its feeds were stale for up to 42 s.
+Subscriptions now go first, with the overlay's messages: the longest latency of that run fell from 57 to 10 s. The phone's uplink is still full.

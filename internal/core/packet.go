@@ -38,7 +38,7 @@ func (p *Peer) sendNow(l *link, m message) uint16 {
 
 func getClass(kind messageType) transport.Class {
 	switch kind {
-	case msgFind, msgFound, msgOffer, msgAnswer:
+	case msgFind, msgFound, msgOffer, msgAnswer, msgSubscribe, msgUnsubscribe:
 		return transport.ClassOverlay
 	case msgGet, msgGot:
 		return transport.ClassInteractive

@@ -47,7 +47,7 @@ type Class uint8
 // The classes; Flush gives their order.
 const (
 	ClassControl Class = iota
-	// ClassOverlay is for the messages that create links.
+	// ClassOverlay is for the small messages that create links and subscriptions.
 	ClassOverlay
 	// ClassInteractive is for a request that a user waits for, and its reply.
 	ClassInteractive
