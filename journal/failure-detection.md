@@ -69,8 +69,8 @@ then needs to reach the other members. With a cap of 10 round trips it costs 1.4
 ## Loss on relayed links
 
 A relayed link was limited to 16 KB in flight after four losses of one packet. At 5% loss per hop, 19% of round trips fail, so that happened every few seconds, and 77 to 121 of 150 versions of 100 KB were saved.
-The limit now follows the loss rate, with a threshold of 32%, and all 150 are saved (the core's test network). An average over 64 attempts let the link rise to 84 KB behind a relay that drops 40%: the first attempts of a burst
-are acknowledged before its retransmissions, so the average dips in each burst. It is now over 256.
+The limit now follows the loss rate, with a threshold of 27%, and all 150 are saved (the core's test network). An average over 64 attempts let the link rise to 84 KB behind a relay that drops 40%: the first attempts of a burst
+are acknowledged before its retransmissions, so the average dips in each burst. It is now over 256. With a threshold of 32% the limit then took 10 s to engage, because the timeouts of a long burst of fragments lag by seconds.
 
 ## Subscriptions of a congested tab
 

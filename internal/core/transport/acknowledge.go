@@ -61,7 +61,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	}
 	baseRoundTrip := l.clock.getBaseRoundTrip()
 	l.queueDelay = t.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
-	l.sampleLoss(attempt)
+	l.noteDelivery(packet.attempt - min(attempt, packet.attempt))
 	if packet.isBulk {
 		l.adaptBulkWindow(t.now)
 	}
@@ -132,6 +132,7 @@ func (t *Transport) retransmitDue() {
 			packet.retryAt = max(l.checkAt, t.now+time.Millisecond)
 		default:
 			packet.attempt = min(packet.attempt+1, maxAttempt)
+			l.noteTimeout()
 			t.transmitAttempt(packet)
 		}
 		if l.state == stateReady && l.checkAt == 0 && l.waitingSince != 0 {

@@ -26,7 +26,7 @@ const (
 	// A relay's congestion shows as loss and not as delay. A link that loses over congestedLossRate of its round trips
 	// is limited to lossyLinkWindow bytes. Random loss stays under that: 5% on each hop of a relayed link makes 19%.
 	lossyLinkWindow   = 16_000
-	congestedLossRate = 0.32
+	congestedLossRate = 0.27
 	// lossRateGain averages over several windows, because the first attempts of a burst are acknowledged before its retransmissions.
 	lossRateGain = 1.0 / 256
 	// bulkShare is the part of the window up to which fragments are sent.
@@ -73,12 +73,12 @@ func (l *Link) isBacklogged() bool {
 		(l.inFlightBytes > lossyLinkWindow && l.lossRate > congestedLossRate)
 }
 
-// sampleLoss takes in a packet that was acknowledged after lossCount lost attempts.
-func (l *Link) sampleLoss(lossCount uint8) {
-	for range lossCount {
-		l.lossRate += (1 - l.lossRate) * lossRateGain
-	}
-	l.lossRate -= l.lossRate * lossRateGain
+// noteTimeout counts an attempt as lost. Waiting for the packet's acknowledgement would hide the packets that are lost most often.
+func (l *Link) noteTimeout() { l.lossRate += (1 - l.lossRate) * lossRateGain }
+
+// noteDelivery counts an acknowledged attempt, and takes back the spuriousCount timeouts that followed it.
+func (l *Link) noteDelivery(spuriousCount uint8) {
+	l.lossRate = max(0, l.lossRate-(l.lossRate+float32(spuriousCount)*(1-l.lossRate))*lossRateGain)
 }
 
 // IsCongested reports whether messages have recently waited long for the window.
