@@ -23,7 +23,7 @@ Only the chosen options were built, except where the next table says so.
 
 | | result |
 | --- | --- |
-| 70/30 split of 1,000 tabs, five runs | 0.696 to 0.701 and 0.285 to 0.300, constant for 10 minutes of churn; all routers within 0.06 after 6 s |
+| 70/30 split of 1,000 tabs, five runs | 0.696 to 0.701 and 0.285 to 0.300, constant for 10 minutes of churn; all routers within 0.05 after about 8 s |
 | sum of the shares after up to three nested splits into up to 20 sides, random graphs | highest of 90 to 600 samples: 1.00 with 8 routers, 1.11 with 30, 1.04 with 200, 1.00 with 1,000; never over 8 requests per version |
 | 30% of 1,000 tabs crash within a minute, twice | the recorded level stays at 1; about 2% of routers are waiting for probes at any moment |
 | 90% of 3,000 tabs crash within 10 s | live again about 25 s after the last crash |

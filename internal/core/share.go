@@ -262,6 +262,8 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 	l.isJoined = report.share > 0 || (other.GetShare() > 0 && report.limitTime == 0)
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
+	// Just after a split, the other router may not have measured its own loss yet.
+	isRejoining = isRejoining && !account.HasRecentLoss(p.now)
 	if p.role != roleRouter || isRejoining {
 		limit := account.GetLimit()
 		if p.now+report.limitTime > limit.Until {
