@@ -21,7 +21,7 @@ leaves a split with a balance of zero, and every bucket that expires stalls it a
 | --- | --- | --- |
 | A feed in debt waited for old spending to expire. | It found no updates and so earned nothing. Model, gaps of 20 to 100 s: 0.41 requests per update, median delay 145 s. | The overdraft grows with the updates that are overdue, and the first request for a due version is always allowed: 1.15 and 29 s. |
 | That request was capped by the overdraft of 8, for a tidier invariant. | In `mainnet.yaml` a feed at the cap stopped for 4 minutes after a missed slot. | Not capped. It lowers the average unless the feed is quiet, and then the limit per version applies. |
-| That request was allowed once. | After the split in `outage.yaml` it met the provider's outage, and feeds stopped for 5 minutes: 29% stale at 1,000 tabs. | It recurs at doubling intervals. |
+| That request was allowed once. | After the split in `outage.yaml` it met the provider's outage, and feeds stopped for 5 minutes: 29% stale at 1,000 tabs. | It recurs at doubling intervals, and the failure backoff no longer waits for a surplus. |
 | Overtaken versions were credited when they were found. | The income of an outage lasted 10 minutes too long. 189 of 1,500 random worlds exceeded 1.5 per update plus 8. | They are credited to the time of publication. 15 remained after this and one smaller fix, most of them windows in which the feed had stopped. |
 | A merge took the lower balance. | Every update that one peer had missed was lost to all, and a new member's short history erased the surplus. `mainnet.yaml`, 600 tabs, seed 2: 97.9% on time, 7.0% stale. | Spending is merged, and income is each peer's own: 99.95% and 5.2%, together with the next row. |
 | A peer charged others' requests at its own share, also while that was zero. | Eight times the cost, spread by merging. | Such a peer charges 1. |

@@ -111,8 +111,9 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		delay *= 3
 	}
 	elapsed := max(failure.At-p.failedAt, 0)
+	// A feed in debt is left to the ledger, which allows it requests at doubling intervals.
 	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
-	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, affordableCount))
+	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, max(affordableCount, 2*MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
 	if failure.RetryAfter > 0 {
 		delay = max(delay, min(failure.RetryAfter, MaxRetryAfter)+clockMargin+time.Duration(failure.Random*float64(time.Second)))

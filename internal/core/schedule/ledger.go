@@ -261,15 +261,21 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 // getCoveredTime returns when a request is allowed at any balance, because the update that it is expected to find pays
 // for it: when the current version is due to be replaced, and then at doubling intervals. A feed in debt earns nothing otherwise.
 func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
-	overdueAt := l.foundAt + l.getReplacementTime(contract)
-	if contract.Timing == record.TimingDeclared {
-		overdueAt = l.foundAt + min(contract.Period-min(contract.Jitter, contract.Period)/2, costWindow)
-	} else if getLongestInterval(contract) == 0 {
+	interval, longest := l.getReplacementTime(contract), getLongestInterval(contract)
+	if longest == 0 {
 		// A longer wait would itself lengthen the mean.
-		overdueAt = l.foundAt + min(l.getMeanInterval(), costWindow)
+		interval = min(l.getMeanInterval(), costWindow)
+	}
+	firstAt := l.foundAt + interval
+	// The plan knows when these are due, and the last version may have been found late.
+	switch contract.Timing {
+	case record.TimingDeclared:
+		firstAt = l.foundAt + interval/4
+	case record.TimingHint, record.TimingLongPoll:
+		firstAt = l.foundAt + min(contract.MinInterval, interval)/2
 	}
 	// An unchanged answer after lateAt shows that the feed has stopped. A contract allows for a few missed versions.
-	lastAt, lateAt, hasStopped := l.removedAt, overdueAt-timeTolerance+3*getLongestInterval(contract), false
+	lastAt, lateAt, hasStopped := l.removedAt, l.foundAt+interval-timeTolerance+3*longest, false
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind != AnswerNew {
 			lastAt, hasStopped = max(lastAt, e.at), hasStopped || (e.kind == AnswerSame && e.at >= lateAt)
@@ -278,10 +284,10 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 	switch {
 	case computeCost(share) > updateIncome || hasStopped:
 		return wire.Never
-	case lastAt < overdueAt-timeTolerance:
-		return overdueAt
+	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
+		return firstAt
 	}
-	return lastAt + max(2*(overdueAt-l.foundAt), min(lastAt-l.foundAt, maxCoveredDelay))
+	return lastAt + max(interval*3/2, min(lastAt-l.foundAt, maxCoveredDelay))
 }
 
 // expiries holds the times, in order, at which requests stop counting toward the limit of one version.

@@ -219,7 +219,7 @@ func TestMovingHintsDoNotUseUpAVersionsRequests(t *testing.T) {
 
 func TestFeedInDebtFromASplitSurvivesAnOutage(t *testing.T) {
 	w := newDeclaredWorld(5*second, 0).withClock()
-	w.split, w.shares, w.outage = span{2 * minute, 5 * minute}, []float64{0.65, 0.35}, span{6 * minute, 6*minute + 20*second}
+	w.split, w.shares, w.outage = span{minute, 4 * minute}, []float64{0.4, 0.3, 0.3}, span{6 * minute, 6*minute + 20*second}
 	for seed := range uint64(20) {
 		if delay := getRecoveryDelay(w.run(seed), w.outage); delay > 30*second {
 			t.Errorf("seed %d: the feed resumed %v after the outage, expected at most 30s", seed, delay)
