@@ -263,6 +263,10 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	case e.publishedBefore-after > maxCoveredWindow:
 		// The phase is still unknown. A shared lease uses only an answer from before the next version may have existed.
 		if !o.IsShared || confirmedAt <= min(e.publishedBefore, before+interval) {
+			// Lagging replicas look like this for one period after the next version was due by the calendar.
+			if overdue := toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) - contract.Period; o.IsShared && !e.hasAdvanced && overdue > 0 && overdue <= maxInterval {
+				confirmedAt = min(confirmedAt, o.ReceivedAt-overdue)
+			}
 			earliest = max(earliest, confirmedAt)
 		}
 	case o.IsShared && e.CheckedAt > earliest:
