@@ -24,3 +24,18 @@ func TestHeldResponseIsRequestedAgainOnceItCanStartAnEpoch(t *testing.T) {
 		t.Errorf("the gaps between requests are %v, expected %v", gaps, expected)
 	}
 }
+
+func TestUnchangedConfirmationDoesNotWaitForMaxAge(t *testing.T) {
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}
+	var plan Plan
+	var ledger Ledger
+	o := Observation{Verdict: record.VerdictNew, Current: &record.Record{Version: 1}, ServedAt: time.Hour, MaxAge: time.Minute, Budget: 1.4, Share: 1}
+	for id := range uint32(2) {
+		ledger.AddRequest(id+1, o.ServedAt, 1)
+		plan.Observe(contract, &ledger, id+1, &o)
+		o.Verdict, o.Previous, o.ServedAt = record.VerdictSame, o.Current, o.ServedAt+minRetryDelay
+	}
+	if gap := plan.GetDueTime() - o.ServedAt; gap > contract.Period {
+		t.Errorf("the next request is due in %v, expected at most %v", gap, contract.Period)
+	}
+}

@@ -115,7 +115,9 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	}
 	ledger.Settle(id, o.ServedAt, answer)
 	p.dueAt = p.chooseDueTime(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
-	if o.HasAge || o.Verdict == record.VerdictSame || (o.isNew() && contract.Timing == record.TimingNone) {
+	// A timed feed's probes and confirmations are unchanged without any cache.
+	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
+	if o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone) {
 		// A cache would return the same response until then.
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
 	}
