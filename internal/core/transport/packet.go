@@ -105,7 +105,8 @@ func (t *Transport) transmitAttempt(packet *unacknowledged) {
 	if t.now-l.heardAt < idleInterval {
 		timeout = max(timeout, l.clock.getBaseRoundTrip()+l.remoteDelay*3/2)
 	}
-	if packet.attempt > 1 {
+	// Losses are random, and call for no backoff, if the link has acknowledged something else meanwhile and loses little.
+	if packet.attempt > 1 && (l.ackedAt <= packet.firstSentAt || l.lossRate > congestedLossRate) {
 		timeout = max(timeout, min(timeout<<min(packet.attempt-1, 3), maxRetryBackoff))
 	}
 	packet.sentAt, packet.uplinkDelay = t.now, t.uplinkFreeAt-t.now
