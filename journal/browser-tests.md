@@ -46,3 +46,29 @@ to both tabs, and neither forwards it. In one run with four feeds, no tab sent a
 other 52. With three peers that is an expected failure rate of 1 in 9. The test now applies the same assertion to successive versions for up to 60 s, and searches
 everything captured until then for the same secrets. It passed unmodified and failed under each of three mutations (one run each): no capture of sent packets, no capture
 of received packets, and the private source made public ("the traffic contains privateKey"; the earlier assertion on `origin` was removed to reach that check).
+
+## A chain with late blocks and a lagging node
+
+`chain.test.ts` for 600 s on real sockets, on a loaded machine, at commit 9a96a66: 4 tabs and 3 native peers, blocks 1.5 to 3.5 s late, one skipped slot, and each answer
+one block behind with a probability of 10%. Each row has the block feed and the balance feed. No peer of the mesh showed a wrong value, or an outdated one as live.
+
+| seed | requests for 49 blocks | least live time of a peer | delay, median | delay, longest |
+| --- | --- | --- | --- | --- |
+| 1 | 61, 61 | 92.0%, 90.4% | 1.2 s, 1.8 s | 8.9 s, 4.6 s |
+| 2 | 57, 63 | 93.9%, 86.4% | 2.4 s, 2.1 s | 5.0 s, 13.5 s |
+| 3 | 64 (over 1.3 per block), 63 | 90.2%, 90.6% | 1.1 s, 1.7 s | 3.0 s, 8.4 s |
+
+Six feeds are too few to show a rare fault. The same chain, simulated with 7 tabs for 100 seeds of 10 minutes:
+
+| answers that lag | runs with an outdated live value | requests per block, median and worst | runs over 1.3 |
+| --- | --- | --- | --- |
+| none | 0 | 1.22, 1.29 | 0 |
+| 2% | 1 | 1.22, 1.31 | 4 |
+| 10% | 11 | 1.27, 1.43 | 20 |
+| 10%, a new lease ending by the calendar | 9, none in the first minute | 1.27, 1.43 | 22 |
+
+The cause of the rest is open. Each lagging answer looks like a late block and moves the due time about 0.5 s later, up to 10 s into the slot, and the lease follows it.
+Without a provider clock nothing pulls it back quickly.
+
+A tab in `direct` mode relies on each answer until it has seen one lag, and was up to 2.7 s beyond the freshness bound before that. Its first answer, when that was one block behind, was
+live 10.7 s too long, until a response that is overdue by the wall clock needed a second one.
