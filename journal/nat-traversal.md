@@ -15,7 +15,7 @@ keeps four, because there the tabs that can never link would occupy the routers 
 
 **Nearest routers had no common neighbor.** A relayed link needed one by chance. A router behind a symmetric NAT has only public neighbors, and its nearest router
 had no reason to link to those. Both then were the closest router for some routes: two roots, two shortlists and twice the bill, for good. Now either side dials a
-direct neighbor of the other. Nesting relayed links would need no dial, but crosses three lossy hops and adds a second header.
+direct neighbor of the other, also if the link is essential only to that other. Nesting relayed links would need no dial, but crosses three lossy hops and adds a second header.
 
 **A router without a link to the feed's half of the id space took itself for the root.** Large buckets got no relayed link, since another router would do; behind a
 symmetric NAT none does. Its probes found closer routers, so it never paid, and it had no parent: links, but stale. A bucket now gets a relayed link after three

@@ -139,7 +139,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 		}
 		hasMatch = hasMatch || isInRegion(peer, key, prefixBits)
 		candidate := linkCandidate{path: path, neighbors: peers, hasAsked: prefixBits == prefixUnreachable}
-		if peer != responder {
+		if candidate.needsLink = candidate.hasAsked && peer == responder; peer != responder {
 			candidate.path, candidate.neighbors = append(slices.Clip(path), peer), []PeerID{responder}
 		}
 		p.considerPeer(candidate)

@@ -18,6 +18,8 @@ type linkCandidate struct {
 	neighbors []PeerID
 	// hasAsked means that the answer came from sendOwnNeighbors, which must not be answered in kind.
 	hasAsked bool
+	// needsLink marks the sender of such an answer. The link is essential to it, if not to this peer.
+	needsLink bool
 }
 
 func (c linkCandidate) getPeer() PeerID { return c.path[len(c.path)-1] }

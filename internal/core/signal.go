@@ -94,7 +94,7 @@ func (p *Peer) considerPeer(candidate linkCandidate) {
 	}
 	switch unreachable := p.findUnreachable(peer); {
 	case unreachable != nil && unreachable.hasRefused:
-	case p.hasExhaustedDials(peer):
+	case candidate.needsLink || p.hasExhaustedDials(peer):
 		p.linkThroughRelay(candidate)
 	case value == needNone:
 	case unreachable == nil && p.makeRoom(reserve):
