@@ -58,6 +58,8 @@ type Answer struct {
 	Kind AnswerKind
 	// UpdateCount is the number of versions since the previous one that was found.
 	UpdateCount int
+	// Spacing is the least time between those versions.
+	Spacing time.Duration
 	// PublishedAfter is the earliest time at which the version can have been published.
 	PublishedAfter wire.Time
 	// Transfer is the number of requests that the provider's other feeds give to this one, or take if negative.
@@ -191,7 +193,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	l.window.add(at, bucket{income: cost(math.Round(transfer * float64(requestCost)))})
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
-		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), l.getMeanInterval())*time.Duration(index)
+		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), answer.Spacing)*time.Duration(index)
 		if index == 0 && (l.sampleCount == 0 || at-answer.PublishedAfter <= costWindow) {
 			publishedAt = at
 		}
@@ -328,8 +330,8 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
 			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
 			current.add(l.foundAt + min(longest, entryLifetime))
-		case e.at > confirmedAt && longest != 0 && confirmedAt <= l.foundAt+longest:
-			current.add(e.at + min(longest+timeTolerance, entryLifetime))
+		case e.kind == unsettled && longest != 0 && confirmedAt <= l.foundAt+longest:
+			current.add(max(e.at, l.foundAt) + min(longest+timeTolerance, entryLifetime))
 		default:
 			current.add(e.at + entryLifetime)
 		}
@@ -431,6 +433,10 @@ func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share flo
 		reserve = max(reserve, limit/2)
 	}
 	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
+	if at-l.foundAt < maxCoveredDelay {
+		// The feed is not quiet yet.
+		overdueCount = min(overdueCount, 2)
+	}
 	return min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
 }
 

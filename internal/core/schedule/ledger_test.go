@@ -35,7 +35,7 @@ func (f *punctualFeed) run(duration time.Duration, share float64) (requestCount 
 		}
 		version := int(at / testPeriod)
 		f.ledger.AddRequest(uint32(version), at, share)
-		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, UpdateCount: version - f.version, PublishedAfter: wire.Time(version) * testPeriod})
+		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, UpdateCount: version - f.version, Spacing: testPeriod, PublishedAfter: wire.Time(version) * testPeriod})
 		f.now, f.version = at, version
 		requestCount++
 	}

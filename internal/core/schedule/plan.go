@@ -16,8 +16,8 @@ const (
 	HeartbeatInterval = 2 * time.Second
 	// maxConfirmationCount is the number of prompt requests that may follow unconfirmed responses to one version.
 	maxConfirmationCount = 2
-	// minPause exceeds the delays that a failed fetcher or a lost message causes.
-	minPause = 15 * time.Second
+	// minPause exceeds the delays that a failed fetcher or a short outage causes. The backoff itself covers shorter pauses.
+	minPause = time.Minute
 	// pollSurplus is the surplus below which polls slow down.
 	pollSurplus = 2
 )
@@ -97,7 +97,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	ledger.AddRequest(id, o.ServedAt, o.Share)
 	switch {
 	case o.isNew() || isSample(contract, o):
-		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), PublishedAfter: p.getPublishBound(o)}
+		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), Spacing: max(contract.Period, contract.MinInterval), PublishedAfter: p.getPublishBound(o)}
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
