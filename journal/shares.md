@@ -52,3 +52,5 @@ We first blamed the overlay for the last row. Counting routers with an empty buc
 - A share under a quarter allows one request per version, so such a side buys at most one new version of each feed in 10 minutes.
 - A side spends its ledger's surplus, and the mesh inherits that debt. A feed in deep debt whose next request finds no change can stay stale for minutes after the split has ended.
 - If only one side loses the tracker, the other claims the whole share while the first keeps its own.
+- Of 200 random split schedules, two (seeds 35 and 160) bought a version 9 times. In seed 35, two shortlists polled a quiet feed after a 15 s partition had healed: links that answer again restore the share at once, with no wait for a merge.
+- After the departure in `many-splits`, the share is back by 210 s, but on two seeds of three a few feeds stay stale. Their root had a round from before the partition, or a due time 9 minutes away.
