@@ -35,7 +35,7 @@ type Config struct {
 	Retention time.Duration
 	// RequestBudget is the mean of requests per update, over a provider's feeds,
 	// up to which feeds with unknown publish times may poll. A higher value
-	// lowers their stale time.
+	// lowers their stale time. Values above schedule.MaxBudget have its effect.
 	RequestBudget float64
 }
 
@@ -105,6 +105,8 @@ type SubscribeOptions struct {
 	Restored []byte
 	// RestoredEpoch is the Value.Epoch with which Restored was displayed.
 	RestoredEpoch uint64
+	// RestoredAge is the time since Restored was stored, or zero if unknown. An old value is displayed only if the mesh has no newer one.
+	RestoredAge time.Duration
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// Descriptor.Source. It may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64

@@ -141,7 +141,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 		}
 		hasMatch = hasMatch || isInRegion(peer, key, prefixBits)
 		candidate := linkCandidate{path: path, neighbors: peers, hasAsked: prefixBits == prefixUnreachable}
-		if peer != responder {
+		if candidate.needsLink = candidate.hasAsked && peer == responder; peer != responder {
 			candidate.path, candidate.neighbors = append(slices.Clip(path), peer), []PeerID{responder}
 		}
 		p.considerPeer(candidate)
@@ -152,7 +152,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 		// An answer from anyone but a runner-up only shows that the lookup met a gap.
 		isRunnerUp := slices.ContainsFunc(p.listClosest(key, HolderCount), func(r router) bool { return r.peer == responder })
 		if isRunnerUp || !isClosest {
-			p.handleRootProbe(m.feed, isClosest)
+			p.handleRootProbe(m.feed, isClosest, p.links.getUsable(path[min(1, len(path)-1)]))
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.

@@ -177,15 +177,6 @@ func (p *Peer) hasLinkCapacity(reserve int) bool {
 	return excessCount < 0
 }
 
-func (p *Peer) countUsableLinks() (count int) {
-	for _, l := range p.links.all {
-		if l.isUsable() {
-			count++
-		}
-	}
-	return count
-}
-
 func (l *link) isReplaceable(now Time) bool {
 	return l.via == nil && l.IsOverdue(now)
 }
@@ -363,6 +354,7 @@ func (p *Peer) closeAllLinks() {
 }
 
 func (p *Peer) removeLink(l *link) {
+	p.noteClosingLink(l)
 	s := &p.links
 	index := slices.Index(s.all, l)
 	s.ids, s.peers, s.all = slices.Delete(s.ids, index, index+1), slices.Delete(s.peers, index, index+1), slices.Delete(s.all, index, index+1)

@@ -124,8 +124,8 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
 func (r *round) buildNotice(contract *Contract) (notice, bool) {
-	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, dueAt: r.getDueTime(), failure: r.failure}
-	if r.record == nil || !r.plan.HasVersion() {
+	n := notice{checkedAt: r.evidence.CheckedAt, leaseAt: r.evidence.LeaseAt, isEarly: r.evidence.IsEarly(), dueAt: r.getDueTime(), failure: r.failure}
+	if r.record == nil || r.evidence.CheckedAt == 0 {
 		return n, false
 	}
 	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == StatusLive {
@@ -168,7 +168,7 @@ func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, 
 		return o, current
 	}
 	o.isHeartbeat = result.IsHeartbeat
-	o.input = p.buildPlanInput(f, result)
+	o.input = p.buildPlanInput(f, result, current, o.readAt)
 	_, pooled := p.planAfterResponse(f, &f.election.round, current, &o)
 	p.addToPool(f, pooled)
 	return o, current

@@ -66,6 +66,7 @@ type Peer struct {
 	caps               requestCaps
 	gets               []*pendingGet
 	getAt              Time // When retryGets is due.
+	getOverdraftAt     Time // See takeGetToken.
 	lastRequestID      RequestID
 	relayBuffer        []byte
 	store              *store.Store
@@ -113,12 +114,12 @@ func (p *Peer) HandleTimer(now Time) {
 
 // HandleSleep tells the peer that the monotonic clock may have stopped, because
 // the wall clock advanced over a second more than it did. The peer marks every
-// feed stale and joins again.
-func (p *Peer) HandleSleep(now Time) {
+// feed stale and joins again. wallClock replaces Options.WallClock.
+func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.clocks = nil
+	p.clocks, p.options.WallClock = nil, wallClock.Add(p.startedAt-p.now)
 	p.cancelFetches()
 	for _, entry := range p.feeds.entries {
 		p.forgetTimes(entry.feed)
@@ -208,7 +209,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.updateAllStatuses()
 	p.transport.DiscardQueued()
 	p.recoverShareFromPause(gap)
-	if gap > 3*longPause {
+	if gap >= transport.LinkTimeout {
 		// The neighbors have closed their links.
 		p.restartJoin()
 	} else if gap >= longPause && p.role == roleRouter {

@@ -27,15 +27,14 @@ const (
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval = 200 * time.Millisecond
 	maxAskedHolders = 2
-	// A walk ends after maxWalkHops, or at a peer with minCompleteRouterCount routers, whose routes probably work.
-	minCompleteRouterCount = 3 * nearCount
-	maxWalkHops            = 8
-	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time, and each at most once in minSweepPeriod attempts.
+	// A walk ends after maxWalkHops, or at a peer whose table is complete: under damagedLossCount of its links failed in tableRepairTime.
+	damagedLossCount = 3
+	tableRepairTime  = time.Minute
+	maxWalkHops      = 8
+	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time. Only a peer with a damaged table asks them again, after minSweepPeriod attempts.
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
-	// The retries of more than maxUrgentGets calls leave half of the repair tokens to the links and trees that they need.
-	maxUrgentGets  = 8
 	maxPendingGets = 256
 	// maxRecentAnswers bounds the answers of several packets that a holder remembers.
 	maxRecentAnswers = 32
@@ -97,18 +96,24 @@ func (p *Peer) retryGets() {
 		}
 		return isComplete
 	})
-	isLinked := slices.ContainsFunc(p.links.all, (*link).isUsable)
+	isCutOff := p.isGetCutOff()
 	for _, get := range p.gets {
 		switch f := p.feeds.get(get.feed); {
-		case !isLinked || (f != nil && f.isPrivate):
+		case isCutOff || (f != nil && f.isPrivate):
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
-		case p.now >= get.retryAt && (get.attemptCount == 0 || p.transport.TakeRepairTokens(1, p.getRetryUrgency())):
+		case p.now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
 		p.getAt = min(p.getAt, max(get.retryAt, p.now+getPollInterval), get.startedAt+GetTimeout)
 	}
+}
+
+// isGetCutOff reports whether a Get waits while no link answers. The peer keeps those links, in case the
+// fault is its own, but the time limit of a Get does not let it wait for them before it asks the tracker for others.
+func (p *Peer) isGetCutOff() bool {
+	return len(p.gets) > 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isUsable() && !l.IsSilent() })
 }
 
 // scheduleRetry follows an attempt, which serves every pending Get of its version.
@@ -145,7 +150,8 @@ func (p *Peer) sendGet(get *pendingGet) {
 
 // sweepNeighbors passes an attempt to its part of the neighbors. In a small mesh whose routes are broken, a holder is probably one of them.
 func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
-	if attemptCount < sweepAttempt || p.isCongested() {
+	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
+	if attemptCount < sweepAttempt || p.isCongested() || (isRepeated && p.hasCompleteTable()) {
 		return
 	}
 	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() })
@@ -155,11 +161,15 @@ func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
 	}
 }
 
+func (p *Peer) hasCompleteTable() bool {
+	return len(p.table.routers) >= nearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
+}
+
 // walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
 func (p *Peer) walkGet(m *routed) bool {
 	r := wire.Reader{Bytes: m.payload}
 	r.GetUvarint()
-	if len(m.path) == 0 || m.excluded != 0 || len(p.table.routers) >= minCompleteRouterCount || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
+	if len(m.path) == 0 || m.excluded != 0 || p.hasCompleteTable() || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
 		return false
 	}
 	routers := slices.DeleteFunc(slices.Clone(p.table.routers), func(r router) bool { return r.isAvoided || slices.Contains(m.path, r.peer) })
@@ -308,9 +318,15 @@ func (p *Peer) handleGot(m *routed, _ *wire.Reader) {
 	})
 }
 
-func (p *Peer) getRetryUrgency() transport.Urgency {
-	if len(p.gets) > maxUrgentGets {
-		return transport.UrgencyLow
+// takeGetToken pays for one retry. One per getPollInterval may overdraw the bucket, so that neither other repairs nor
+// calls that cannot succeed stop all retries. The others leave half of the tokens to the links and trees that they need.
+func (p *Peer) takeGetToken() bool {
+	if p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		return true
 	}
-	return transport.UrgencyHigh
+	if p.now < p.getOverdraftAt || !p.transport.TakeRepairTokens(1, transport.UrgencyDeadline) {
+		return false
+	}
+	p.getOverdraftAt = p.now + getPollInterval
+	return true
 }

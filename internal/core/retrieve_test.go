@@ -146,3 +146,41 @@ func TestGetRetriesWaitForRepairTokens(t *testing.T) {
 		t.Errorf("the peer sent %d retries in %v, expected 1 to %d", retryCount, duration, limit)
 	}
 }
+
+func TestGetDoesNotWaitForLinksThatHaveAllFallenSilent(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	requester := n.addTab(Options{IsReceiveOnly: true})
+	n.run(20 * time.Second)
+	// Every link of the requester stops working, as after a change of its address. New ones would work.
+	for id, remote := range requester.remotes {
+		delete(remote.tab.remotes, remote.link)
+		delete(requester.remotes, id)
+	}
+	n.requireGet(requester, descriptor, n.getVersion(descriptor)-3, 10*time.Second)
+}
+
+func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
+	for getCount, minAttemptCount := range map[uint64]uint8{1: 8, 10: 4} {
+		n := newTestNetwork(t, 20)
+		requester := n.tabs[0]
+		for version := range getCount {
+			requester.call(func(now Time) { _, _ = requester.peer.Get(now, newTestDescriptor("eth"), version) })
+		}
+		for range getTimeLimit / time.Millisecond {
+			requester.call(func(now Time) {
+				requester.peer.beginCall(now)
+				for requester.peer.takeRepairToken() {
+					continue
+				}
+			})
+			n.run(time.Millisecond)
+		}
+		for _, get := range requester.peer.gets {
+			if get.attemptCount < minAttemptCount {
+				t.Errorf("one of %d calls had %d attempts in %v, expected at least %d", getCount, get.attemptCount, getTimeLimit, minAttemptCount)
+			}
+		}
+	}
+}

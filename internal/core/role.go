@@ -211,6 +211,10 @@ func (p *Peer) completePromotion(isTableComplete bool) {
 }
 
 func (p *Peer) setRole(value role) {
+	if value == roleRouter && !p.hasWorkingRouterBesides(nil) {
+		// Only routers sample their links, so the inherited share may predate a split.
+		p.forgetShare()
+	}
 	t := &p.table
 	p.role, p.roles.changedAt, t.hasChanged, t.isFull = value, p.now, true, false
 	if value == roleRouter {

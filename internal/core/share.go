@@ -23,9 +23,13 @@ type linkShare struct {
 	share          float64
 	hasShare       bool
 	shareSendCount uint64
+	// isJoined is the neighbor's Peer.isJoined.
+	isJoined bool
 	// loss is the recorded loss that counts this link, until the link answers.
 	loss *share.Loss
-	// hasFailed means that the driver closed the link.
+	// routerCount is the neighbor's estimate of the number of routers.
+	routerCount float64
+	// hasFailed means that the link has closed, and the routers behind it may still run.
 	hasFailed bool
 }
 
@@ -37,6 +41,8 @@ type shareState struct {
 	exchangeAt    Time
 	// announced is the share last sent to the neighbors that are no routers.
 	announced float64
+	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
+	wholeRouterCount float64
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
@@ -70,7 +76,8 @@ func (p *Peer) getNeighborShare() float64 {
 // isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
 func (p *Peer) isJoined() bool {
 	if p.role != roleRouter {
-		return p.getNeighborShare() > 0 || p.table.uplink != nil
+		return p.table.uplink != nil || slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare }) &&
+			!slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare && !r.link.isJoined })
 	}
 	return share.Round(p.share.account.GetLevel(p.now)) > 0
 }
@@ -132,13 +139,16 @@ func (p *Peer) spreadShare() {
 // announceShare passes a changed share to the feeds, and to the neighbors that are no routers.
 func (p *Peer) announceShare() {
 	s := &p.share
-	if isJoined := p.isJoined(); isJoined != s.isJoined {
+	isJoined := p.isJoined()
+	hasJoinChanged := isJoined != s.isJoined
+	if hasJoinChanged {
 		s.isJoined, s.wasJoined, p.table.hasChanged = isJoined, true, true
 		p.updateAllStatuses()
 	}
 	current := p.getShare()
 	isExtreme := current == 0 || current == 1 || s.announced == 0
-	if p.role != roleRouter || current == s.announced || (!isExtreme && math.Abs(current-s.announced) < shareStep) {
+	hasShareChanged := current != s.announced && (isExtreme || math.Abs(current-s.announced) >= shareStep)
+	if p.role != roleRouter || (!hasShareChanged && !hasJoinChanged) {
 		return
 	}
 	s.announced = current
@@ -249,8 +259,11 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 	}
 	account, other := &p.share.account, report.state
 	l.shareSendCount, l.share, l.hasShare = report.sendCount, report.share, true
+	l.isJoined = report.share > 0 || (other.GetShare() > 0 && report.limitTime == 0)
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
+	// Just after a split, the other router may not have measured its own loss yet.
+	isRejoining = isRejoining && !account.HasRecentLoss(p.now)
 	if p.role != roleRouter || isRejoining {
 		limit := account.GetLimit()
 		if p.now+report.limitTime > limit.Until {
@@ -269,12 +282,23 @@ func (p *Peer) hasWorkingRouterBesides(excluded *link) bool {
 }
 
 // getComponentSize estimates the number of tabs in this peer's component, for comparisons with other components.
+// It must not be far too high: a fragment that outranks the real components would claim without seeing other fragments.
 func (p *Peer) getComponentSize() float64 {
-	size := float64(p.countUsableLinks() + 1)
-	if len(p.table.routers) < nearCount {
+	size, routerCount := 1.0, 0
+	for _, l := range p.links.all {
+		if l.isUsable() && !l.IsSilent() {
+			size, routerCount = size+1, routerCount+compareBools(l.role == roleRouter, false)
+		}
+	}
+	if routerCount < nearCount {
 		return size
 	}
-	return max(size, p.estimatePeerCount())
+	estimate := p.estimatePeerCount()
+	if state := p.share.account.GetState(); state.Grant != 0 {
+		// The gossiped estimate takes a minute to follow a split.
+		estimate = min(estimate, max(estimate, p.share.wholeRouterCount)*state.GetLevel())
+	}
+	return max(size, estimate)
 }
 
 // tickShare runs once per tick.
@@ -283,6 +307,9 @@ func (p *Peer) tickShare() {
 	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker == trackerConnected {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
+	}
+	if p.getShare() == 1 {
+		s.wholeRouterCount = p.estimatePeerCount()
 	}
 	p.reviewClaim()
 	p.announceShare()

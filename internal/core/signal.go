@@ -104,7 +104,7 @@ func (p *Peer) considerPeer(candidate linkCandidate) {
 	}
 	switch unreachable := p.findUnreachable(peer); {
 	case unreachable != nil && unreachable.hasRefused:
-	case p.hasExhaustedDials(peer):
+	case candidate.needsLink || p.hasExhaustedDials(peer):
 		p.linkThroughRelay(candidate)
 	case value == needNone:
 	case unreachable == nil && p.makeRoom(reserve):
@@ -278,7 +278,8 @@ func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
 // false if another link to that peer takes precedence.
 func (p *Peer) assignPeer(l *link, peer PeerID) bool {
 	if existing := p.links.getByPeer(peer); existing != nil {
-		if existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id) {
+		// A peer that answers has given up its end of a silent link.
+		if !existing.IsSilent() && (existing.state == linkReady || (existing.isOfferer && existing.state >= linkConnecting) || (!existing.isOfferer && peer < p.id)) {
 			p.closeLink(l)
 			return false
 		}

@@ -80,14 +80,25 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 		if n.run(10 * time.Second); isTrackerDown {
 			n.stopTracker()
 		}
-		group := n.tabs[40:45]
+		group := []*testTab{n.tabs[19], n.tabs[59], n.tabs[99]}
 		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
-		n.run(4 * time.Second)
+		countGroupRequests := func() (count uint64) {
+			for _, tab := range group {
+				count += tab.peer.GetStats().PaidRequestCount
+			}
+			return count
+		}
+		previousCount := countGroupRequests()
+		// A watcher notices the split only when its next update is overdue.
+		n.run(6 * time.Second)
 		for range 60 {
 			n.requireShare(group, 0, 0)
 			n.run(time.Second)
 		}
-		n.requireShare(n.tabs[:40], 0.9, 1)
+		if count := countGroupRequests() - previousCount; count > 1 {
+			t.Errorf("the group sent %d requests, expected at most the one of a member from before the split", count)
+		}
+		n.requireShare(n.tabs[:19], 0.9, 1)
 	}
 }
 
@@ -241,4 +252,60 @@ func TestTabsThatResumeTogetherHaveNoShareOfTheirOwn(t *testing.T) {
 		n.run(time.Second)
 	}
 	n.requireShare(n.tabs[len(paused):], 1, 1)
+}
+
+func TestFeedThatStalledOnASmallSideResumesWithTheShare(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	n.partition(func(tab *testTab) int { return tab.index % 3 })
+	n.run(15 * time.Second)
+	version, publishedAt := n.getVersion(descriptor), n.now.Truncate(descriptor.Contract.Period)
+	n.respond = func(descriptor *Descriptor) FetchResult { return n.signResponse(descriptor, version, publishedAt) }
+	n.run(15 * time.Second)
+	n.respond, n.isCut = n.buildResponse, nil
+	n.run(45 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	tab := n.addTab(Options{})
+	for !tab.peer.table.hasFoundSelf {
+		n.run(10 * time.Millisecond)
+	}
+	n.stopTracker()
+	n.partition(func(other *testTab) int { return other.index / 60 })
+	n.run(15 * time.Second)
+	for range 60 {
+		n.requireShare(n.tabs[60:], 0, 0)
+		n.run(time.Second)
+	}
+}
+
+func TestRouterWhoseOnlyNeighborLeavesHasNoShare(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.routers[0].peer)
+	n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != neighbor && to != neighbor }
+	n.run(time.Minute)
+	n.requireShare(n.tabs, 1, 1)
+	n.stopTracker()
+	n.loss = 0
+	neighbor.call(neighbor.peer.Close)
+	n.run(3 * time.Second)
+	n.requireShare([]*testTab{tab}, 0, 0)
+}
+
+func TestRouterWhoseLinksAreAllSilentAdvertisesOnlyItself(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	n.subscribeAll(newTestDescriptor("eth"))
+	n.run(10 * time.Second)
+	n.partition(getTabIndex)
+	n.run(8 * time.Second)
+	for _, tab := range n.tabs {
+		if size := tab.peer.getComponentSize(); size != 1 {
+			t.Fatalf("tab %d advertises %.0f tabs, expected 1", tab.index, size)
+		}
+	}
 }

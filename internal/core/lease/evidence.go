@@ -40,6 +40,8 @@ type Observation struct {
 	// IsShared means that many tabs rely on the lease, and that a schedule repeats a request which gave none.
 	// A timed feed then allows for lagging replicas before it has seen one.
 	IsShared bool
+	// ExistedAt is Arrivals.GetExistenceTime of the response's publish time, or zero.
+	ExistedAt wire.Time
 }
 
 // Evidence is what a feed's responses have shown. It passes from each fetcher to the next. Its zero value is no evidence.
@@ -94,6 +96,9 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	}
 	return verdict
 }
+
+// IsEarly reports whether leases allow for publications ahead of the contract.
+func (e *Evidence) IsEarly() bool { return e.earliness > 0 }
 
 // IsUnbounded reports whether leaseAt, an Evidence.LeaseAt, rests on no evidence at all.
 func IsUnbounded(leaseAt, now wire.Time) bool { return now-leaseAt > unknownAge/2 }
@@ -169,7 +174,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
 	}
 	// Where PublishedAt is the start of a slot, versions appear at varying times after it.
-	limit := before + e.maxDelay - e.minDelay
+	limit := min(before, cmp.Or(o.ExistedAt, before)) + e.maxDelay - e.minDelay
 	_, isTimed := getMaxInterval(contract, fetched)
 	shift := interval - interval/driftDivisor
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
@@ -234,9 +239,12 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		return
 	}
 	// An unchanged answer from as late as a request that found its version is not evidence of the phase.
-	limit := e.publishedBefore + e.maxDelay - e.minDelay - e.roundTrip
+	before := min(e.publishedBefore, cmp.Or(o.ExistedAt, e.publishedBefore))
+	limit := before + e.maxDelay - e.minDelay - e.roundTrip
 	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
-	if o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
+	// Either the response lags or the device's clock is fast.
+	seemsOverdue := isTimed && !e.hasAdvanced && fetched.PublishedAt != 0 && toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) > maxInterval
+	if seemsOverdue || o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
 		// Any one response may lag, so a bound needs two.
 		after, confirmedAt = min(e.publishedAfter[1], limit-resolution/2), min(e.confirmedAt, e.CheckedAt)
 	}
@@ -249,13 +257,22 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	switch {
 	case contract.Timing == record.TimingSampled:
 		earliest = confirmedAt + contract.Period
-	case !isTimed || max(e.publishedBefore-after, contract.Jitter+e.earliness) > maxCoveredWindow:
+	case !isTimed || contract.Jitter+e.earliness > maxCoveredWindow:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)
+	case e.publishedBefore-after > maxCoveredWindow:
+		// The phase is still unknown. A shared lease uses only an answer from before the next version may have existed.
+		if !o.IsShared || confirmedAt <= min(e.publishedBefore, before+interval) {
+			// Lagging replicas look like this for one period after the next version was due by the calendar.
+			if overdue := toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) - contract.Period; o.IsShared && !e.hasAdvanced && overdue > 0 && overdue <= maxInterval {
+				confirmedAt = min(confirmedAt, o.ReceivedAt-overdue)
+			}
+			earliest = max(earliest, confirmedAt)
+		}
 	case o.IsShared && e.CheckedAt > earliest:
 		// The version is late, and the schedule asks again after a quarter of the jitter. The lease lasts until that
 		// answer is delivered, but never assumes a publication later than the earliest that was seen.
-		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, e.publishedBefore+interval+e.maxDelay-e.roundTrip-resolution))
+		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, before+interval+e.maxDelay-e.roundTrip-resolution))
 	}
 	e.LeaseAt = max(e.LeaseAt, earliest)
 }

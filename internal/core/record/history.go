@@ -47,9 +47,10 @@ const (
 	growthSlack = 2 * time.Second
 	// maxReplicaLag is the lag beyond which an advancing sequence without times is taken for a restart.
 	maxReplicaLag = 10 * time.Minute
-	// contradictionCount consecutive responses over contradictionTime start an epoch where times cannot.
+	// contradictionCount consecutive responses start an epoch where times cannot.
 	contradictionCount = 3
-	contradictionTime  = 5 * time.Second
+	// ContradictionTime is the least time that those responses must span.
+	ContradictionTime = 5 * time.Second
 )
 
 // Response is the context of one fetched record.
@@ -91,8 +92,8 @@ type History struct {
 
 const digestCount = 8
 
-// NeedsConfirmation reports whether a further response, if possible from another device, would settle a disagreement.
-func (h *History) NeedsConfirmation() bool { return h.dispute.count > 0 || h.amendmentCount == 1 }
+// IsFirstAmendment reports whether the last accepted response was the first to disagree about the content of a version that cannot have reorgs.
+func (h *History) IsFirstAmendment() bool { return h.amendmentCount == 1 }
 
 // Judge compares fetched with known, which may be nil, and adds it to the history. If the verdict is accepted and
 // the provider has not signed fetched, it sets the Epoch, Revision and, in an unversioned feed, Version that order it.
@@ -136,7 +137,9 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	isSigned := len(fetched.Signature) != 0
 	hasTimes := known.PublishedAt != 0 && fetched.PublishedAt != 0
 	tolerance := WallClockTolerance.Milliseconds()
-	isKnownInFuture := known.PublishedAt > max(response.WallClock, fetched.PublishedAt)+tolerance
+	// The device's clock decides only if fetched agrees with it.
+	isKnownInFuture := known.PublishedAt > max(response.WallClock, fetched.PublishedAt)+tolerance &&
+		max(fetched.PublishedAt-response.WallClock, response.WallClock-fetched.PublishedAt) <= tolerance
 	isEarlier := hasTimes && fetched.PublishedAt < known.PublishedAt && !isKnownInFuture
 	switch isSameVersion := contract.IsUnversioned || fetched.Version == known.Version; {
 	case isSigned && fetched.Compare(known) < 0:
@@ -165,7 +168,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	h.addDispute(true, fetched, response)
 	d := &h.dispute
 	isKnownGlitch := h.rate == 0 && isOfHigherMagnitude(known.Version, fetched.Version)
-	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= contradictionTime && (d.hasAdvanced || isKnownGlitch) {
+	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime && (d.hasAdvanced || isKnownGlitch) {
 		return VerdictNewEpoch
 	}
 	return VerdictHeld

@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// maxSplitRetryDelay bounds the first wait after an unchanged response while the mesh is split.
+	maxSplitRetryDelay = 20 * time.Second
 	// backoffExponent spreads a version's requests over 10 minutes at about 4, 18, 57, 145 and 310 s after it was due.
 	backoffExponent = 4.5
 	// firstFailureDelay triples with each failure up to steadyFailureDelay, or maxRejectionDelay.
@@ -49,11 +51,19 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		if o.HasClock {
 			latestAt = p.phase.expectedAt - p.phase.shift
 		}
-		if isTimed && p.lateCount == 2 && latestAt > o.ServedAt+minRetryDelay/2 {
+		// After a long run of versions in a narrower band, only a surplus pays for the rest of the jitter.
+		isSlotLikelyMissed := !o.HasClock && p.phase.isConfirmed && p.pace.sampleCount >= maxDamping && q.surplus < MaxRequestsPerVersion
+		if isTimed && p.lateCount == 2 && latestAt > o.ServedAt+minRetryDelay/2 && !isSlotLikelyMissed {
 			return max(latestAt, o.ServedAt+minRetryDelay)
 		}
 	}
+	// A split's lower limit is left to the ledger, so that the wait ends when the share returns.
+	q.remainingCount += MaxRequestsPerVersion - q.limit
 	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-p.overdueAt, 0), q.renewedAt-p.overdueAt, q.remainingCount), minRetryDelay)
+	if o.Share < 1 {
+		// The share can return long before the quota is renewed. The ledger enforces the limit until then.
+		dueAt = min(dueAt, o.ServedAt+max(o.ServedAt-p.overdueAt, maxSplitRetryDelay))
+	}
 	if getLongestInterval(contract) == 0 && o.Verdict == record.VerdictSame {
 		dueAt = max(dueAt, o.ServedAt+p.pace.getGap(contract, o, q.surplus))
 	}
@@ -101,12 +111,12 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		delay *= 3
 	}
 	elapsed := max(failure.At-p.failedAt, 0)
+	// A feed in debt is left to the ledger, which allows it requests at doubling intervals.
 	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
-	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, affordableCount))
+	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, max(affordableCount, 2*MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
 	if failure.RetryAfter > 0 {
 		delay = max(delay, min(failure.RetryAfter, MaxRetryAfter)+clockMargin+time.Duration(failure.Random*float64(time.Second)))
 	}
 	p.dueAt, p.failureCount = failure.At+delay, min(p.failureCount+1, 100)
-	p.pace.addRequest(failure.Share)
 }

@@ -13,6 +13,8 @@ const (
 	// MaxRequestsPerVersion limits the requests that return one version in 10 minutes.
 	// A new or quiet feed may also exceed the average by that many.
 	MaxRequestsPerVersion = 8
+	// MaxBudget is the most requests per update that a plan can aim at and seldom be refused.
+	MaxBudget = 1.45
 	// updateIncome is what an update adds to the balance.
 	updateIncome cost = 146
 	// updateReserve is the further income per update that is usable in proportion
@@ -21,13 +23,18 @@ const (
 	maxEntryCount      = 2 * MaxRequestsPerVersion
 	// entryLifetime exceeds costWindow by the error of a request's time.
 	entryLifetime = costWindow + 3*time.Second
+	// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
+	maxDuplicateDelay = 2 * time.Second
 	// timeTolerance is how much two peers' times for one request may differ.
 	timeTolerance = 150 * time.Millisecond
 	// initialMeanInterval is the first of the samples of Ledger.meanInterval.
 	initialMeanInterval = 20 * time.Second
 	searchStep          = 250 * time.Millisecond
 	maxIntervalSamples  = 32
-	maxUpdateCount      = 1 << 12
+	// maxCoveredDelay keeps the requests that are allowed at any balance to about 8 in 10 minutes.
+	maxCoveredDelay = 2 * time.Minute
+	maxRecentCount  = 100
+	maxUpdateCount  = 1 << 12
 )
 
 // AnswerKind is what a request returned.
@@ -51,6 +58,8 @@ type Answer struct {
 	Kind AnswerKind
 	// UpdateCount is the number of versions since the previous one that was found.
 	UpdateCount int
+	// Spacing is the least time between those versions.
+	Spacing time.Duration
 	// PublishedAfter is the earliest time at which the version can have been published.
 	PublishedAfter wire.Time
 	// Transfer is the number of requests that the provider's other feeds give to this one, or take if negative.
@@ -74,6 +83,8 @@ type Ledger struct {
 	foundAt wire.Time
 	// removedAt is the time of the latest entry that was removed. Its cost is still in window.
 	removedAt wire.Time
+	// recentCount is the number of requests since the current version was found.
+	recentCount int
 	// previousCount is the number of requests that may have returned the previous version.
 	previousCount int
 	meanInterval  time.Duration
@@ -81,8 +92,12 @@ type Ledger struct {
 	sampleCount int
 }
 
+// computeCost returns the cost of a request. A peer whose share allows none can only hear of another peer's, whose ledger has the cost.
 func computeCost(share float64) cost {
-	return cost(math.Ceil(float64(requestCost) / min(max(share, 1.0/MaxRequestsPerVersion), 1)))
+	if computeVersionLimit(share) < 1 {
+		return requestCost
+	}
+	return cost(math.Ceil(float64(requestCost) / min(share, 1)))
 }
 
 func computeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
@@ -102,7 +117,8 @@ func getLongestInterval(contract *record.Contract) time.Duration {
 func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 	if l.findEntry(id) == nil {
 		l.start(at)
-		l.window.add(at, -computeCost(share))
+		l.window.add(at, bucket{spending: computeCost(share)})
+		l.recentCount = min(l.recentCount+1, maxRecentCount)
 		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
 	}
 }
@@ -163,7 +179,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if answer.Kind != AnswerNew {
 		return
 	}
-	l.previousCount = 0
+	l.previousCount, l.recentCount = 0, 0
 	for _, other := range l.entries[:l.entryCount] {
 		if other.id != id && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
 			l.previousCount++
@@ -174,14 +190,14 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	})
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
-	l.window.add(at, cost(math.Round(transfer*float64(requestCost))))
+	l.window.add(at, bucket{income: cost(math.Round(transfer * float64(requestCost)))})
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
-		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), l.getMeanInterval())*time.Duration(index)
+		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), answer.Spacing)*time.Duration(index)
 		if index == 0 && (l.sampleCount == 0 || at-answer.PublishedAfter <= costWindow) {
 			publishedAt = at
 		}
-		l.window.add(publishedAt, updateIncome)
+		l.window.add(publishedAt, bucket{income: updateIncome})
 	}
 	if l.sampleCount > 0 && updateCount > 0 {
 		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
@@ -204,7 +220,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 	completed := other.window
 	for _, e := range l.entries[:l.entryCount] {
 		if other.findEntry(e.id) == nil && e.at > other.removedAt+timeTolerance {
-			completed.add(e.at, -e.cost)
+			completed.add(e.at, bucket{spending: e.cost})
 		}
 	}
 	for _, e := range other.entries[:other.entryCount] {
@@ -221,7 +237,8 @@ func (l *Ledger) mergeEntry(e entry, now wire.Time) {
 	}
 	e.at = min(e.at, now)
 	if !isCounted {
-		l.window.add(e.at, -e.cost)
+		l.window.add(e.at, bucket{spending: e.cost})
+		l.recentCount = min(l.recentCount+1, maxRecentCount)
 	}
 	l.addEntry(e)
 }
@@ -237,21 +254,42 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	}
 	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
 	// The steps are fixed in time, so that the result does not depend on when it is asked for.
-	for coveredAt := l.getCoveredTime(contract, share); l.getBalance(at)+l.getAllowance(at, coveredAt, contract, share) < computeCost(share); {
-		at += searchStep - ((at-l.foundAt)%searchStep+searchStep)%searchStep
+	for end := l.getCoveredTime(contract, share); at < end && l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share); {
+		at = min(at+searchStep-((at-l.foundAt)%searchStep+searchStep)%searchStep, end)
 	}
 	return at
 }
 
-// getCoveredTime returns when the current version is overdue, if no request has followed that time. One request
-// is then allowed as for a quiet feed: it is expected to find an update, and so to lower the average.
+// getCoveredTime returns when a request is allowed at any balance, because the update that it is expected to find pays
+// for it: when the current version is due to be replaced, and then at doubling intervals. A feed in debt earns nothing otherwise.
 func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.Time {
-	overdueAt := l.foundAt + l.getReplacementTime(contract)
-	if share < 1 || l.removedAt >= overdueAt-timeTolerance ||
-		slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.at >= overdueAt-timeTolerance && e.kind != AnswerNew }) {
-		return wire.Never
+	interval, longest := l.getReplacementTime(contract), getLongestInterval(contract)
+	if longest == 0 {
+		// A longer wait would itself lengthen the mean.
+		interval = min(l.getMeanInterval(), costWindow)
 	}
-	return overdueAt
+	firstAt := l.foundAt + interval
+	// The plan knows when these are due, and the last version may have been found late.
+	switch contract.Timing {
+	case record.TimingDeclared:
+		firstAt = l.foundAt + interval/4
+	case record.TimingHint, record.TimingLongPoll:
+		firstAt = l.foundAt + min(contract.MinInterval, interval)/2
+	}
+	// An unchanged answer after lateAt shows that the feed has stopped. A contract allows for a few missed versions.
+	lastAt, lateAt, hasStopped := l.removedAt, l.foundAt+interval-timeTolerance+3*longest, false
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind != AnswerNew {
+			lastAt, hasStopped = max(lastAt, e.at), hasStopped || (e.kind == AnswerSame && e.at >= lateAt)
+		}
+	}
+	switch {
+	case computeCost(share) > updateIncome || hasStopped:
+		return wire.Never
+	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
+		return firstAt
+	}
+	return lastAt + max(interval*3/2, min(lastAt-l.foundAt, maxCoveredDelay))
 }
 
 // expiries holds the times, in order, at which requests stop counting toward the limit of one version.
@@ -276,7 +314,7 @@ func (e *expiries) getLimitEnd(limit int) wire.Time {
 
 // listExpiries returns the requests that may have returned the current version and those that returned an older one.
 // An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
-func (l *Ledger) listExpiries(contract *record.Contract) (current, older expiries) {
+func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, older expiries) {
 	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == AnswerNew || e.kind == AnswerSame {
@@ -288,8 +326,12 @@ func (l *Ledger) listExpiries(contract *record.Contract) (current, older expirie
 		case e.kind == AnswerFailed:
 		case e.kind == AnswerOlder:
 			older.add(e.at + entryLifetime)
-		case e.at > confirmedAt && longest != 0 && confirmedAt <= l.foundAt+longest:
-			current.add(e.at + min(longest+timeTolerance, entryLifetime))
+		case e.kind != AnswerNew && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit >= 2 && limit < MaxRequestsPerVersion/2:
+			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
+			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
+			current.add(l.foundAt + min(longest, entryLifetime))
+		case e.kind == unsettled && longest != 0 && confirmedAt <= l.foundAt+longest:
+			current.add(max(e.at, l.foundAt) + min(longest+timeTolerance, entryLifetime))
 		default:
 			current.add(e.at + entryLifetime)
 		}
@@ -317,7 +359,7 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	if contract.Timing == record.TimingSampled {
 		limit = MaxRequestsPerVersion
 	}
-	current, older := l.listExpiries(contract)
+	current, older := l.listExpiries(contract, limit)
 	unsettledCount := l.countUnsettled()
 	if unsettledCount > 1 && limit > 2 {
 		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
@@ -342,12 +384,15 @@ type quota struct {
 	renewedAt             wire.Time
 	// surplus is the number of requests that the balance pays for.
 	surplus float64
+	// hasRetry means that a request which comes too early can be repeated at once.
+	hasRetry bool
 }
 
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
 	limit := max(computeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
-	current, older := l.listExpiries(contract)
+	q.hasRetry = share >= 1 && l.getBalance(now)+l.getAllowance(now, contract, share) >= 2*requestCost
+	current, older := l.listExpiries(contract, limit)
 	for _, e := range [...]*expiries{&current, &older} {
 		if first, _ := slices.BinarySearch(e.times[:e.count], now); limit-(e.count-first) < q.remainingCount {
 			q.remainingCount, q.renewedAt = limit-(e.count-first), e.times[first]
@@ -377,16 +422,21 @@ func (l *Ledger) getReserve() cost { return updateReserve * cost(costWindow/l.ge
 
 // getAllowance returns how far a request may overdraw the balance: by the income of
 // the updates that it is expected to find. A quiet feed keeps that debt, up to the limit.
-func (l *Ledger) getAllowance(at, coveredAt wire.Time, contract *record.Contract, share float64) cost {
+func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share float64) cost {
 	const limit = MaxRequestsPerVersion * requestCost
-	if l.sampleCount == 0 || at >= coveredAt || at-l.foundAt >= costWindow {
+	if l.sampleCount == 0 || at-l.foundAt >= costWindow {
 		return limit
 	}
 	reserve := requestCost + l.getReserve()
-	if l.window.usedCount < bucketCount {
-		reserve = limit
+	if l.window.hasStart(at) {
+		// The other half is left for the requests that earn an income.
+		reserve = max(reserve, limit/2)
 	}
 	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
+	if at-l.foundAt < maxCoveredDelay {
+		// The feed is not quiet yet.
+		overdueCount = min(overdueCount, 2)
+	}
 	return min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
 }
 
@@ -398,7 +448,7 @@ func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
 	for _, duration := range [...]time.Duration{stamp - l.foundAt, stamp - l.removedAt, l.meanInterval} {
 		w.PutDuration(duration)
 	}
-	w.PutRaw([]byte{byte(l.previousCount), byte(l.sampleCount), byte(l.entryCount)})
+	w.PutRaw([]byte{byte(l.recentCount), byte(l.previousCount), byte(l.sampleCount), byte(l.entryCount)})
 	for _, e := range l.entries[:l.entryCount] {
 		w.PutUint32(e.id)
 		w.PutDuration(stamp - e.at)
@@ -413,6 +463,7 @@ func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
 		return
 	}
 	l.foundAt, l.removedAt, l.meanInterval = getPastTime(r, stamp), getPastTime(r, stamp), min(max(r.GetDuration(), 0), record.MaxContractDuration)
+	l.recentCount = r.GetCount(maxRecentCount)
 	l.previousCount, l.sampleCount, l.entryCount = r.GetCount(maxEntryCount), r.GetCount(maxIntervalSamples), r.GetCount(maxEntryCount)
 	for index := range l.entryCount {
 		id, at, packed := r.GetUint32(), getPastTime(r, stamp), r.GetCount(int(MaxRequestsPerVersion*requestCost)<<3)

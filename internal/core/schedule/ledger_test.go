@@ -35,7 +35,7 @@ func (f *punctualFeed) run(duration time.Duration, share float64) (requestCount 
 		}
 		version := int(at / testPeriod)
 		f.ledger.AddRequest(uint32(version), at, share)
-		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, UpdateCount: version - f.version, PublishedAfter: wire.Time(version) * testPeriod})
+		f.ledger.Settle(uint32(version), at, Answer{Kind: AnswerNew, UpdateCount: version - f.version, Spacing: testPeriod, PublishedAfter: wire.Time(version) * testPeriod})
 		f.now, f.version = at, version
 		requestCount++
 	}
@@ -117,5 +117,37 @@ func TestMergeCountsEachRequestOnce(t *testing.T) {
 	}
 	if first.getBalance(f.now) != expected || second.getBalance(f.now) != expected {
 		t.Errorf("balances are %d and %d, expected %d", first.getBalance(f.now), second.getBalance(f.now), expected)
+	}
+}
+
+func TestObserverWithoutAShareDoesNotInflateAnotherPeersRequests(t *testing.T) {
+	var observer, payer Ledger
+	for id := range uint32(4) {
+		at := time.Hour + wire.Time(id)*testPeriod
+		observer.AddRequest(id, at, 0)
+		payer.AddRequest(id, at, 1)
+	}
+	now := time.Hour + 4*testPeriod
+	expected := payer.getBalance(now)
+	if payer.Merge(&observer, now); payer.getBalance(now) != expected {
+		t.Errorf("the balance is %d after the merge, expected %d", payer.getBalance(now), expected)
+	}
+}
+
+func TestDuplicateRequestDoesNotStopAFeedOnASmallSide(t *testing.T) {
+	const share, foundAt = 0.3, time.Hour
+	var l Ledger
+	request := func(id uint32, at wire.Time, kind AnswerKind) {
+		l.AddRequest(id, at, share)
+		l.Settle(id, at, Answer{Kind: kind, UpdateCount: 1, PublishedAfter: foundAt})
+	}
+	request(1, foundAt, AnswerNew)
+	request(2, foundAt+300*time.Millisecond, AnswerSame)
+	if at := l.GetNextRequestTime(foundAt+testPeriod, &declaredContract, share); at != foundAt+testPeriod {
+		t.Errorf("the next version may be requested %v late, expected on time", at-foundAt-testPeriod)
+	}
+	request(3, foundAt+testPeriod, AnswerSame)
+	if at := l.GetNextRequestTime(foundAt+testPeriod, &declaredContract, share); at < foundAt+costWindow {
+		t.Errorf("a stalled feed may be requested again after %v, expected %v", at-foundAt, costWindow)
 	}
 }

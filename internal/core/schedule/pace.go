@@ -19,14 +19,8 @@ const (
 type pace struct {
 	// gap is zero until the first correction.
 	gap time.Duration
-	// requestCount is the number of requests since the last version was found.
-	requestCount, sampleCount uint8
-}
-
-func (p *pace) addRequest(share float64) {
-	if share >= 1 {
-		p.requestCount = min(p.requestCount+1, 100)
-	}
+	// sampleCount is the number of versions that were found, up to maxDamping.
+	sampleCount uint8
 }
 
 func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Duration {
@@ -47,21 +41,21 @@ func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64
 }
 
 func getDeficitFactor(surplus float64) float64 {
-	return 1 + min(max(probeSurplus-surplus, 0), MaxRequestsPerVersion)/MaxRequestsPerVersion
+	return 1 + min(max(pollSurplus-surplus, 0), MaxRequestsPerVersion)/MaxRequestsPerVersion
 }
 
 // addUpdates corrects the gap after a request that found updateCount versions, delay after it was due.
 // It returns what the feed takes from its provider's other feeds, and what it offers or demands.
-func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation, updateCount int, meanInterval, delay time.Duration, surplus float64) (transfer float64, pooled Pool) {
-	requestCount := float64(p.requestCount)
-	if p.requestCount = 0; o.Share < 1 {
+func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger, o *Observation, updateCount int, delay time.Duration) (transfer float64, pooled Pool) {
+	if o.Share < 1 {
 		return 0, pooled
 	}
-	updates := float64(updateCount)
+	requestCount, updates, meanInterval := float64(ledger.recentCount), float64(updateCount), ledger.getMeanInterval()
+	surplus := ledger.getQuota(o.ServedAt, contract, o.Share).surplus + 1
 	if excess := estimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)
-		transfer = updates * min(excess*o.Terms.GrantFactor, limit)
+		transfer = min(pooled.Demanded*o.Terms.GrantFactor, updates*limit)
 	} else {
 		pooled.Offered = o.Budget*updates - requestCount
 		transfer = -o.Terms.TakenFraction * pooled.Offered
@@ -69,7 +63,12 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, o *Observation,
 	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.
 	if p.sampleCount > 0 && delay < p.getBaseGap(contract, o)/2 {
 		correction := min(max(requestCount*math.Sqrt(getDeficitFactor(surplus))-o.Budget*updates-transfer, -maxCorrection), maxCorrection)
-		factor := max(1+correction/float64(min(minDamping+int(p.sampleCount), maxDamping)), 0.5)
+		damping := min(minDamping+int(p.sampleCount), maxDamping)
+		if contract.MaxInterval != 0 {
+			// The declared intervals give a first gap that is worth many samples.
+			damping += maxDamping * 3 / 4
+		}
+		factor := max(1+correction/float64(damping), 0.5)
 		p.gap = min(time.Duration(float64(p.getBaseGap(contract, o))*factor).Round(time.Millisecond), costWindow)
 	}
 	p.sampleCount = min(p.sampleCount+1, maxDamping)

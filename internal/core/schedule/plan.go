@@ -16,10 +16,10 @@ const (
 	HeartbeatInterval = 2 * time.Second
 	// maxConfirmationCount is the number of prompt requests that may follow unconfirmed responses to one version.
 	maxConfirmationCount = 2
-	// minPause exceeds the delays that a failed fetcher or a lost message causes.
-	minPause = 15 * time.Second
-	// probeSurplus is the surplus from which a request may be risked to learn the phase.
-	probeSurplus = 2
+	// minPause exceeds the delays that a failed fetcher or a short outage causes. The backoff itself covers shorter pauses.
+	minPause = time.Minute
+	// pollSurplus is the surplus below which polls slow down.
+	pollSurplus = 2
 )
 
 // Observation is a successful response, as its fetcher sees it. Times are on the fetcher's clock.
@@ -33,6 +33,8 @@ type Observation struct {
 	ServedAt wire.Time
 	// LeaseAt is the earliest time at which a version after Current can exist.
 	LeaseAt wire.Time
+	// SlotDelay is the time from ServedAt to the next slot by the evidence of other feeds with the same slots, or zero.
+	SlotDelay time.Duration
 	// ClockOffset estimates the provider's clock minus the fetcher's, if HasClock.
 	ClockOffset time.Duration
 	HasClock    bool
@@ -78,9 +80,6 @@ type Plan struct {
 // GetDueTime returns when the next request should reach the provider. It is zero for a new feed.
 func (p *Plan) GetDueTime() wire.Time { return p.dueAt }
 
-// HasVersion reports whether the plan has seen an accepted response.
-func (p *Plan) HasVersion() bool { return p.hasVersion }
-
 // SetDueTime replaces the due time, as after a failure that is only its fetcher's.
 func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 
@@ -95,11 +94,11 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	if o.Verdict == record.VerdictLagging {
 		answer.Kind = AnswerOlder
 	}
-	p.pace.addRequest(o.Share)
+	ledger.AddRequest(id, o.ServedAt, o.Share)
 	switch {
 	case o.isNew() || isSample(contract, o):
-		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), PublishedAfter: p.getPublishBound(o)}
-		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, o, answer.UpdateCount, ledger.getMeanInterval(), o.ServedAt-p.dueAt, ledger.getQuota(o.ServedAt, contract, o.Share).surplus+1)
+		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), Spacing: max(contract.Period, contract.MinInterval), PublishedAfter: p.getPublishBound(o)}
+		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
 			// Other content for the same slot says nothing about when the next version is due.
@@ -109,14 +108,16 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	case o.Verdict == record.VerdictSame && !p.hasVersion:
 		p.observeVersion(contract, o)
 	case o.Verdict == record.VerdictSame:
-		p.observeUnchanged(contract, o)
+		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
 	}
 	if o.Verdict.IsAccepted() {
 		p.checkedAt, p.hasVersion = o.ServedAt, true
 	}
 	ledger.Settle(id, o.ServedAt, answer)
 	p.dueAt = p.chooseDueTime(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
-	if o.HasAge || o.Verdict == record.VerdictSame || (o.isNew() && contract.Timing == record.TimingNone) {
+	// A timed feed's probes and confirmations are unchanged without any cache.
+	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
+	if o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone) {
 		// A cache would return the same response until then.
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
 	}
@@ -173,6 +174,9 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	}
 	switch longest := getLongestInterval(contract); {
 	case next.isDeclared && p.phase.isKnown:
+		if !o.HasClock && next.jitter <= o.FreshGap+time.Second {
+			p.phase.fitLease(o, next.jitter)
+		}
 		p.overdueAt = p.phase.getDueTime()
 	case next.isDeclared:
 		p.overdueAt = o.ServedAt + next.untilNext + next.jitter
@@ -183,11 +187,11 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	}
 }
 
-// observeUnchanged follows a hint that has moved.
-func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation) {
-	if contract.Timing == record.TimingHint && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
+// observeUnchanged follows a hint that has moved, with the first half of the version's requests. The hints of a feed that has stopped can keep moving.
+func (p *Plan) observeUnchanged(contract *record.Contract, o *Observation, q quota) {
+	if contract.Timing == record.TimingHint && q.remainingCount > q.limit/2 && p.phase.isKnown && o.Previous != nil && o.Previous.NextAt != 0 && o.Current.NextAt > o.Previous.NextAt {
 		p.phase.expectedAt += min(time.Duration(o.Current.NextAt-o.Previous.NextAt)*time.Millisecond, record.MaxContractDuration)
-		p.overdueAt, p.lateCount = p.phase.getDueTime(), 0
+		p.overdueAt, p.lateCount = p.phase.getDueTime(), max(p.lateCount, 2)
 	}
 }
 
@@ -199,7 +203,11 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 	case o.Verdict == record.VerdictHeld && p.confirmationCount < maxConfirmationCount:
 		p.confirmationCount++
 		return o.ServedAt
-	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= probeSurplus:
+	case o.Verdict == record.VerdictHeld && p.confirmationCount == maxConfirmationCount:
+		// A restart without times is accepted only once it has lasted and advanced.
+		p.confirmationCount++
+		return o.ServedAt + max(record.ContradictionTime, getLongestInterval(contract)) + minRetryDelay
+	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= pollSurplus:
 		// One response could be from a lagging replica, so it is not live yet.
 		p.confirmationCount++
 		return o.ServedAt + minRetryDelay
@@ -238,7 +246,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		// A request that came too early would be the version's last.
 		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
 	case isDeclared:
-		if o.isNew() && (q.surplus < probeSurplus || o.Share < 1) {
+		if o.isNew() && !q.hasRetry {
 			if p.overdueAt = p.phase.expectedAt; p.phase.probe <= 2*onTimeTolerance {
 				// The request would pass for the probe.
 				p.phase.probe = 0
@@ -258,7 +266,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return max(min(start+max(gap, (end-start)/time.Duration(max(requestCount, 1))), end), o.ServedAt+minRetryDelay)
 	}
 	// The time until a predicted version is divided evenly.
-	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= probeSurplus {
+	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= pollSurplus {
 		return start + (end-start)/partCount
 	}
 	return end
@@ -271,9 +279,9 @@ func IsPause(contract *record.Contract, interval, meanInterval time.Duration) bo
 }
 
 // Wake makes an overdue request due at resumedAt, when another feed of the provider ended a pause that
-// included this feed's last response. It uses at most one request of each version, and reports whether it did.
+// included this feed's last response and most of its own pause. It uses at most one request of each version, and reports whether it did.
 func (p *Plan) Wake(pausedAt, resumedAt wire.Time) bool {
-	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || p.checkedAt < pausedAt || p.checkedAt > resumedAt || p.dueAt <= resumedAt {
+	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || p.checkedAt < pausedAt || 2*(resumedAt-pausedAt) < resumedAt-p.overdueAt || p.checkedAt > resumedAt || p.dueAt <= resumedAt {
 		return false
 	}
 	p.dueAt, p.wasWoken = resumedAt, true
@@ -287,7 +295,8 @@ func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 	for index, t := range times {
 		presence[index] = *t != 0 && *t != wire.Never
 	}
-	w.PutFlags(append(presence[:], p.hasVersion, p.wasWoken, p.phase.isKnown)...)
+	w.PutFlags(presence[:]...)
+	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed)
 	for index, t := range times {
 		if presence[index] {
 			w.PutDuration(*t - stamp)
@@ -306,7 +315,8 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	*p = Plan{overdueAt: wire.Never}
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
-	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &p.hasVersion, &p.wasWoken, &p.phase.isKnown)
+	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4])
+	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed)
 	for index, t := range times {
 		if presence[index] {
 			*t = cmp.Or(stamp+r.GetDuration(), 1)
@@ -320,9 +330,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [7]*uint8) {
+func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [6]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
-		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.pace.requestCount, &p.pace.sampleCount}
+		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.pace.sampleCount}
 }

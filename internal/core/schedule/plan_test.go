@@ -191,3 +191,38 @@ func TestForgedPoolGrantsNothingWithoutOwnSavings(t *testing.T) {
 		t.Errorf("%.2f requests per update, expected at most 1.46", cost)
 	}
 }
+
+func TestFeedThatUsedUpItsSideOfASplitResumesWithItsShare(t *testing.T) {
+	w := newDeclaredWorld(5*second, 0).withClock()
+	w.split, w.shares, w.quiet = span{5 * minute, 6 * minute}, []float64{0.4, 0.3, 0.3}, span{5*minute + 10*second, 5*minute + 40*second}
+	for seed := range uint64(20) {
+		if delay := getRecoveryDelay(w.run(seed), w.split); delay > minute {
+			t.Errorf("seed %d: the feed resumed %v after the split, expected at most 1m", seed, delay)
+		}
+	}
+}
+
+func TestMovingHintsDoNotUseUpAVersionsRequests(t *testing.T) {
+	var plan Plan
+	var ledger Ledger
+	contract := record.Contract{Timing: record.TimingHint, MaxInterval: 12 * second}
+	o := Observation{ServedAt: testStart, HasClock: true, ClockOffset: providerOffset, FreshGap: testFreshGap, Budget: testBudget, Share: 1}
+	for id := range uint32(MaxRequestsPerVersion - 1) {
+		o.Previous, o.Current = o.Current, &record.Record{Version: 1, AsOf: toProviderTime(o.ServedAt), NextAt: toProviderTime(o.ServedAt + 5*second)}
+		plan.Observe(&contract, &ledger, id, &o)
+		o.Verdict, o.ServedAt = record.VerdictSame, plan.GetDueTime()
+	}
+	if elapsed := o.ServedAt - testStart; elapsed < 4*minute || elapsed > 6*minute {
+		t.Errorf("the version's last request is due after %v, expected 4m to 6m", elapsed)
+	}
+}
+
+func TestFeedInDebtFromASplitSurvivesAnOutage(t *testing.T) {
+	w := newDeclaredWorld(5*second, 0).withClock()
+	w.split, w.shares, w.outage = span{minute, 4 * minute}, []float64{0.4, 0.3, 0.3}, span{6 * minute, 6*minute + 20*second}
+	for seed := range uint64(20) {
+		if delay := getRecoveryDelay(w.run(seed), w.outage); delay > 30*second {
+			t.Errorf("seed %d: the feed resumed %v after the outage, expected at most 30s", seed, delay)
+		}
+	}
+}

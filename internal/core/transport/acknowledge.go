@@ -61,7 +61,7 @@ func (t *Transport) handleAck(l *Link, ack []byte) {
 	}
 	baseRoundTrip := l.clock.getBaseRoundTrip()
 	l.queueDelay = t.now - sentAt - packet.uplinkDelay - l.remoteDelay - baseRoundTrip
-	l.sampleLoss(attempt)
+	l.noteDelivery(packet.attempt - min(attempt, packet.attempt))
 	if attempt == 0 {
 		t.sampleBurst(l, sequence, binary.BigEndian.Uint32(ack[headerBytes:]))
 	}
@@ -97,6 +97,9 @@ func (t *Transport) sampleRoundTrip(l *Link, packet *unacknowledged, sentAt wire
 	l.sampledSentAt = sentAt
 	sample := max(t.now-sentAt-packet.uplinkDelay, l.clock.getBaseRoundTrip())
 	t.gradeRoundTrip(l, sample)
+	if !l.hasClock && !l.isSlow {
+		t.noteFirstSample()
+	}
 	switch {
 	case !l.hasClock || sample < l.roundTrip/3 || (l.isSilent && sample > 3*l.roundTrip):
 		// Smoothing would take dozens of samples to follow a step, and an idle link gives few.
@@ -146,6 +149,7 @@ func (t *Transport) retransmitDue() {
 			packet.retryAt = max(l.checkAt, t.now+time.Millisecond)
 		default:
 			packet.attempt = min(packet.attempt+1, maxAttempt)
+			l.noteTimeout()
 			t.transmitAttempt(packet)
 		}
 		if l.state == stateReady && l.checkAt == 0 && l.waitingSince != 0 {
