@@ -243,7 +243,7 @@ func (p *Peer) pinLink(f *feed, to address, isTop bool) {
 	l := p.links.getByPeer(to.Peer)
 	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < maxPinnedLinks &&
 		p.takeDialTokens(transport.UrgencyIdle) {
-		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: reservePinned * compareBools(!isTop, false), purpose: purposeSlot * purpose(compareBools(isTop, false))})
+		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(isTop, false))})
 	}
 	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
 		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)

@@ -10,9 +10,10 @@ import (
 
 var (
 	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
-	reserveChild   = tune("RCHILD", 14)
-	reserveSubtree = tune("RSUB", 6)
-	holderPenalty  = tune("HPEN", 150)
+	reserveChild      = tune("RCHILD", 14)
+	reserveSubtree    = tune("RSUB", 6)
+	maxRootChildCount = tune("RKIDS", 4)
+	holderPenalty     = tune("HPEN", 150)
 	// youthPenalty, in percent of a hop, applies to a new tab, which is about three times as likely to leave as one of settledAge.
 	loadPenalty  = tune("LOADPEN", 20)
 	youthPenalty = tune("YOUTH", 30)
@@ -102,10 +103,11 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
-	case p.role != roleLeaf && !p.isHolding(f) && !isLinked:
+	case p.role != roleLeaf && !isLinked && (f.root == nil || f.node.CountPlaced(p.now) >= max(maxRootChildCount, f.node.CountTops(p.now))):
 		// A router's links are for the overlay.
 		return tree.NoSlot
-	case weight > 1 || p.isDirect(f):
+	case f.isTop:
+	case weight > 1 || f.root != nil:
 		reserve = reserveSubtree + p.countLinksKeptForLeaves()
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.parent != nil && (f.isPlaced() || p.role == roleRouter))

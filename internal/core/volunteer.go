@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, or one whose uplink is slow for the content.
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, one whose uplink is slow for the content, and a router among many leaves.
 	ticketPenalty = 4
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval         = 900 * time.Millisecond
@@ -35,7 +35,7 @@ func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
 		return
 	}
 	ticket, threshold := election.NewSeed(f.id, f.record).DrawTicket(p.id), level.GetThreshold()
-	if p.areTimersThrottled || p.options.IsMobile || p.isSlowFor(f) {
+	if p.areTimersThrottled || p.options.IsMobile || p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) {
 		ticket *= ticketPenalty
 	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.

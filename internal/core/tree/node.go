@@ -163,6 +163,17 @@ func (n *Node[L]) CountReservations(weight uint32, now wire.Time) (count int) {
 	return count
 }
 
+// CountPlaced returns the number of placed children and reservations.
+func (n *Node[L]) CountPlaced(now wire.Time) int {
+	count := n.CountReservations(0, now)
+	for index := range n.children {
+		if n.children[index].IsPlaced {
+			count++
+		}
+	}
+	return count
+}
+
 // CountTops returns the number of tops among the children and the reservations.
 func (n *Node[L]) CountTops(now wire.Time) (count int) {
 	for _, r := range n.reservations {
