@@ -10,6 +10,8 @@ import (
 
 const (
 	memberTerm = 4 * time.Minute
+	// minMemberTerm is that of a poor fetcher.
+	minMemberTerm = 10 * time.Second
 	// minHedgeDelay and hedgeFactor, times the usual response time, bound how long one request holds up the other members.
 	minHedgeDelay = 1300 * time.Millisecond
 	hedgeFactor   = 3
@@ -132,6 +134,8 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case p.now < f.volunteerAt:
 		return len(members) > 1
+	case f.countWatchers() >= popularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.id) && p.isPoorFetcher(f):
+		return p.now-own.confirmedAt > minMemberTerm
 	}
 	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
 }

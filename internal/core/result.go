@@ -263,6 +263,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
+		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
+			// Two members that joined together have missed each other's message, and neither ranks a mere name.
+			f.membership.renewAt = p.now
+		}
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.
 		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.now)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, one whose uplink is slow for the content, and a router among many leaves.
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a poor fetcher.
 	ticketPenalty = 4
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval         = 900 * time.Millisecond
@@ -35,7 +35,7 @@ func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
 		return
 	}
 	ticket, threshold := election.NewSeed(f.id, f.record).DrawTicket(p.id), level.GetThreshold()
-	if p.areTimersThrottled || p.options.IsMobile || p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) {
+	if p.areTimersThrottled || p.options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.
@@ -48,6 +48,11 @@ func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
 	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
 	p.preconnect(f)
+}
+
+// isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
+func (p *Peer) isPoorFetcher(f *feed) bool {
+	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks
 }
 
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }

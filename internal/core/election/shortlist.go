@@ -177,9 +177,11 @@ func (s *Shortlist) MergeReply(listed []Member, self wire.PeerID, isHearsay bool
 }
 
 // RankAll ends the wait of new members. A fetcher calls it before it lists them with its result.
+// A name from a holder is not enough, because that volunteer may have withdrawn.
 func (s *Shortlist) RankAll() {
 	for index := range s.members {
-		s.members[index].IsRanked = !s.members[index].isHearsay
+		m := &s.members[index]
+		m.IsRanked = m.IsRanked || m.isHeard
 	}
 	s.sortMembers()
 }
