@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -11,8 +12,12 @@ import (
 // member of the tracker. So no router fills up because it is on the tracker, or because it has many leaves that lost a link.
 
 const (
-	// maxOpeningCount bounds the handshakes of leaves at one router, which are followed by their first values.
-	maxOpeningCount = 8
+	// A router takes one leaf per admissionInterval, in bursts of admissionBurst, because the first
+	// values and placements of its feeds load all routers on their routes.
+	admissionInterval = 800 * time.Millisecond
+	admissionBurst    = 6
+	// backlogRefusalCount urgent offers that a router passes on in quick succession show that tabs wait for routers.
+	backlogRefusalCount = 3
 	// Each hop of a walk takes the neighbor with the most room among walkChoiceCount.
 	walkChoiceCount = 4
 	// A walk ends at any router with room after choosyHopCount hops, and fails after maxWalkHopCount.
@@ -22,13 +27,12 @@ const (
 
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 func (p *Peer) acceptsLeaf(isUrgent bool) bool {
-	openingCount := 0
-	for _, l := range p.links.all {
-		if l.setup != nil && l.setup.isAttachment {
-			openingCount++
-		}
-	}
-	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() && openingCount < maxOpeningCount && p.getLoad().AcceptsLeaf(isUrgent)
+	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() &&
+		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent)
+}
+
+func (p *Peer) noteAdmission() {
+	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + admissionInterval
 }
 
 // countLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
@@ -63,11 +67,16 @@ func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
 	hasBetter := !isLast && m.hopCount < choosyHopCount && !terms.isUrgent && next.load.HasMoreRoomThan(p.getLoad())
 	switch {
 	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.state == linkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.hopCount >= choosyHopCount)):
+		p.noteAdmission()
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
+		return
 	case !isLast:
 		p.sendRoutedOver(next, m)
 	default:
 		p.forwardRouted(p.newAnswer(m, terms))
+	}
+	if terms.isUrgent && m.hopCount > 1 {
+		p.roles.refusalCount = min(p.roles.refusalCount+1, 2*backlogRefusalCount)
 	}
 }
 

@@ -228,7 +228,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		// The estimate names the large buckets before the nearest routers are known.
 		soughtCount = max(soughtCount, populousBits*slotsPerBucket)
 	}
-	missingCount := 0
+	missingCount, hasLowLinkTarget := 0, p.hasLowLinkTarget()
 	allowance := searchesPerRouter * (len(t.routers) + 3)
 	for _, l := range p.links.all {
 		if l.setup != nil && l.isOfferer && l.peer != 0 {
@@ -236,7 +236,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		}
 	}
 	for _, s := range t.searches {
-		if !s.isEmpty && !isFilled[s.slot] && (!p.hasLowLinkTarget() || !isFilled[s.slot^1]) && p.now < s.retryAt {
+		if !s.isEmpty && !isFilled[s.slot] && (!hasLowLinkTarget || !isFilled[s.slot^1]) && p.now < s.retryAt {
 			allowance--
 		}
 	}
@@ -250,18 +250,18 @@ func (p *Peer) seekLinks() (isComplete bool) {
 			continue
 		}
 		// A newcomer's searches and offers all pass through its first few neighbors, so it starts with one per bucket.
-		if p.hasLowLinkTarget() && (isFilled[slot^1] || slot&1 == 1) {
+		if hasLowLinkTarget && (isFilled[slot^1] || slot&1 == 1) {
 			continue
 		}
 		s := p.getSearch(slot)
-		urgency := transport.UrgencyLow
+		urgency := transport.UrgencyHigh
 		if isBucketReady {
 			urgency = transport.UrgencyIdle
 		}
 		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) && p.takeDialTokens(urgency) {
 			allowance--
 			key, prefixBits := p.drawSlotKey(slot)
-			if p.hasLowLinkTarget() {
+			if hasLowLinkTarget {
 				prefixBits-- // Either slot of the bucket will do.
 			}
 			firstHop := p.selectNextHop(key, 0)
@@ -294,6 +294,11 @@ func (p *Peer) seekNearRouters() {
 	if p.now >= t.findSelfAt {
 		t.findSelfAt = p.now + p.addJitter(p.getFindTimeout())
 		p.findSelf(p.selectRandomRouter())
+		if p.hasLostManyLinks() {
+			// The routers may have fallen apart into groups that only their leaves connect.
+			p.findSelf(p.selectRandomBridge())
+			p.findSelf(p.selectRandomBridge())
+		}
 	}
 	t.maintainAt = min(t.maintainAt, t.findSelfAt, cmp.Or(t.askNearAt, never))
 }

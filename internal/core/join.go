@@ -88,6 +88,7 @@ type joinState struct {
 	bootstrapUntil  Time
 	bootstrapDrawAt Time
 	bootstrapTicket float64
+	isCutOff        bool
 	isFallback      bool
 }
 
@@ -103,8 +104,13 @@ func (p *Peer) runJoin() {
 	p.expireForwardedOffers()
 	isCrowded := float64(j.swarmSize) > 1.5*(bootstrapPeerCount+p.getHostCount())
 	isLingering := len(j.forwardedOffers) > 0 || (p.now-j.joinedAt < lingerInterval && (isCrowded || p.role != roleLeaf))
-	// A leaf with an uplink first tries two open dials.
-	lacksRouter := len(p.table.routers) == 0 && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 2)
+	if isCutOff := p.isCutOff(); isCutOff != j.isCutOff {
+		if j.isCutOff = isCutOff; isCutOff && j.joinedAt != 0 {
+			j.announceAt = p.now
+		}
+	}
+	// A leaf with an uplink first tries an open dial.
+	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent())
 	isNeeded := lacksRouter || p.hasLostMostRouters() || p.now < j.bootstrapUntil || (isLingering && j.tracker == trackerConnected)
 	if p.lacksWholeShare() || p.isGetCutOff() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
@@ -172,8 +178,11 @@ func (p *Peer) isDelegate() bool {
 // hasLostMostRouters reports whether failed links left this router with few neighbors. The small side
 // of a partition falls apart into such groups, and most of their offers go to the other side.
 func (p *Peer) hasLostMostRouters() bool {
-	t := &p.table
-	return p.isGetCutOff() || p.role == roleRouter && len(t.routers) < nearCount && p.now-t.lostAt[len(t.lostAt)-1] < bootstrapTerm
+	return p.isGetCutOff() || (p.role == roleRouter && len(p.table.routers) < nearCount && p.hasLostManyLinks())
+}
+
+func (p *Peer) hasLostManyLinks() bool {
+	return p.now-p.table.lostAt[len(p.table.lostAt)-1] < bootstrapTerm
 }
 
 // mayStayAlone reports whether a router without links remains a mesh of its own.
@@ -192,6 +201,11 @@ func (p *Peer) getJoinStatus() Status {
 		return StatusIsolated
 	}
 	return StatusLive
+}
+
+// isCutOff reports whether no router answers. A peer that blames itself for that keeps its links, and a new one settles the question.
+func (p *Peer) isCutOff() bool {
+	return !slices.ContainsFunc(p.table.routers, func(r router) bool { return !r.link.IsOverdue(p.now) })
 }
 
 func (p *Peer) hasRouterLink() bool {
@@ -291,7 +305,7 @@ func (p *Peer) announce() {
 	j, a := &p.join, &p.join.attempts
 	offerCount := joinOfferCount
 	j.announceAt = p.now + joinInterval
-	switch isAlone := len(p.table.routers) == 0; {
+	switch isAlone := p.isCutOff(); {
 	case j.joinedAt != 0 && j.swarmSize == 1 && j.swarmSizeAt >= j.connectedAt:
 		if offerCount = 0; p.getShare() == 1 {
 			j.announceAt = p.now + p.addJitter(mergeOfferInterval)
@@ -303,6 +317,9 @@ func (p *Peer) announce() {
 		}
 		offerCount = min(max(offerCount, int(float64(j.swarmSize)/size)), maxOfferCount)
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
+		if a.count > 0 && a.answerCount == 0 && j.swarmSize > maxOfferCount {
+			offerCount = maxOfferCount
+		}
 	case j.joinedAt != 0 && p.now >= j.bootstrapUntil:
 		return
 	case j.joinedAt != 0 && !p.isBootstrapPeer() && j.swarmSize > bootstrapPeerCount:

@@ -41,6 +41,19 @@ func (p *Peer) selectUplink() (best *link) {
 	return best
 }
 
+// selectRandomBridge returns a random neighbor that is no router and has one, or nil.
+func (p *Peer) selectRandomBridge() (selected *link) {
+	count := 0
+	for _, l := range p.links.all {
+		if l.isUsable() && !l.IsSilent() && l.hasRouter && l.declaredRole != roleRouter {
+			if count++; p.drawIndex(count) == 0 {
+				selected = l
+			}
+		}
+	}
+	return selected
+}
+
 // mayRelayFor reports whether this peer routes the subscriptions of l's neighbor. A router that takes a leaf for a next hop has missed a change of role.
 func (p *Peer) mayRelayFor(l *link) bool {
 	return p.role == roleRouter || (len(p.table.routers) > 0 && l.declaredRole != roleRouter)
@@ -56,7 +69,7 @@ func (p *Peer) isOverlayLink(l *link) bool {
 
 // advertiseRouter tells the neighbors when this peer ceases or starts to be a possible uplink.
 func (p *Peer) advertiseRouter() {
-	if t := &p.table; t.hasRouter != (len(t.routers) > 0) {
+	if t := &p.table; t.hasRouter == p.isCutOff() {
 		t.hasRouter = !t.hasRouter
 		for _, l := range p.links.all {
 			if l.state >= linkOpen && l.declaredRole != roleRouter && l.hasHello && !l.IsSilent() {
@@ -114,7 +127,7 @@ func (p *Peer) maintainAttachments() {
 func (p *Peer) isRouteInUse(l *link) bool {
 	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		f := entry.feed
-		return (f.membership != nil && p.selectNextHop(uint64(f.id), 0) == l) ||
+		return (f.membership != nil && f.membership.gateway == l.peer) ||
 			((f.parent == l || f.backup == l) && (!l.isSpare || p.now-l.spareSince < handoverTimeout))
 	})
 }
@@ -122,12 +135,10 @@ func (p *Peer) isRouteInUse(l *link) bool {
 // dialAttachment sends an open dial, which the first router with room answers.
 func (p *Peer) dialAttachment() {
 	t := &p.table
-	urgency, isUrgent := transport.UrgencyLow, len(t.routers) == 0
-	if isUrgent {
-		urgency = transport.UrgencyHigh
-	}
+	isUrgent := p.isCutOff()
 	firstHop := p.selectNextHop(p.random.Uint64(), 0)
-	if t.attachAt = p.now + tickInterval; firstHop == nil || !p.makeRoom(reserveEssential) || !p.takeDialTokens(urgency) {
+	// No other repair helps a leaf without a router, so its dial does not compete with them for tokens.
+	if t.attachAt = p.now + tickInterval; firstHop == nil || !p.makeRoom(reserveEssential) || (!isUrgent && !p.takeDialTokens(transport.UrgencyHigh)) {
 		return
 	}
 	p.dial(0, p.newOpenOffer(), offerTerms{purpose: purposeAttachment, isUrgent: isUrgent}).setup.firstHop = firstHop

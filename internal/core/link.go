@@ -253,7 +253,7 @@ func (p *Peer) sendHello(l *link) {
 	l.helloCount++
 	w.PutUvarint(uint64(l.helloCount))
 	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.roles.changedAt > establishedAge, p.table.isFull, p.options.IsMobile,
-		len(p.table.routers) > 0, l.isEvicting, p.now < l.invitedUntil)
+		!p.isCutOff(), l.isEvicting, p.now < l.invitedUntil)
 	p.encodeLoad(&w)
 	p.encodeShare(&w)
 	if l.state != linkReady {

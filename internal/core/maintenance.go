@@ -50,7 +50,9 @@ func (p *Peer) advertiseLoad() {
 	if p.table.isFull {
 		reserve += reserveHysteresis
 	}
-	p.shedLeaves(load)
+	if !p.isMeshGrowing() {
+		p.shedLeaves(load)
+	}
 	if isFull := !p.hasLinkCapacity(reserve); isFull != p.table.isFull || (load.Supersedes(p.roles.reportedLoad) && !p.isCongested()) {
 		p.table.isFull, p.roles.reportedLoad = isFull, load
 		for _, r := range p.table.routers {
@@ -93,7 +95,7 @@ func (p *Peer) releaseSpareLinks() {
 		isRelay := len(p.links.all) > p.links.directCount && slices.ContainsFunc(p.links.all, func(other *link) bool { return other.via == l })
 		slot := p.getSlot(l.peer)
 		isKeeper := keepers[slot] == l
-		if other := keepers[slot^1]; isKeeper && other != nil && (p.table.isFull || oneSlot != 0) {
+		if other := keepers[slot^1]; isKeeper && other != nil && (p.table.isFull || p.isUnwanted(l) || p.isUnwanted(other)) {
 			isKeeper = getRank(l) > getRank(other) || (getRank(l) == getRank(other) && l.id < other.id)
 		}
 		isSpare := !isKeeper && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)

@@ -34,6 +34,8 @@ type membership struct {
 	termEnd Time
 	// renewAt is when the others must hear from this member again.
 	renewAt Time
+	// gateway is that of the address in this member's last message.
+	gateway PeerID
 	// attemptAt is the planned time of its request, and notBefore a delay that it has added.
 	attemptAt, notBefore Time
 	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
@@ -53,6 +55,9 @@ func (p *Peer) reviewMembership(f *feed) {
 	isAlone := f.isWatched && p.isBuyingAlone(f)
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
+	}
+	if own := f.membership; own != nil && own.gateway != 0 && p.isAddressOutdated(own.gateway) {
+		own.gateway, own.renewAt, own.actAt = 0, p.now, p.now
 	}
 	if isAlone && f.membership == nil {
 		e := p.openElection(f)

@@ -24,7 +24,9 @@ const (
 	// backupInterval is how long a backup is kept after it was first to deliver.
 	backupInterval    = 15 * time.Second
 	maxBackupWinCount = 2
-	distrustInterval  = 60 * time.Second
+	// firstValueRepairCount timeouts pass before the subscription to a feed without a version is repeated.
+	firstValueRepairCount = 3
+	distrustInterval      = 60 * time.Second
 )
 
 // getOverdueMargin returns how much later than usual an update may arrive before its parent is probed.
@@ -84,6 +86,8 @@ func (p *Peer) repairFeed(f *feed) {
 	case p.isCongested() || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
 		return
+	case f.record == nil && f.repairCount < firstValueRepairCount && !l.isAvoided(p.now):
+		// A feed without a version is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.sendSubscribe(f, l)
 		f.starvedAt = p.now

@@ -52,6 +52,9 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
+	if (rootRule&1 != 0 && p.isCongested()) || (rootRule&2 != 0 && len(p.table.routers) >= nearCount && p.now-p.roles.changedAt < establishedAge/2) {
+		return false
+	}
 	return p.getShare() > 0 && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
@@ -112,3 +115,5 @@ func (p *Peer) runRootTimer(f *feed) {
 	}
 	root.actAt = min(root.probeAt, p.runCalls(f))
 }
+
+var rootRule = tune("ROOT", 0)

@@ -123,6 +123,14 @@ func (p *Peer) getAddress(key uint64) address {
 	return address{Peer: p.id, Gateway: p.id}
 }
 
+// isAddressOutdated reports whether this peer can no longer rely on an address with gateway, and has another.
+func (p *Peer) isAddressOutdated(gateway PeerID) bool {
+	if p.role == roleRouter {
+		return gateway != p.id
+	}
+	return len(p.table.routers) > 0 && !slices.ContainsFunc(p.table.routers, func(r router) bool { return r.peer == gateway })
+}
+
 func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {
 	return &routed{
 		kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)),
@@ -168,6 +176,8 @@ func (p *Peer) receiveRouted(m *routed) {
 	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
 	case m.kind == msgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
+	case m.kind == msgSearch && p.isCongested():
+		// A search is an optimization, which its origin repeats.
 	case m.kind == msgSearch:
 		p.routeSearch(m)
 	case m.kind == msgPublish && p.isDestination(m):
@@ -221,6 +231,10 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 		}
 		if l := p.links.getUsable(m.target); l != nil {
 			return l, false
+		}
+		if m.key == uint64(p.id) {
+			// The target has left this gateway, perhaps to become a router.
+			m.key = uint64(m.target)
 		}
 	}
 	excluded := m.excluded

@@ -17,6 +17,7 @@ const (
 	reserveTracker    = 3
 	reserveFull       = 8
 	reserveHysteresis = 5
+	reserveSecondSlot = 20
 	reserveFind       = 12
 
 	answerTimeout       = 4 * time.Second

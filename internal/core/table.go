@@ -84,7 +84,7 @@ func (p *Peer) rebuildRouters() {
 		t.nearDistance = p.distanceTo(t.routers[nearCount-1].peer)
 	}
 	if hadRouters && len(t.routers) == 0 {
-		p.join.announceAt, t.attachAt, t.attachAttempts = p.now, p.now, 0
+		t.attachAt, t.attachAttempts = p.now, 0
 	}
 	t.uplink = p.selectUplink()
 	if p.role != roleRouter {
@@ -204,10 +204,8 @@ const (
 
 // hasLowLinkTarget reports whether the peer keeps to one link per bucket, because links are scarce or may become so.
 func (p *Peer) hasLowLinkTarget() bool {
-	return p.role != roleRouter || p.table.isFull || p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge || oneSlot != 0
+	return p.role != roleRouter || p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge || !p.hasLinkCapacity(reserveSecondSlot)
 }
-
-var oneSlot = tune("ONESLOT", 0)
 
 func (p *Peer) isMeshGrowing() bool { return p.now < p.table.growingUntil }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -115,6 +114,7 @@ func (p *Peer) answerTrackerOffer(offer trackerOffer) {
 	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.routers) == 0 && p.hasLinkCapacity(reserveTracker))
 	switch {
 	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
+		p.noteAdmission()
 		l := p.addLink(offer.peer, nil)
 		l.isFromTracker, l.setup.offerID, l.setup.isAttachment = true, offer.id, !offer.isFromRouter
 		p.host.AcceptOffer(l.id, offer.description)
@@ -131,7 +131,7 @@ func (p *Peer) answerTrackerOffer(offer trackerOffer) {
 // forwardTrackerOffer sends an offer into the mesh. The peer stays on the tracker for the answer.
 func (p *Peer) forwardTrackerOffer(next *link, offer trackerOffer) {
 	j := &p.join
-	if p.expireForwardedOffers(); len(j.forwardedOffers) >= maxForwardedOffers || p.isCongested() || !p.takeDialTokens(transport.UrgencyLow) {
+	if p.expireForwardedOffers(); len(j.forwardedOffers) >= maxForwardedOffers || p.isCongested() || !p.takeRepairToken() {
 		return
 	}
 	m := p.newOpenOffer()

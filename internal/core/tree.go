@@ -259,7 +259,12 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		w.PutUint32(toStamp(f.notice.checkedAt))
 	}
 	putDescriptor(&w, f.descriptor)
-	p.send(l, message{kind: msgSubscribe, head: w.Bytes})
+	if m := (message{kind: msgSubscribe, head: w.Bytes}); f.record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
+		// A user waits for the first value.
+		p.transport.SendDuplicate(&l.Link, m.toTransport(), p.sendNow(l, m))
+	} else {
+		p.send(l, m)
+	}
 }
 
 func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
@@ -276,7 +281,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || (child.Weight == 0 && !child.IsDirect && p.isCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || p.feeds.get(id) == nil) && !child.IsDirect && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
@@ -291,7 +296,10 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	if f.proof != nil && !p.transport.IsUpdatePending(&l.Link, id) {
 		order := f.record.GetPosition().Compare(known)
 		if !hasRecord || order > 0 {
-			p.sendUpdate(f, l, p.buildCatchUp(f, true))
+			m := p.buildCatchUp(f, true)
+			if sequence := p.sendUpdate(f, l, m); sequence != 0 && !hasRecord && p.mayDuplicate(m) {
+				p.transport.SendDuplicate(&l.Link, m.toTransport(), sequence)
+			}
 		} else if order == 0 && (!hasProof || f.notice.checkedAt > checkedAt+confirmationSpacing) {
 			p.sendUpdate(f, l, p.buildCatchUp(f, false))
 		}

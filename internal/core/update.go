@@ -148,7 +148,7 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt 
 		}
 		sequences = append(sequences, sequence)
 	}
-	isSmall := m.size() <= maxBodyBytes
+	isSmall, isFirstValue := m.size() <= maxBodyBytes, f.acceptedAt == 0
 	for index, c := range children {
 		switch {
 		case f.hasOwnCopy(&c) && c.Link != source && c.Link.isUsable() && isSmall:
@@ -156,7 +156,7 @@ func (p *Peer) forwardUpdate(f *feed, source *link, isNewVersion bool, originAt 
 			p.sendUpdate(f, c.Link, m)
 		case f.hasOwnCopy(&c) && c.Link != source && c.Link.isUsable():
 			p.sendUpdate(f, c.Link, p.buildUpdate(f, false, originAt))
-		case isSmall && !p.isLiteral() && c.Weight >= uint32(duplicateWeight) && sequences[index] != 0 && p.transport.HasRoom():
+		case isSmall && !p.isLiteral() && (c.Weight >= uint32(duplicateWeight) || (isFirstValue && p.mayDuplicate(m))) && sequences[index] != 0 && p.transport.HasRoom():
 			p.transport.SendDuplicate(&c.Link.Link, m.toTransport(), sequences[index])
 		}
 	}
@@ -244,10 +244,10 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	default:
 		return
 	}
-	f.acceptedAt = p.now
 	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
 		p.forwardUpdate(f, source, order > 0, originAt)
 	}
+	f.acceptedAt = p.now
 	p.updateDisplay(f, origin)
 	p.scheduleRepair(f, previousDueAt)
 	p.considerVolunteering(f, n.callLevel)
