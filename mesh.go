@@ -1,7 +1,7 @@
 // Package fetchmesh lets processes and browser tabs that watch the same feeds
 // share paid fetches: one peer buys each update and the others receive it over WebRTC.
 //
-// Describe a provider with NewHTTPSource or NewEthereumSource, choose a feed
+// Describe a provider with NewOracleSource, NewHTTPSource or NewEthereumSource, choose a feed
 // with NewFeed, start a peer with New, and read the feed through Subscribe.
 // docs/go.md has a complete example.
 package fetchmesh
@@ -14,6 +14,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/node"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/proof/secp256k1"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
@@ -64,6 +66,9 @@ type Options struct {
 	// MaxRequestsPerMinute caps the peer's requests for all public feeds together, FetchDirect
 	// excepted. It may point to a fraction or to zero. Nil means no cap.
 	MaxRequestsPerMinute *float64
+	// Signers replaces, by source key, the signer sets that the peer accepts for an OracleSource, also in
+	// the feeds that it only relays or holds. It changes no feed's id, so a rotation does not split the mesh.
+	Signers map[string][]SignerSet
 	// OnEvent receives telemetry in order, on one goroutine. If it falls 1,024
 	// events behind, further ones are dropped and counted in Stats. It may be nil.
 	OnEvent func(Event)
@@ -106,6 +111,7 @@ type Stats struct {
 // Mesh is one peer. It is safe for concurrent use.
 type Mesh struct {
 	node              *node.Node
+	proofs            *proof.Verifier
 	events            chan Event
 	droppedEventCount atomic.Uint64
 	isClosed          atomic.Bool
@@ -113,10 +119,13 @@ type Mesh struct {
 
 // New validates options and starts a peer, which joins the mesh in the background.
 func New(options Options) (*Mesh, error) {
-	m := &Mesh{events: make(chan Event, eventQueueLength)}
+	m := &Mesh{events: make(chan Event, eventQueueLength), proofs: proof.NewVerifier(secp256k1.Curve{})}
+	if err := m.SetSigners(options.Signers); err != nil {
+		return nil, err
+	}
 	nodeOptions := node.Options{
 		Peer: core.Options{
-			Config: core.DefaultConfig(), Namespace: options.Namespace,
+			Config: core.DefaultConfig(), Namespace: options.Namespace, Proofs: m.proofs,
 			IsReceiveOnly: options.ReceiveOnly, HasDirectFallback: options.DirectFallback,
 		},
 		Trackers:             append([]string{}, options.Trackers...),

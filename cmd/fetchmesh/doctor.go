@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fetchmesh/fetchmesh/internal/doctor"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/proof/secp256k1"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
 
@@ -75,7 +77,8 @@ func (f *doctorFlags) runDoctor(command *cobra.Command, arguments []string) erro
 		return err
 	}
 	options := f.options
-	options.Trackers = config.options.Trackers
+	options.Trackers, options.Proofs = config.options.Trackers, proof.NewVerifier(secp256k1.Curve{})
+	options.Proofs.SetRotations(config.rotations)
 	options.Network = webrtc.Options{BindAddress: config.options.BindAddress, IncludesLoopback: config.options.IncludeLoopback}
 	for _, server := range config.options.ICEServers {
 		options.Network.ICEServers = append(options.Network.ICEServers, webrtc.ICEServer(server))

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/fetchmesh/fetchmesh"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 )
@@ -38,13 +39,14 @@ type configFile struct {
 		Username   string     `json:"username"`
 		Credential string     `json:"credential"`
 	} `json:"iceServers"`
-	StateDirectory       string            `json:"stateDirectory"`
-	BindAddress          string            `json:"bindAddress"`
-	IncludeLoopback      bool              `json:"includeLoopback"`
-	ReceiveOnly          bool              `json:"receiveOnly"`
-	DirectFallback       bool              `json:"directFallback"`
-	MaxRequestsPerMinute *float64          `json:"maxRequestsPerMinute"`
-	Sources              []json.RawMessage `json:"sources"`
+	StateDirectory       string                           `json:"stateDirectory"`
+	BindAddress          string                           `json:"bindAddress"`
+	IncludeLoopback      bool                             `json:"includeLoopback"`
+	ReceiveOnly          bool                             `json:"receiveOnly"`
+	DirectFallback       bool                             `json:"directFallback"`
+	MaxRequestsPerMinute *float64                         `json:"maxRequestsPerMinute"`
+	Signers              map[string][]fetchmesh.SignerSet `json:"signers"`
+	Sources              []json.RawMessage                `json:"sources"`
 	Feeds                []struct {
 		// Source is a key or a source document.
 		Source     json.RawMessage `json:"source"`
@@ -66,6 +68,8 @@ func (l *stringList) UnmarshalJSON(text []byte) error {
 type peerConfig struct {
 	options fetchmesh.Options
 	feeds   []configuredFeed
+	// rotations is the parsed form of options.Signers.
+	rotations []proof.Rotation
 }
 
 type configuredFeed struct {
@@ -100,7 +104,7 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 	options := fetchmesh.Options{
 		Namespace: file.Namespace, Trackers: file.Trackers, StateDirectory: file.StateDirectory,
 		IncludeLoopback: file.IncludeLoopback, ReceiveOnly: file.ReceiveOnly, DirectFallback: file.DirectFallback,
-		MaxRequestsPerMinute: file.MaxRequestsPerMinute,
+		MaxRequestsPerMinute: file.MaxRequestsPerMinute, Signers: file.Signers,
 	}
 	if options.Namespace == "" || options.Namespace != strings.TrimSpace(options.Namespace) {
 		return nil, fmt.Errorf(`namespace is %q, expected the deployment's name with no space around it, such as "shop-production"`, options.Namespace)
@@ -128,8 +132,13 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 	for _, server := range file.ICEServers {
 		options.ICEServers = append(options.ICEServers, fetchmesh.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential})
 	}
+	signers, _ := json.Marshal(file.Signers) // Strings and integers always encode.
+	rotations, err := provider.ParseRotations(signers)
+	if err != nil {
+		return nil, err
+	}
 	feeds, err := file.resolveFeeds()
-	return &peerConfig{options: options, feeds: feeds}, err
+	return &peerConfig{options: options, feeds: feeds, rotations: rotations}, err
 }
 
 func decodeConfigFile(input io.Reader) (*configFile, error) {

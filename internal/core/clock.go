@@ -29,13 +29,13 @@ const (
 type providerKey uint32
 
 func computeProviderKey(descriptor *Descriptor, isPrivate bool) providerKey {
-	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.PublicKey)
+	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.EncodeTrust())
 }
 
 // computeClockKey separates the clocks of a provider's endpoints, so that a fixture or a local node moves
 // no other feed's clock, and those of its public keys, so that no unsigned feed moves a signed feed's.
 func computeClockKey(descriptor *Descriptor, isPrivate bool) providerKey {
-	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.PublicKey, descriptor.Endpoint[:])
+	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.EncodeTrust(), descriptor.Endpoint[:])
 }
 
 func hashProviderKey(isPrivate bool, parts ...[]byte) providerKey {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
 // HolderCount is the number of peers that must hold a version for it to be saved.
@@ -93,6 +94,8 @@ type Options struct {
 	// VerifyRecord replaces the function of that name, so that peers in one
 	// process can share the results of identical checks. It may be nil.
 	VerifyRecord func(feed FeedID, descriptor *Descriptor, encoded []byte) (*Record, error)
+	// Proofs verifies the feeds that have a Descriptor.Proof. If it is nil, the peer drops the records that need secp256k1.
+	Proofs *proof.Verifier
 }
 
 // SubscribeOptions holds what is local to one subscription.

@@ -94,6 +94,7 @@ func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed 
 	f.status, f.deliveryDelay = StatusUnconfirmed, p.getBackupDelay()
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
 	p.feeds.hasIdle = true
+	p.prepareVerifier(f)
 	return f
 }
 

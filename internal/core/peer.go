@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -78,9 +77,7 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}
-	if options.VerifyRecord == nil {
-		options.VerifyRecord = record.Verify
-	}
+	options.completeVerifier()
 	now += clockBase
 	p := &Peer{host: host, options: options, now: now, startedAt: now, tickAt: now, deadline: now}
 	entropy := sha256.Sum256(append([]byte("fetchmesh peer"), options.Seed[:]...))

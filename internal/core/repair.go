@@ -113,6 +113,9 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 
 // distrustLink routes around a neighbor that sent an invalid record.
 func (p *Peer) distrustLink(f *feed, l *link) {
+	if !p.prepareVerifier(f) {
+		return
+	}
 	wasTrusted := p.now >= l.distrustedUntil
 	l.distrustedUntil, f.starvedAt = p.now+distrustInterval, p.now
 	if wasTrusted {

@@ -6,14 +6,37 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
+
+// completeVerifier makes VerifyRecord check the records of every kind of feed.
+func (o *Options) completeVerifier() {
+	if o.Proofs == nil {
+		o.Proofs = proof.NewVerifier(nil)
+	}
+	proofs, verifySignature := o.Proofs, o.VerifyRecord
+	if verifySignature == nil {
+		verifySignature = record.Verify
+	}
+	o.VerifyRecord = func(feed FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
+		if descriptor.Proof != nil {
+			return record.VerifyProof(proofs, descriptor, encoded)
+		}
+		return verifySignature(feed, descriptor, encoded)
+	}
+}
+
+// prepareVerifier reports whether the peer can verify f's records, and otherwise starts to load what it lacks.
+// Until then it drops them, which is not their sender's fault.
+func (p *Peer) prepareVerifier(f *feed) bool {
+	return f.descriptor.Proof == nil || p.options.Proofs.Prepare(f.descriptor.Proof.Scheme)
+}
 
 // verifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
 func (p *Peer) verifyRecord(f *feed, encoded []byte, sender PeerID) *Record {
 	received, err := p.options.VerifyRecord(f.id, f.descriptor, encoded)
-	if err != nil {
+	if err != nil && p.prepareVerifier(f) {
 		p.host.ReportEvent(Event{Kind: EventRejected, Feed: f.id, Peer: sender})
-		return nil
 	}
 	return received
 }

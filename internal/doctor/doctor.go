@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
 )
@@ -35,6 +36,8 @@ type Options struct {
 	Network  webrtc.Options
 	// Feeds are all billed, and the first of each source is observed.
 	Feeds []*provider.Feed
+	// Proofs verifies the responses of oracles.
+	Proofs *proof.Verifier
 	// Origin is the origin of the web application, for CORS.
 	Origin string
 	// Each observed feed gets one paid request per SampleInterval for Duration.

@@ -21,7 +21,7 @@ type sample struct {
 }
 
 func (c *check) checkSource(ctx context.Context, feed *provider.Feed, feedCount int, options *Options) {
-	if !feed.Source.IsPrivate && len(feed.Descriptor.PublicKey) == 0 {
+	if !feed.Source.IsPrivate && !feed.Descriptor.IsSigned() {
 		c.add(LevelWarn, "trust is trustPeers, so any peer can forge the content: confirm with fetchDirect before acting on it")
 	}
 	var meanGap time.Duration
@@ -39,7 +39,7 @@ func (c *check) checkSource(ctx context.Context, feed *provider.Feed, feedCount 
 func (c *check) collectSamples(ctx context.Context, feed *provider.Feed, options *Options) []sample {
 	client := &http.Client{Transport: originTransport(options.Origin), CheckRedirect: node.CheckRedirect, Timeout: probeTimeout}
 	var headers []http.Header
-	probe := node.Feed{Feed: feed, Fetch: func(request *http.Request) (*http.Response, error) {
+	probe := node.Feed{Feed: feed, Proofs: options.Proofs, Fetch: func(request *http.Request) (*http.Response, error) {
 		response, err := client.Do(request)
 		if err == nil {
 			headers = append(headers, response.Header)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
@@ -32,6 +33,8 @@ type Feed struct {
 	Fetch func(*http.Request) (*http.Response, error)
 	// CheckContent makes a response fail, so that its content is not shared.
 	CheckContent func(content []byte) error
+	// Proofs verifies the responses of an oracle. A Node sets it to that of its peer.
+	Proofs *proof.Verifier
 }
 
 // NewHTTPRequest converts request.
@@ -94,7 +97,7 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 		return result, err
 	}
 	// The core checks the signature too, but cannot explain a failure to the application.
-	if err = f.VerifySignature(result); err == nil && f.CheckContent != nil {
+	if err = f.VerifySignature(result, f.Proofs); err == nil && f.CheckContent != nil {
 		err = f.CheckContent(result.Content)
 	}
 	if err != nil {
@@ -126,6 +129,7 @@ func (n *Node) applyDefaultFetch(feed Feed) Feed {
 	if feed.Fetch == nil {
 		feed.Fetch = n.transport.client.Do
 	}
+	feed.Proofs = n.options.Peer.Proofs
 	return feed
 }
 

@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/proof/secp256k1"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
 	"github.com/fetchmesh/fetchmesh/internal/webrtc"
@@ -38,7 +40,7 @@ var (
 
 // Options configures a Node.
 type Options struct {
-	// Peer is passed to the core. New sets its WallClock, and its Seed if that is zero.
+	// Peer is passed to the core. New sets its WallClock, and its Seed and Proofs if they are zero.
 	Peer     core.Options
 	Trackers []string
 	// Network's Logger is set by New.
@@ -124,6 +126,9 @@ func New(options Options) (*Node, error) {
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Peer.Proofs == nil {
+		options.Peer.Proofs = proof.NewVerifier(secp256k1.Curve{})
 	}
 	if options.Peer.Seed == [32]byte{} {
 		_, _ = rand.Read(options.Peer.Seed[:]) // It never returns an error.

@@ -7,37 +7,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // The standard packages for these conversions are avoided for their size in
-// WebAssembly: encoding/hex and math/big import fmt, and time.Parse adds 23 KB.
-
-const hexDigits = "0123456789abcdef"
-
-func appendHex(buffer, data []byte) []byte {
-	for _, value := range data {
-		buffer = append(buffer, hexDigits[value>>4], hexDigits[value&15])
-	}
-	return buffer
-}
-
-func trimHexPrefix(text string) string {
-	return strings.TrimPrefix(strings.TrimPrefix(text, "0x"), "0X")
-}
-
-// decodeHex accepts either letter case and an optional 0x.
-func decodeHex(text string) ([]byte, bool) {
-	text = trimHexPrefix(text)
-	data := make([]byte, len(text)/2)
-	for index := range data {
-		value, err := strconv.ParseUint(text[2*index:2*index+2], 16, 8)
-		if err != nil {
-			return nil, false
-		}
-		data[index] = byte(value)
-	}
-	return data, len(text)%2 == 0
-}
+// WebAssembly: math/big imports fmt, and time.Parse adds 23 KB.
 
 // decodeBase64 accepts the standard and the URL alphabet, with or without padding.
 func decodeBase64(text string) ([]byte, bool) {
@@ -51,7 +26,7 @@ func decodeBase64(text string) ([]byte, bool) {
 
 // decodeFixedSize decodes a key or a signature of size bytes from hex or base64.
 func decodeFixedSize(text string, size int) ([]byte, bool) {
-	if data, ok := decodeHex(text); ok && len(data) == size {
+	if data, ok := wire.DecodeHex(text); ok && len(data) == size {
 		return data, true
 	}
 	data, ok := decodeBase64(text)
@@ -105,8 +80,8 @@ func (f numberFormat) parse(text string) (uint64, error) {
 	switch {
 	case f == formatRFC3339:
 		value, ok = parseRFC3339(text)
-	case f == formatHex || trimHexPrefix(text) != text:
-		parsed, err := strconv.ParseUint(trimHexPrefix(text), 16, 64)
+	case f == formatHex || wire.TrimHexPrefix(text) != text:
+		parsed, err := strconv.ParseUint(wire.TrimHexPrefix(text), 16, 64)
 		if value, ok = parsed, err == nil; f == formatUnixSeconds {
 			value = min(value, maxUnixMilliseconds) * 1000
 		}

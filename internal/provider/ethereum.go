@@ -13,6 +13,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 type ethereumQuery int
@@ -103,7 +104,7 @@ func (s *Source) readBlockTiming(root section, chainID uint64) {
 // readCalls fills f.batch.calls, and returns text that identifies them.
 func (f *ethereumFormat) readCalls(root section) string {
 	if f.query == queryCall {
-		data, ok := decodeHex(root.getString("data", "missing"))
+		data, ok := wire.DecodeHex(root.getString("data", "missing"))
 		if !ok || len(data) > maxCallBytes {
 			root.fail("data", "is missing or invalid, expected at most 16384 bytes in hex")
 		}
@@ -123,7 +124,7 @@ func (f *ethereumFormat) readCalls(root section) string {
 		token = parseAddress(root, "token", root.getString("token", ""))
 	}
 	for _, text := range f.addresses {
-		address, _ := decodeHex(text)
+		address, _ := wire.DecodeHex(text)
 		if token == nil {
 			f.batch.calls = append(f.batch.calls, contractCall{to: address, isBalance: true})
 		} else {
@@ -134,7 +135,7 @@ func (f *ethereumFormat) readCalls(root section) string {
 }
 
 func parseAddress(root section, key, text string) []byte {
-	address, ok := decodeHex(text)
+	address, ok := wire.DecodeHex(text)
 	if !ok || len(address) != addressBytes {
 		root.fail(key, "is "+quote(text)+", expected an address of 40 hex digits")
 		return make([]byte, addressBytes)
@@ -142,7 +143,7 @@ func parseAddress(root section, key, text string) []byte {
 	return address
 }
 
-func formatHexData(data []byte) string { return string(appendHex([]byte("0x"), data)) }
+func formatHexData(data []byte) string { return string(wire.AppendHex([]byte("0x"), data)) }
 
 func (f *ethereumFormat) buildName(map[string]string) string { return f.name }
 
@@ -210,11 +211,11 @@ func parseBlock(block *node) (core.FetchResult, error) {
 	}
 	members := ""
 	for index, key := range [...]string{"hash", "parentHash", "gasUsed", "gasLimit", "baseFeePerGas"} {
-		digits, isHash := trimHexPrefix(block.findText(key)), index < 2
+		digits, isHash := wire.TrimHexPrefix(block.findText(key)), index < 2
 		if digits == "" && !isHash {
 			continue
 		}
-		data, ok := decodeHex(strings.Repeat("0", len(digits)%2) + digits)
+		data, ok := wire.DecodeHex(strings.Repeat("0", len(digits)%2) + digits)
 		if !ok || len(data) > wordBytes || isHash && len(data) != wordBytes {
 			return core.FetchResult{}, errors.New("block has no valid " + key)
 		}
@@ -232,7 +233,7 @@ func (f *ethereumFormat) parseCallOutput(value *node) (core.FetchResult, error) 
 	if value.text == "0x" && f.batch.contract != nil {
 		return rejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
 	}
-	encoded, isHex := decodeHex(value.text)
+	encoded, isHex := wire.DecodeHex(value.text)
 	output, ok := f.batch.decodeOutput(encoded)
 	if value.kind != jsonparser.String || !isHex || !ok {
 		return core.FetchResult{}, errors.New("eth_call result is malformed")

@@ -15,6 +15,8 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
 // MaxResponseBytes is the size limit of a response body or of one line of a stream.
@@ -88,6 +90,11 @@ func (s *Source) NewFeed(parameters map[string]string) (*Feed, error) {
 			return fail(name, "is invalid, expected at most 4096 bytes of UTF-8")
 		}
 	}
+	if s.policy != nil {
+		if _, err := s.policy.Scheme.ParseID(parameters[oracleParameter]); err != nil {
+			return fail(oracleParameter, "is "+quote(parameters[oracleParameter])+", "+err.Error())
+		}
+	}
 	name := s.format.buildName(parameters)
 	if len(name) > maxNameBytes && len(s.publicKey) == 0 {
 		name = hashName(name)
@@ -103,7 +110,7 @@ func (s *Source) NewFeed(parameters map[string]string) (*Feed, error) {
 // hashName shortens a feed name. No escaped parameter contains its first character.
 func hashName(name string) string {
 	sum := sha256.Sum256([]byte(name))
-	return string(appendHex([]byte("#"), sum[:16]))
+	return string(wire.AppendHex([]byte("#"), sum[:16]))
 }
 
 // BuildSubscribeOptions returns the options for core.Peer.Subscribe.
@@ -160,8 +167,12 @@ func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
 }
 
 // VerifySignature checks a result with content that does not pass through a
-// core.Peer. It succeeds if the source has no public key.
-func (f *Feed) VerifySignature(result core.FetchResult) error {
+// core.Peer. It succeeds if the source has no public key and is no oracle. Only an oracle needs proofs.
+func (f *Feed) VerifySignature(result core.FetchResult, proofs *proof.Verifier) error {
+	if d := f.Descriptor; d.Proof != nil {
+		_, err := proofs.Verify(d.Proof, d.Source, d.Name, result.Signature)
+		return err
+	}
 	statement := record.AppendStatement(nil, f.Descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt)
 	if key := f.Descriptor.PublicKey; len(key) != 0 && !ed25519.Verify(key, statement, result.Signature) {
 		return errors.New("response signature does not match trust.publicKey for feed " + quote(f.Descriptor.Name))

@@ -93,8 +93,8 @@ func TestSignatureCoversTheProvidersExactBytes(t *testing.T) {
 	signature := ed25519.Sign(privateKey, record.AppendStatement(nil, "eth", 5, sha256.Sum256([]byte(content)), 0, 0, 0))
 	for version, isValid := range map[int]bool{5: true, 6: false} {
 		result, err := feed.ParseResponse(Response{Status: 200, Body: fmt.Appendf(nil, `{"v":%d,"c":%s,"s":"%x"}`, version, content, signature)})
-		if err != nil || (feed.VerifySignature(result) == nil) != isValid {
-			t.Errorf("version %d: got error %v and signature error %v", version, err, feed.VerifySignature(result))
+		if err != nil || (feed.VerifySignature(result, nil) == nil) != isValid {
+			t.Errorf("version %d: got error %v and signature error %v", version, err, feed.VerifySignature(result, nil))
 		}
 	}
 }

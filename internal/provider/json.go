@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/buger/jsonparser"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // maxJSONDepth bounds nesting. The parser scans a value once per enclosing level.
@@ -211,7 +213,7 @@ func appendQuoted(buffer []byte, text string) []byte {
 		case character == '"' || character == '\\':
 			buffer = append(buffer, '\\', character)
 		case character < ' ':
-			buffer = appendHex(append(buffer, `\u00`...), []byte{character})
+			buffer = wire.AppendHex(append(buffer, `\u00`...), []byte{character})
 		default:
 			buffer = append(buffer, character)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
 // MaxSourceBytes is the size limit of a source document.
@@ -40,6 +41,7 @@ type Source struct {
 
 	provider  string
 	publicKey []byte
+	policy    *proof.Policy
 	url       template
 	headers   []Header
 	secrets   map[string]string
@@ -75,10 +77,13 @@ func ParseSource(document []byte) (*Source, error) {
 	if source.PollInterval = root.getMilliseconds("pollIntervalMs"); root.has("pollIntervalMs") && source.PollInterval < minPeriod {
 		root.fail("pollIntervalMs", "is "+strconv.FormatInt(source.PollInterval.Milliseconds(), 10)+", expected at least 100")
 	}
-	if root.getChoice("kind", "http", "ethereum") == 0 {
+	switch root.getChoice("kind", "http", "ethereum", "oracle") {
+	case 0:
 		source.format = source.readHTTP(root)
-	} else {
+	case 1:
 		source.format = source.readEthereum(root)
+	default:
+		source.format = source.readOracle(root)
 	}
 	if source.Key == "" {
 		root.fail("key", `is missing: name the data and its format, such as "prices/v1"`)
@@ -106,6 +111,8 @@ func ParseSource(document []byte) (*Source, error) {
 		http.checkAgainstSource(root, source)
 	} else if len(source.ParameterNames) > 0 {
 		root.fail("url", "has the placeholder {"+source.ParameterNames[0]+"}, expected its value in secrets")
+	} else if source.policy != nil {
+		source.ParameterNames = []string{oracleParameter}
 	}
 	if err == nil {
 		err = source.buildDescriptor("").Validate()
@@ -117,7 +124,7 @@ func ParseSource(document []byte) (*Source, error) {
 }
 
 func (s *Source) buildDescriptor(name string) *core.Descriptor {
-	return &core.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Contract: s.Contract, Endpoint: s.Endpoint}
+	return &core.Descriptor{Source: s.Key, Name: name, Provider: s.provider, PublicKey: s.publicKey, Proof: s.policy, Contract: s.Contract, Endpoint: s.Endpoint}
 }
 
 // addTemplate parses text and records its placeholders as parameters of s.
@@ -157,7 +164,7 @@ func (s *Source) readSharing(root section) {
 		if s.publicKey, ok = decodeFixedSize(trust.getString("publicKey", ""), ed25519.PublicKeySize); !ok {
 			trust.fail("publicKey", "is invalid, expected 32 bytes in base64 or hex")
 		}
-	case !trustsPeers && !s.IsPrivate:
+	case !trustsPeers && !s.IsPrivate && s.policy == nil:
 		root.fail("trust", "is missing, and a content hash does not prove what the provider said: "+trustChoices)
 	}
 }

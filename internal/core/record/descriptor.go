@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
 // Timing is what a source declares about its publish times.
@@ -58,9 +59,11 @@ type Descriptor struct {
 	// Provider names the account that is billed. Feeds with the same Provider
 	// share one request budget and one clock.
 	Provider string
-	// PublicKey is the provider's Ed25519 key. Empty means trustPeers.
+	// PublicKey is the provider's Ed25519 key. Without it and Proof, the feed trusts peers.
 	PublicKey []byte
-	Contract  Contract
+	// Proof is set if the provider signs in a scheme of its own.
+	Proof    *proof.Policy
+	Contract Contract
 	// Endpoint is a hash of everything else that decides the provider's answer, so that
 	// peers that would get different answers do not share a feed.
 	Endpoint [EndpointBytes]byte
@@ -92,8 +95,10 @@ func (d *Descriptor) Validate() error {
 	switch {
 	case len(d.PublicKey) != 0 && len(d.PublicKey) != ed25519.PublicKeySize:
 		return errors.New("PublicKey has " + strconv.Itoa(len(d.PublicKey)) + " bytes, expected 32")
-	case len(d.PublicKey) != 0 && (c.IsUnversioned || c.HasReorgs):
-		return errors.New("a source with a PublicKey must have one content per provider version")
+	case len(d.PublicKey) != 0 && d.Proof != nil:
+		return errors.New("both PublicKey and Proof are set")
+	case d.IsSigned() && (c.IsUnversioned || c.HasReorgs):
+		return errors.New("a signed source must have one content per provider version")
 	case c.Timing > TimingSampled:
 		return errors.New("unknown Timing " + strconv.Itoa(int(c.Timing)))
 	case (c.Timing == TimingDeclared || c.Timing == TimingSampled) && c.Period < 100*time.Millisecond:
@@ -128,7 +133,17 @@ func (c *Contract) listDurations() [4]*time.Duration {
 }
 
 // IsSigned reports whether the provider signs the feed's records.
-func (d *Descriptor) IsSigned() bool { return len(d.PublicKey) != 0 }
+func (d *Descriptor) IsSigned() bool { return len(d.PublicKey) != 0 || d.Proof != nil }
+
+// EncodeTrust returns bytes that differ between descriptors that accept different signers. They are empty under trustPeers.
+func (d *Descriptor) EncodeTrust() []byte {
+	if d.Proof == nil {
+		return d.PublicKey
+	}
+	var w wire.Writer
+	d.Proof.Encode(&w)
+	return w.Bytes
+}
 
 // Encode writes the wire and storage form of d.
 func (d *Descriptor) Encode(w *wire.Writer) {
@@ -145,8 +160,11 @@ func (d *Descriptor) encodeFormat1(w *wire.Writer) {
 	for _, duration := range d.Contract.listDurations() {
 		w.PutDuration(*duration)
 	}
-	w.PutFlags(d.Contract.IsUnversioned, d.Contract.HasReorgs)
+	w.PutFlags(d.Contract.IsUnversioned, d.Contract.HasReorgs, d.Proof != nil)
 	w.PutUvarint(d.Contract.MaxVersionsPerSecond)
+	if d.Proof != nil {
+		d.Proof.Encode(w)
+	}
 }
 
 // DecodeDescriptor returns a descriptor that shares no memory with encoded, or nil.
@@ -158,8 +176,12 @@ func DecodeDescriptor(encoded []byte) *Descriptor {
 	for _, duration := range d.Contract.listDurations() {
 		*duration = r.GetDuration()
 	}
-	r.GetFlags(&d.Contract.IsUnversioned, &d.Contract.HasReorgs)
+	var hasProof bool
+	r.GetFlags(&d.Contract.IsUnversioned, &d.Contract.HasReorgs, &hasProof)
 	d.Contract.MaxVersionsPerSecond = r.GetUvarint()
+	if hasProof {
+		d.Proof = proof.DecodePolicy(&r)
+	}
 	copy(d.Endpoint[:], r.GetRaw(EndpointBytes))
 	if r.HasFailed || d.Validate() != nil {
 		return nil

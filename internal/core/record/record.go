@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
 // The first byte of an encoded record. Drivers store encoded records, so every
@@ -45,7 +46,8 @@ type Record struct {
 	AsOf        int64
 	NextAt      int64
 	// Signer is the fetching peer's public key, or empty if the provider signed.
-	Signer     []byte
+	Signer []byte
+	// Signature is the provider's whole proof in a feed with a Descriptor.Proof.
 	Signature  []byte
 	HasContent bool
 	Content    []byte
@@ -145,26 +147,51 @@ func (r *Record) decodeAnnouncement(source *wire.Reader) {
 }
 
 // Verify decodes a copy of encoded and checks its hash and its signature.
-// The result depends only on feed and encoded.
+// The result depends only on feed and encoded. A feed with a Descriptor.Proof needs VerifyProof.
 func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
-	record, err := Decode(encoded)
+	record, err := decodeForFeed(descriptor, encoded)
 	if err != nil {
 		return nil, err
 	}
-	if record.HasContent && sha256.Sum256(record.Content) != record.Hash {
-		return nil, ErrHashMismatch
-	}
 	key, statement := record.Signer, []byte(nil)
 	if descriptor.IsSigned() {
-		if record.Epoch != 0 || record.Revision != 0 || len(record.Signer) != 0 {
-			return nil, ErrInvalidSignature
-		}
 		key = descriptor.PublicKey
 		statement = AppendStatement(nil, descriptor.Name, record.Version, record.Hash, record.PublishedAt, record.AsOf, record.NextAt)
 	} else {
 		statement = record.BuildPeerStatement(feed)
 	}
 	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, statement, record.Signature) {
+		return nil, ErrInvalidSignature
+	}
+	return record, nil
+}
+
+// VerifyProof is Verify for a feed with a Descriptor.Proof. Every field of the record must be the one that its proof gives.
+func VerifyProof(proofs *proof.Verifier, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	record, err := decodeForFeed(descriptor, encoded)
+	if err != nil {
+		return nil, err
+	}
+	statement, err := proofs.Verify(descriptor.Proof, descriptor.Source, descriptor.Name, record.Signature)
+	if err != nil {
+		return nil, err
+	}
+	if record.Version != statement.Version || record.PublishedAt != statement.SignedAt || record.AsOf != statement.SignedAt ||
+		record.NextAt != 0 || record.Hash != sha256.Sum256(statement.Content) {
+		return nil, ErrInvalidSignature
+	}
+	return record, nil
+}
+
+// decodeForFeed also checks the content's hash, and that a provider's record has none of the fields that only a fetcher signs.
+func decodeForFeed(descriptor *Descriptor, encoded []byte) (*Record, error) {
+	record, err := Decode(encoded)
+	switch {
+	case err != nil:
+		return nil, err
+	case record.HasContent && sha256.Sum256(record.Content) != record.Hash:
+		return nil, ErrHashMismatch
+	case descriptor.IsSigned() && (record.Epoch != 0 || record.Revision != 0 || len(record.Signer) != 0):
 		return nil, ErrInvalidSignature
 	}
 	return record, nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
@@ -88,6 +89,11 @@ func NewServer(model *Model, options ServerOptions) *Server {
 	s.routes.HandleFunc("GET /stats", s.serveStats)
 	s.routes.HandleFunc("POST /control/outage", s.serveOutage)
 	s.routes.HandleFunc("POST /control/throttle", s.serveThrottle)
+	oracle := &mockoracle.Server{CountRequest: func(status int) {
+		s.counters.countArrival()
+		s.counters.countStatus(status)
+	}}
+	oracle.AddRoutes(s.routes)
 	return s
 }
 

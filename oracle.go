@@ -1,0 +1,80 @@
+package fetchmesh
+
+import (
+	"encoding/json"
+	"strconv"
+
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// Scheme is the format in which an oracle signs.
+type Scheme string
+
+// The schemes.
+const (
+	SchemePythHermes     Scheme = "pyth-hermes"
+	SchemePythProEd25519 Scheme = "pyth-pro-ed25519"
+	SchemePythProECDSA   Scheme = "pyth-pro-ecdsa"
+)
+
+// SignerSet accepts a proof that Threshold of its Keys have signed.
+type SignerSet struct {
+	Threshold int `json:"threshold"`
+	// Keys are Ethereum addresses or Ed25519 public keys, in hex.
+	Keys []string `json:"keys"`
+}
+
+// OracleSource describes a provider whose proofs every peer verifies. Scheme, Scope and URL are required.
+// Each of its feeds has the parameter "id", and its content decodes into Price.
+type OracleSource struct {
+	Scheme Scheme `json:"scheme,omitempty"`
+	// Key defaults to the scheme's name.
+	Key   string `json:"key,omitempty"`
+	Scope Scope  `json:"scope,omitempty"`
+	// Signers replaces the provider's production signers, and is part of the feeds' identity. Rotate with Options.Signers.
+	Signers  SignerSet `json:"signers,omitzero"`
+	Provider string    `json:"provider,omitempty"`
+	// URL is the base of the provider's API.
+	URL     string            `json:"url,omitempty"`
+	Headers map[string]string `json:"headers,omitempty"`
+	// Secrets and EndpointGroup are as in HTTPSource.
+	Secrets       map[string]string `json:"secrets,omitempty"`
+	EndpointGroup string            `json:"endpointGroup,omitempty"`
+	// Timing must be TimingSampled. The default period is 2 s.
+	Timing Timing `json:"timing,omitzero"`
+	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
+	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
+}
+
+// Price is the content of an oracle's feed. The price is Price * 10^Exponent, and likewise for Confidence.
+type Price struct {
+	Price      int64  `json:"price,string"`
+	Confidence uint64 `json:"confidence,string"`
+	Exponent   int    `json:"exponent"`
+	// PublishTime is when the price was last updated, in Unix milliseconds. It stands still while a market is closed.
+	PublishTime int64 `json:"publishTime"`
+}
+
+// Value returns the nearest float64 to the price.
+func (p Price) Value() float64 {
+	value, _ := strconv.ParseFloat(strconv.FormatInt(p.Price, 10)+"e"+strconv.Itoa(p.Exponent), 64) // An overflow gives an infinity.
+	return value
+}
+
+// NewOracleSource validates definition.
+func NewOracleSource(definition OracleSource) (*Source, error) {
+	return encodeSource(struct {
+		OracleSource
+		Kind string `json:"kind"`
+	}{definition, "oracle"})
+}
+
+// SetSigners replaces Options.Signers in a running peer. After an error the previous signers stay.
+func (m *Mesh) SetSigners(signers map[string][]SignerSet) error {
+	document, _ := json.Marshal(signers) // Strings and integers always encode.
+	rotations, err := provider.ParseRotations(document)
+	if err == nil {
+		m.proofs.SetRotations(rotations)
+	}
+	return err
+}
