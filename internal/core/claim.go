@@ -148,7 +148,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 func (p *Peer) register(f *feed, m *routed) bool {
 	e := f.election
 	if !e.shortlist.Contains(m.origin.Peer) {
-		if f.membership == nil {
+		if !f.isConfirmedMember() {
 			p.removeFailedMembers(f)
 		}
 		// An excluded watcher is better than none, once calls have found no other.

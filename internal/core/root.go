@@ -19,7 +19,7 @@ type rootState struct {
 	actAt Time
 	// confirmationCount counts the consecutive probes that found no closer router.
 	confirmationCount int
-	probeAt           Time
+	probeAt, probedAt Time
 	probeCount        uint8
 	replicas          [replicaCount]replica
 	// callAt is the earliest time of the next call that no update carries.
@@ -98,7 +98,7 @@ func (p *Peer) runRootTimer(f *feed) {
 		return
 	}
 	if p.now >= root.probeAt {
-		root.probeAt = p.now + p.addJitter(p.getRootProbeInterval())
+		root.probeAt, root.probedAt = p.now+p.addJitter(p.getRootProbeInterval()), p.now
 		for range max(1, rootProbeCount-root.confirmationCount) {
 			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
 		}
@@ -108,5 +108,6 @@ func (p *Peer) runRootTimer(f *feed) {
 			p.readFromOtherHolders(f)
 		}
 	}
-	root.actAt = min(root.probeAt, p.runCalls(f))
+	callAt := p.runCalls(f)
+	root.actAt = min(root.probeAt, callAt)
 }

@@ -161,6 +161,8 @@ func (p *Peer) runCalls(f *feed) Time {
 		return p.now + tickInterval
 	case p.now >= root.callAt:
 		root.callAt = p.now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
+		// The members may be sending their results to a closer router that this peer has no link to.
+		root.probeAt = min(root.probeAt, max(root.probedAt+maxCallInterval, p.now))
 		level := p.computeCallLevel(f)
 		e.unansweredCallCount++
 		p.spreadCall(f, level, e.failure)

@@ -59,9 +59,12 @@ func (s *Shortlist) StartRound(seed Seed, dueAt, now wire.Time) {
 // GetAttemptTime returns when peer may send its request if it hears nothing more.
 // For a peer that is not a member, it is when the attempts of all members are overdue.
 func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
-	startAt, aheadCount, isAhead := timing.StartAt, 0, true
+	startAt, changedAt, aheadCount, isAhead := timing.StartAt, s.changedAt, 0, true
 	for index := range s.members {
 		m := &s.members[index]
+		if isAhead {
+			changedAt = max(changedAt, m.movedAt)
+		}
 		if isAhead && !m.IsRanked && s.dueAt != 0 {
 			startAt = max(startAt, timing.StartAt+time.Duration(unrankedStepCount-aheadCount)*timing.Step)
 		}
@@ -75,10 +78,10 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 		}
 	}
 	if aheadCount == 0 {
-		return max(startAt, s.changedAt)
+		return max(startAt, changedAt)
 	}
 	// The members ahead may learn of the round or the change up to a step later.
-	return max(startAt, s.changedAt+timing.Step) + time.Duration(aheadCount)*timing.Step
+	return max(startAt, changedAt+timing.Step) + time.Duration(aheadCount)*timing.Step
 }
 
 // Announce notes that peer has a request open whose result is expected by deadline.

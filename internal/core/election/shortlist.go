@@ -50,6 +50,8 @@ type Member struct {
 	requestDeadline wire.Time
 	// deferredUntil is the time before which the member cannot pay, or is too slow to go first.
 	deferredUntil wire.Time
+	// movedAt is when a member ahead of this one last gave way.
+	movedAt wire.Time
 }
 
 // removal keeps the lists of other peers from adding a member again.
@@ -68,7 +70,7 @@ type Shortlist struct {
 	removals []removal
 	seed     Seed
 	dueAt    wire.Time
-	// changedAt is when this peer learned of the round, or of a change to the members ahead.
+	// changedAt is when this peer learned of the round, or of its first member.
 	changedAt wire.Time
 }
 
@@ -200,10 +202,13 @@ func (s *Shortlist) Defer(peer wire.PeerID, until, now wire.Time) {
 	}
 }
 
-// noteVacancy restarts the steps when the first waiting member gives way, because the ones behind it all move up.
+// noteVacancy restarts the steps of the members behind one that gives way, because they all move up.
+// Those ahead keep their times, or volunteers that join and resign would postpone them without limit.
 func (s *Shortlist) noteVacancy(peer wire.PeerID, now wire.Time) {
 	if index := s.find(peer); index >= 0 && s.members[index].state != attemptMissed {
-		s.changedAt = now
+		for behind := index + 1; behind < len(s.members); behind++ {
+			s.members[behind].movedAt = now
+		}
 	}
 }
 

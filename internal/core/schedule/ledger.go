@@ -284,8 +284,10 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		}
 	}
 	switch {
-	case computeCost(share) > updateIncome || hasStopped:
+	case computeCost(share) > updateIncome:
 		return wire.Never
+	case hasStopped:
+		return lastAt + max(interval*3/2, maxCoveredDelay)
 	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
 		return firstAt
 	}
