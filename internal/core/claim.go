@@ -277,11 +277,15 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 // mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
 func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	e := f.election
+	order := reply.round.record.Compare(e.record)
+	if order > 0 {
+		// The members that seemed overdue were in a later round.
+		e.shortlist.ForgetRemovals()
+	}
 	e.shortlist.MergeReply(reply.members, p.id, f.isConfirmedMember(), p.now)
 	if reply.confirmedID != 0 {
 		return
 	}
-	order := reply.round.record.Compare(e.record)
 	if order >= 0 {
 		if order > 0 {
 			// The entries of this peer's ledger are about an older version.

@@ -267,20 +267,17 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		if isAnnounced {
 			p.hearMember(f, m)
 			p.releaseRequest(f, m.origin.Peer, received, current)
+			p.mergeConcurrentRound(f, received)
 		}
 		return
 	}
 	p.sampleObservation(f, current, o)
-	if !e.hasRound() {
+	if e.hasRound() {
+		p.checkDueTime(f, received)
+	} else {
 		// This peer's ledger lacks the feed's history.
 		received.ledger.Merge(&e.ledger, p.now)
 		e.ledger = received.ledger
-	} else {
-		computed := p.advanceRound(f, &e.round, current, o)
-		isConsecutive := order == 0 || o.servedAt-e.getDueTime() < FreshnessBound
-		if excess := received.round.getDueTime() - computed.getDueTime(); isConsecutive && (excess < -step/2 || excess > maxDueTimeExcess) {
-			received.round = computed
-		}
 	}
 	own := f.membership
 	if own != nil && own.request != nil {
@@ -299,4 +296,25 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		}
 	}
 	p.overspend(f)
+}
+
+// checkDueTime replaces a received round with this peer's own computation if their due times differ too much.
+func (p *Peer) checkDueTime(f *feed, received *result) {
+	e, current := f.election, received.round.record
+	computed := p.advanceRound(f, &e.round, current, &received.observation)
+	isConsecutive := current.Compare(e.record) == 0 || received.servedAt-e.getDueTime() < FreshnessBound
+	if excess := received.round.getDueTime() - computed.getDueTime(); isConsecutive && (excess < -p.getStep()/2 || excess > maxDueTimeExcess) {
+		received.round = computed
+	}
+}
+
+// mergeConcurrentRound takes the later due time of two results that ended the same round.
+// Each peer applies the one that arrives first, so the members would otherwise go on in two groups.
+func (p *Peer) mergeConcurrentRound(f *feed, received *result) {
+	e, step := f.election, p.getStep()
+	isConcurrent := !received.isOvertaken && received.round.record.Compare(e.record) == 0 && (received.servedAt-e.answeredAt).Abs() < maxTransitSteps*step
+	if excess := received.round.getDueTime() - e.getDueTime(); isConcurrent && excess > step/2 {
+		e.plan.SetDueTime(e.getDueTime() + min(excess, maxDueTimeExcess))
+		p.startRound(f, e.round)
+	}
 }

@@ -217,6 +217,11 @@ func (s *Shortlist) addRemoval(entry removal) {
 	s.removals = append(s.removals[max(0, len(s.removals)-maxRemovalCount+1):], entry)
 }
 
+// ForgetRemovals lets other lists add all but the excluded members again. It is for a peer that has missed a round.
+func (s *Shortlist) ForgetRemovals() {
+	s.removals = slices.DeleteFunc(s.removals, func(r removal) bool { return !r.isExcluded })
+}
+
 // removeMembers removes the members that isGone selects, and excludes those with an unanswered request.
 func (s *Shortlist) removeMembers(now wire.Time, isGone func(*Member) bool) {
 	s.members = slices.DeleteFunc(s.members, func(m Member) bool {
