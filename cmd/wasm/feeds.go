@@ -59,7 +59,7 @@ func Subscribe(nowMs float64, handle uint32, restoredEpoch float64) {
 
 func (d *driver) addSubscription(handle uint32, restoredEpoch uint64) error {
 	feed, err := parseFeedArguments()
-	if err != nil {
+	if err != nil || deferUntilVerifiable(feed) {
 		return err
 	}
 	s := &subscription{handle: handle, id: feed.Descriptor.ComputeID(d.namespace), feed: feed, status: core.StatusUnconfirmed}
@@ -92,6 +92,9 @@ func Get(nowMs float64, handle uint32, version uint64) {
 	feed, err := parseFeedArguments()
 	var id core.RequestID
 	if err == nil {
+		if deferUntilVerifiable(feed) {
+			return
+		}
 		id, err = d.peer.Get(d.now, feed.Descriptor, version)
 	}
 	if err != nil {

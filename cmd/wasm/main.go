@@ -10,6 +10,7 @@
 package main
 
 import (
+	"math"
 	"time"
 	"unsafe"
 
@@ -79,6 +80,7 @@ func Start(nowMs, wallMs float64, device, trackerCount uint32, isMobile, isRecei
 	d.peer, err = core.NewPeer(d.now, core.Options{
 		Config:            core.DefaultConfig(),
 		Storage:           d,
+		Proofs:            proofs,
 		Namespace:         d.namespace,
 		Seed:              [32]byte(arguments[1]),
 		Device:            device,
@@ -100,6 +102,9 @@ func FinishCall() float64 {
 	d := &instance
 	clear(arguments)
 	arguments = arguments[:0]
+	if d.peer == nil {
+		return math.Inf(1)
+	}
 	for index := 0; index < len(d.deferred); index++ {
 		d.deferred[index]()
 	}
@@ -116,7 +121,9 @@ func HandleSleep(nowMs float64) {
 	// The timer must not run first: it would act on leases that the stopped clock makes look valid.
 	d := &instance
 	d.advanceClock(nowMs)
-	d.peer.HandleSleep(d.now, time.Now())
+	if d.peer != nil {
+		d.peer.HandleSleep(d.now, time.Now())
+	}
 }
 
 //go:wasmexport setTimersThrottled

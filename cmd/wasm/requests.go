@@ -33,12 +33,15 @@ func (d *driver) Fetch(fetch core.FetchRequest) {
 		panic("the core fetched a feed that is not subscribed")
 	}
 	d.requests[fetch.ID] = &request{feed: s.feed}
-	built := s.feed.BuildRequest(fetch)
+	sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch))
+}
+
+func sendRequest(id, handle uint32, built provider.Request) {
 	lines := make([]string, 0, 2*len(built.Headers))
 	for _, header := range built.Headers {
 		lines = append(lines, header.Name, header.Value)
 	}
-	hostFetch(uint32(fetch.ID), s.handle, built.Method, built.URL, strings.Join(lines, "\n"), viewBytes(built.Body), built.IsStream)
+	hostFetch(id, handle, built.Method, built.URL, strings.Join(lines, "\n"), viewBytes(built.Body), built.IsStream)
 }
 
 // CancelFetch implements core.Host.
@@ -79,7 +82,7 @@ func parseHeaders(text []byte) []provider.Header {
 //go:wasmexport handleResponse
 func HandleResponse(nowMs float64, id, status uint32) {
 	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
-		return r.feed.ParseResponse(provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
+		return parseVerified(r.feed, provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
 	})
 }
 

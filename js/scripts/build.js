@@ -1,4 +1,4 @@
-// Builds dist/: the WebAssembly core, the Worker, the two entry points and their types.
+// Builds dist/: the WebAssembly core, the Worker, secp256k1, the two entry points and their types.
 import { execFileSync } from 'node:child_process';
 import { readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createRequire } from 'node:module';
@@ -6,6 +6,7 @@ import { join } from 'node:path';
 import process from 'node:process';
 import { build } from 'esbuild';
 import { mergeDataSegments } from './merge-data-segments.js';
+import { stripLineTables } from './strip-line-tables.js';
 
 const root = join(import.meta.dirname, '../..');
 rmSync(join(root, 'dist'), { recursive: true, force: true });
@@ -20,12 +21,15 @@ try {
   if (error.code !== 'ENOENT') throw error;
   throw new Error('building fetchmesh from source needs Go on PATH; a packed tarball does not', { cause: error });
 }
-writeFileSync(modulePath, mergeDataSegments(readFileSync(modulePath)));
+writeFileSync(modulePath, stripLineTables(mergeDataSegments(readFileSync(modulePath))));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
 await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts' }, external: ['react'] });
 // An application's bundler minifies the entry points, but may serve the Worker as it is.
-await build({ ...options, entryPoints: { worker: 'js/src/worker/main.ts' }, minify: true });
+await build({ ...options, entryPoints: { worker: 'js/src/worker/main.ts', secp256k1: 'js/src/secp256k1.ts' }, minify: true });
+// Minifying removes the comments that tell a bundler to leave the import of secp256k1.js alone.
+const workerPath = join(root, 'dist/worker.js');
+writeFileSync(workerPath, readFileSync(workerPath, 'utf8').replace('await import(', '$&/* webpackIgnore: true */ /* @vite-ignore */'));
 
 const tsc = createRequire(import.meta.url).resolve('typescript/bin/tsc');
 execFileSync(process.execPath, [tsc, '-p', 'js/tsconfig.build.json'], { cwd: root, stdio: 'inherit' });

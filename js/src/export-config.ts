@@ -6,7 +6,7 @@ import type { Feed, MeshOptions } from './types.ts';
  * It has the sources' headers and secrets, and none of their functions. A relative URL is resolved against `origin`.
  */
 export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>[], origin?: string): string {
-  const { namespace, trackers, iceServers, receiveOnly, directFallback } = options;
+  const { namespace, trackers, iceServers, receiveOnly, directFallback, signers } = options;
   const entries = feeds.map((feed) => {
     const { key, document, parameters, options: declared } = getDefinition(feed);
     const source = JSON.parse(document) as object;
@@ -15,5 +15,5 @@ export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>
     return { source: { ...source, url: new URL(origin).origin + declared.url, endpointGroup: declared.endpointGroup }, parameters };
   });
   // The commands would replace ${NAME} with an environment variable.
-  return JSON.stringify({ namespace, trackers, iceServers, receiveOnly, directFallback, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
+  return JSON.stringify({ namespace, trackers, iceServers, receiveOnly, directFallback, signers, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
 }

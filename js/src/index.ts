@@ -6,4 +6,6 @@ export type { Ethereum, EthereumBalances, EthereumBlock, EthereumCallResult, Eth
 export type { CommonSourceOptions } from './sources/feed-definition.ts';
 export { httpSource } from './sources/http-source.ts';
 export type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from './sources/http-source.ts';
+export { oracle } from './sources/oracle.ts';
+export type { OracleOptions, OraclePrice } from './sources/oracle.ts';
 export type * from './types.ts';

@@ -10,6 +10,7 @@ import { checkMode } from './remote-config.ts';
 import { RequestCaps } from './request-cap.ts';
 import { RolloutController } from './rollout.ts';
 import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts';
+import { parseSigners } from './sources/signers.ts';
 import type { Feed, FeedState, FeedValue, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
 import { ValueStore } from './value-store.ts';
 
@@ -19,7 +20,7 @@ const UNSUBSCRIBE_DELAY_MS = 1000;
 const CLOCK_CHECK_INTERVAL_MS = 250;
 
 const OPTION_KEYS =
-  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs receiveOnly directFallback isMobile onEvent';
+  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs receiveOnly directFallback isMobile signers onEvent';
 
 function checkOptions(options: MeshOptions): void {
   checkKeys('the argument of createMesh', options, OPTION_KEYS.split(' '));
@@ -38,7 +39,7 @@ function checkOptions(options: MeshOptions): void {
 /** Creates this tab's peer. On a server it starts nothing: every feed is `loading`, and only `fetchDirect` works. */
 export function createMesh(options: MeshOptions): Mesh {
   checkOptions(options);
-  return new PageMesh({ ...options });
+  return new PageMesh({ ...options, signers: parseSigners(options.signers ?? {}) });
 }
 
 function needsEngine(mode: Mode | undefined): boolean {
@@ -68,6 +69,7 @@ class PageMesh implements Mesh {
     const emit = (event: MeshEvent): void => options.onEvent && callListener(options.onEvent, event);
     const reportError = (error: Error): void => emit({ type: 'error', error });
     const client = new ProviderClient();
+    client.signers = JSON.stringify(options.signers);
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
     this.context = { options, client, caps, engine, emit, providers: new ProviderStates(), store: new ValueStore(reportError) };
@@ -204,6 +206,8 @@ class PageMesh implements Mesh {
     if (!rollout || this.abortController.signal.aborted) return;
     context.caps.setTabWideLimit(rollout.getMaxRequestsPerMinute());
     context.engine.reportRequestCap();
+    context.client.signers = JSON.stringify({ ...context.options.signers, ...rollout.getSigners() });
+    context.engine.reportSigners();
 
     const previousModes = this.modes;
     this.modes = new Map();

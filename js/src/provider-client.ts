@@ -7,6 +7,8 @@ const NEWLINE = 0x0a;
 /** Sends and counts the page's requests to providers. The caller has a token of RequestCaps. */
 export class ProviderClient {
   requestCount = 0;
+  /** The signer sets that this tab accepts from oracles, by source key, in JSON. */
+  signers = '{}';
   private readonly fetcher = new UncachedFetcher();
 
   send({ options }: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {

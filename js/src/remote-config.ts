@@ -1,5 +1,6 @@
 import { checkKeys, checkRange, toError } from './errors.ts';
-import type { Mode, RemoteConfig, Rollout } from './types.ts';
+import { parseSigners } from './sources/signers.ts';
+import type { Mode, RemoteConfig, Rollout, Signers } from './types.ts';
 
 const MODES: readonly Mode[] = ['off', 'direct', 'shadow', 'mesh'];
 const DEFAULT_ROLLBACK_WINDOW_MS = 60_000;
@@ -7,7 +8,7 @@ const MAX_ROLLBACK_WINDOW_MS = 3_600_000;
 /** Replaces an invalid cap if the previous file had none: its author did not mean unlimited polling. */
 const FALLBACK_REQUESTS_PER_MINUTE = 1;
 
-export type ResolvedConfig = Required<RemoteConfig>;
+export type ResolvedConfig = RemoteConfig & Required<Omit<RemoteConfig, 'signers'>>;
 
 export function checkMode(name: string, mode: unknown): asserts mode is Mode {
   if (!MODES.includes(mode as Mode)) throw new TypeError(`${name} is ${JSON.stringify(mode)}, expected "off", "direct", "shadow" or "mesh"`);
@@ -46,7 +47,7 @@ function parseRollout(name: string, value: unknown): Rollout {
  * replaced, an invalid mode by `direct`. Unknown fields are ignored, because tabs of an earlier release must
  * obey a file for a later one. Throws only if `text` is not a JSON object.
  */
-export function parseRemoteConfig(text: string, previousCap = Infinity): { config: ResolvedConfig; problems: string[] } {
+export function parseRemoteConfig(text: string, previousCap = Infinity, previousSigners?: Signers): { config: ResolvedConfig; problems: string[] } {
   const fields = toLowerCaseKeys('the document', JSON.parse(text));
   const problems: string[] = [];
   const parseField = <T>(parse: () => T, fallback: T): T => {
@@ -74,6 +75,7 @@ export function parseRemoteConfig(text: string, previousCap = Infinity): { confi
       () => parseNumber('maxRequestsPerMinute', fields.maxrequestsperminute ?? Infinity, Infinity),
       previousCap < Infinity ? previousCap : FALLBACK_REQUESTS_PER_MINUTE,
     ),
+    signers: parseField(() => (fields.signers === undefined || fields.signers === null ? undefined : parseSigners(fields.signers)), previousSigners),
   };
   return { config, problems };
 }

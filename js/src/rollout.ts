@@ -1,7 +1,7 @@
 import { toError } from './errors.ts';
 import { getDeviceId, readSetting, writeSetting } from './local-settings.ts';
 import { buildConfig, parseRemoteConfig, type ResolvedConfig } from './remote-config.ts';
-import type { MeshOptions, Mode, RemoteConfig, Rollout } from './types.ts';
+import type { MeshOptions, Mode, RemoteConfig, Rollout, Signers } from './types.ts';
 
 const DEFAULT_INTERVAL_MS = 30_000;
 /** How long a new tab waits for the file before it starts in the cached or default mode. */
@@ -58,6 +58,10 @@ export class RolloutController {
     return this.config?.maxRequestsPerMinute ?? Infinity;
   }
 
+  getSigners(): Signers | undefined {
+    return this.config?.signers;
+  }
+
   close(): void {
     this.isClosed = true;
     for (const timer of [this.rollbackTimer, this.readTimer, this.firstReadTimer]) clearTimeout(timer);
@@ -70,7 +74,7 @@ export class RolloutController {
       const text = await response.text();
       if (this.isClosed) return;
       if (text !== this.configText) {
-        const { config, problems } = parseRemoteConfig(text, this.getMaxRequestsPerMinute());
+        const { config, problems } = parseRemoteConfig(text, this.getMaxRequestsPerMinute(), this.getSigners());
         this.configText = text;
         writeSetting(this.options.namespace, 'remote-config', text);
         this.applyConfig(config);

@@ -10,6 +10,15 @@ export type Trust =
   | { verify: (content: Uint8Array, parameters: FeedParameters) => boolean | Promise<boolean> }
   | 'trustPeers';
 
+/** Accepts a proof that `threshold` of its `keys` have signed. A key is an Ethereum address or an Ed25519 public key, in hex. */
+export interface SignerSet {
+  threshold: number;
+  keys: readonly string[];
+}
+
+/** The signer sets that a tab accepts for each oracle, by source key. A proof must satisfy one of them. */
+export type Signers = Readonly<Record<string, readonly SignerSet[]>>;
+
 /** What a source declares about its publish times. Freshness and cost both follow from it. */
 export type Timing = (
   | { mode: 'declared'; periodMs: number; jitterMs?: number }
@@ -131,6 +140,8 @@ export interface RemoteConfig {
   rollbackWindowMs?: number;
   /** Caps each tab's requests for all public sources together, in every mode. It may be a fraction or zero. */
   maxRequestsPerMinute?: number;
+  /** Replaces the `signers` of {@link MeshOptions} for the sources with these keys, also in tabs that are open. */
+  signers?: Signers;
 }
 
 export interface MeshOptions {
@@ -157,6 +168,8 @@ export interface MeshOptions {
   directFallback?: boolean;
   /** Makes the tab a leaf as long as routers accept it. Default: detected. */
   isMobile?: boolean;
+  /** Replaces the signers of oracles, also in the feeds that this tab only relays or holds. It changes no feed's identity. */
+  signers?: Signers;
   onEvent?: (event: MeshEvent) => void;
 }
 

@@ -11,7 +11,7 @@ import { declareFeed, PARSING_CASES } from './parsing-cases.ts';
 
 const messages: WorkerMessage[] = [];
 const driver = new Driver(
-  { namespace: 'test', trackers: ['ws://tracker.test'], device: 1, isMobile: false, isReceiveOnly: false, hasDirectFallback: false },
+  { namespace: 'test', trackers: ['ws://tracker.test'], device: 1, isMobile: false, isReceiveOnly: false, hasDirectFallback: false, curveUrl: '', signers: '{}' },
   (batch) => messages.push(...batch),
 );
 let nextHandle = 1;

@@ -1,11 +1,12 @@
 import { Deadline } from '../deadline.ts';
-import { toError } from '../errors.ts';
+import { toError, withTimeout } from '../errors.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
 import { ProviderError } from './provider-error.ts';
 
 const REQUEST_TIMEOUT_MS = 15_000;
+const PREPARE_TIMEOUT_MS = 120_000;
 const MAX_RETRY_AFTER_MS = 86_400_000;
 
 /** A parsed response, with the times of its request by `performance.now`. */
@@ -25,18 +26,21 @@ export interface DirectResult<T> extends PolledResponse {
 
 /** Sends one request without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal): Promise<DirectResult<T>> {
-  const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
   const controller = new AbortController();
   const abort = (): void => controller.abort(signal.reason);
-  const timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
+  let timer: ReturnType<typeof setTimeout> | undefined;
   signal.addEventListener('abort', abort);
   try {
+    if (feed.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, feed.format.prepare());
+    signal.throwIfAborted();
+    timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
+    const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
     const response = await client.send(feed, feed.format.buildRequest(), controller.signal);
     if (!response.ok) throw classifyStatus(response);
     let body = new Uint8Array();
     for await (body of readBody(response, false));
     const [receivedAt, wallClock] = [performance.now(), Date.now()];
-    const reading = feed.format.parseResponse(body, response.headers);
+    const reading = feed.format.parseResponse(body, response.headers, client.signers);
     return { reading, sentAt, receivedAt, wallClock, sendTime, data: await feed.decode(reading.content) };
   } catch (error) {
     controller.abort();

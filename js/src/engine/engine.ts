@@ -1,3 +1,4 @@
+import { getCurveUrl, getModuleUrl } from '../asset-urls.ts';
 import { Deadline } from '../deadline.ts';
 import { toError } from '../errors.ts';
 import { getDeviceId } from '../local-settings.ts';
@@ -63,6 +64,8 @@ interface Session {
   isRunning: boolean;
   /** The tab-wide cap that the Worker knows. */
   requestsPerMinute: number;
+  /** The signers that the Worker knows. */
+  signers: string;
   startedAt: number;
   silenceMs: number;
 }
@@ -178,6 +181,14 @@ export class Engine {
     this.post({ type: 'set_request_cap', perMinute });
   }
 
+  /** Applies the current signers, if the Worker has others. */
+  reportSigners(): void {
+    const { signers } = this.client;
+    if (!this.session?.isRunning || this.session.signers === signers) return;
+    this.session.signers = signers;
+    this.post({ type: 'set_signers', signers });
+  }
+
   /** Counts a request of the page against the core's caps, so that the tab is not elected without a token. */
   chargeRequest(key: string, isTabWide: boolean): void {
     this.post({ type: 'charge_request', key, isTabWide });
@@ -216,7 +227,7 @@ export class Engine {
     const { namespace, trackers, iceServers = [], iceTransportPolicy, isMobile, receiveOnly, directFallback } = this.options;
     let worker: Worker;
     try {
-      // Bundlers recognize exactly this expression and the one for the module below.
+      // Bundlers recognize exactly this expression.
       worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module', name: 'fetchmesh' });
     } catch (error) {
       queueMicrotask(() => this.handleFailure(`cannot create the Worker: ${toError(error).message}`));
@@ -229,6 +240,7 @@ export class Engine {
       requests: new RequestRunner(this.client, this.caps, post),
       isRunning: false,
       requestsPerMinute: Infinity,
+      signers: this.client.signers,
       startedAt: performance.now(),
       silenceMs: 0,
     };
@@ -246,7 +258,7 @@ export class Engine {
     };
     post({
       type: 'start',
-      wasmUrl: new URL('./fetchmesh.wasm', import.meta.url).href,
+      wasmUrl: getModuleUrl(),
       options: {
         namespace,
         trackers: [...trackers],
@@ -254,6 +266,8 @@ export class Engine {
         isMobile: isMobile ?? detectMobile(),
         isReceiveOnly: receiveOnly ?? false,
         hasDirectFallback: directFallback ?? false,
+        curveUrl: getCurveUrl(),
+        signers: session.signers,
       },
     });
   }
@@ -302,6 +316,7 @@ export class Engine {
       this.loadError = undefined;
       this.reportVisibility();
       this.reportRequestCap();
+      this.reportSigners();
       this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
       this.gets.forEach((pending, handle) => this.sendGet(handle, pending));
     }

@@ -12,6 +12,9 @@ export interface EngineOptions {
   isMobile: boolean;
   isReceiveOnly: boolean;
   hasDirectFallback: boolean;
+  curveUrl: string;
+  /** The accepted signer sets by source key, in JSON. */
+  signers: string;
 }
 
 /** The names of core.Status. */
@@ -64,6 +67,7 @@ export type PageMessage =
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }
   | { type: 'set_request_cap'; perMinute: number }
+  | { type: 'set_signers'; signers: string }
   | { type: 'charge_request'; key: string; isTabWide: boolean }
   | { type: 'visibility'; isHidden: boolean }
   | { type: 'online' | 'close' };

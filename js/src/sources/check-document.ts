@@ -27,7 +27,7 @@ export function openDocument(document: object): Section {
 }
 
 /** Checks the keys of every kind of source. Returns the names of the URL's placeholders. */
-export function checkCommonKeys(root: Section, kindKeys: string): string[] {
+export function checkCommonKeys(root: Section, kindKeys: string, hasProofs = false): string[] {
   root.checkKeys(`${COMMON_KEYS} ${kindKeys}`);
   for (const key of ['key', 'provider']) {
     const size = countBytes(root.getString(key));
@@ -37,13 +37,13 @@ export function checkCommonKeys(root: Section, kindKeys: string): string[] {
   if (root.has('pollIntervalMs') && pollIntervalMs < MIN_PERIOD_MS) root.fail('pollIntervalMs', `is ${pollIntervalMs}, expected at least ${MIN_PERIOD_MS}`);
   root.getNumber('maxRequestsPerMinute', 2 ** 20);
   root.getInteger('maxVersionsPerSecond', 2 ** 53);
-  checkSharing(root);
+  checkSharing(root, hasProofs);
   checkTiming(root.getSection('timing'));
   checkHeaders(root);
   return checkUrl(root);
 }
 
-function checkSharing(root: Section): void {
+function checkSharing(root: Section, hasProofs: boolean): void {
   if (!root.has('scope')) {
     root.fail('scope', 'is missing: set "public" to share the feed\'s name and content with other peers, or "private" to fetch it alone and send nothing about it');
   }
@@ -57,7 +57,7 @@ function checkSharing(root: Section): void {
   trust.checkKeys('publicKey trustPeers');
   const trustsPeers = trust.getValue('trustPeers', 'boolean');
   if (!trust.has('publicKey')) {
-    if (!trustsPeers && !isPrivate) root.fail('trust', `is missing, and a content hash does not prove what the provider said: ${TRUST_CHOICES}`);
+    if (!trustsPeers && !isPrivate && !hasProofs) root.fail('trust', `is missing, and a content hash does not prove what the provider said: ${TRUST_CHOICES}`);
     if (root.has('trust')) root.members.trust = 'trustPeers';
   } else if (trustsPeers) {
     root.fail('trust', `has both publicKey and trustPeers: ${TRUST_CHOICES}`);

@@ -56,10 +56,12 @@ export interface Reading {
   date?: number;
 }
 
-/** Builds requests and parses responses without WebAssembly, with the same results as internal/provider. */
+/** Builds requests and parses responses in the page, with the same results as internal/provider. */
 export interface DirectFormat {
+  /** Loads what the other methods need. Only an oracle has it. */
+  prepare?(): Promise<void>;
   buildRequest(): HttpRequest;
-  parseResponse(body: Uint8Array, headers: Headers): Reading;
+  parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
 }
 
 /** What the library knows about a feed. Applications see only its `Feed` part. */
@@ -165,5 +167,5 @@ export function getDefinition<T>(feed: Feed<T>): FeedDefinition<T> {
   if (typeof feed === 'object' && feed !== null && 'withParameters' in feed) {
     throw new TypeError(`source "${feed.key}" has placeholders: pass source.withParameters({ ... })`);
   }
-  throw new TypeError('feed is invalid, expected a result of httpSource() or of a method of ethereum()');
+  throw new TypeError('feed is invalid, expected a result of httpSource(), of oracle() or of a method of ethereum()');
 }

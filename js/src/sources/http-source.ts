@@ -107,7 +107,7 @@ export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
   return { ...(names.length === 0 ? withParameters({}) : { id: key, key, parameters: {} }), withParameters };
 }
 
-function checkParameters(key: string, parameters: FeedParameters, names: string[]): void {
+export function checkParameters(key: string, parameters: FeedParameters, names: string[]): void {
   checkKeys(`source "${key}": parameters`, parameters, names);
   for (const name of names) {
     const value = parameters[name];

@@ -35,6 +35,9 @@ export interface WasmCalls {
   handleStreamLine: [request: number];
   acceptContent: [request: number];
   failRequest: [request: number];
+  setSigners: [];
+  buildDirectRequest: [];
+  verifyDirectResponse: [];
 }
 
 type Slice = [address: number, size: number];
@@ -61,6 +64,13 @@ export interface WasmImports {
   fetch(request: number, handle: number, ...slicesAndIsStream: [...Slice, ...Slice, ...Slice, ...Slice, number]): void;
   checkContent(request: number, ...content: Slice): void;
   finishFetch(request: number, ...message: Slice): void;
+  /** Reports whether `hashKeccak256` and `recoverAddress` may be called, and otherwise starts to load them. */
+  loadCurve(): boolean;
+  hashKeccak256(...dataAndHashAddress: [...Slice, number]): void;
+  recoverAddress(digestAddress: number, signatureAddress: number, signerAddress: number): boolean;
+  /** The current call has done nothing, and must be repeated when the curve is loaded. */
+  deferCall(): void;
+  failDirect(...messageAndIsRejected: [...Slice, number]): void;
   reportStats(
     peer: bigint,
     isJoined: number,

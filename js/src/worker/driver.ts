@@ -1,6 +1,7 @@
 import type { CoreEventKind, CoreStatus, EngineOptions, PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
+import { CurveLoader } from './curve-loader.ts';
 import { HeldStore } from './held-store.ts';
 import { Links } from './links.ts';
 import { Outbox } from './outbox.ts';
@@ -24,6 +25,10 @@ export class Driver {
   private linkCount = 0;
   private isHidden = false;
   private isThrottled = false;
+  private currentMessage: PageMessage | undefined;
+  /** The subscriptions and gets that wait for the curve, by handle. */
+  private readonly deferredMessages = new Map<number, PageMessage>();
+  private readonly curve: CurveLoader;
   private readonly peer: WasmPeer;
   private readonly links: Links;
   private readonly requests: Requests;
@@ -42,6 +47,7 @@ export class Driver {
       },
       onCrash: (error) => outbox.post({ type: 'crashed', message: toError(error).message }),
     });
+    this.curve = new CurveLoader(options.curveUrl, (error) => (error ? outbox.post({ type: 'error', message: error.message }) : this.repeatDeferredMessages()));
     this.links = new Links(this.peer, (command) => outbox.post(command));
     this.requests = new Requests(outbox, (report) => this.handleMessage(report));
     this.heldStore = new HeldStore(options.namespace, (message) => outbox.post({ type: 'error', message }));
@@ -53,14 +59,19 @@ export class Driver {
     await this.peer.instantiate(module, this.createImports());
     const seed = crypto.getRandomValues(new Uint8Array(32));
     this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, seed);
+    this.peer.call('setSigners', [], this.options.signers);
     this.peer.call('readStats', []);
-    this.statsTimer = setInterval(() => this.peer.call('readStats', []), STATS_INTERVAL_MS);
+    this.statsTimer = setInterval(() => {
+      this.peer.call('readStats', []);
+      this.repeatDeferredMessages(); // This retries a load that failed.
+    }, STATS_INTERVAL_MS);
     if (!isReceiveOnly) void this.heldStore.restore((keysAndValues) => this.peer.call('restoreHeld', [], ...keysAndValues));
   }
 
   handleMessage(message: PageMessage): void {
     const { peer } = this;
     if ('link' in message) return this.links.handleReport(message);
+    this.currentMessage = message;
     switch (message.type) {
       case 'subscribe':
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
@@ -68,6 +79,7 @@ export class Driver {
       case 'set_storage_key':
         return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
+        this.deferredMessages.delete(message.handle);
         this.requests.setBaseUrl(message.handle, undefined);
         this.outbox.setStorageKey(message.handle, undefined);
         return peer.call('unsubscribe', [message.handle]);
@@ -84,6 +96,8 @@ export class Driver {
       case 'set_request_cap':
         this.requests.isCapped = message.perMinute < Infinity;
         return peer.call('setRequestCap', [message.perMinute]);
+      case 'set_signers':
+        return peer.call('setSigners', [], message.signers);
       case 'charge_request':
         return peer.call('chargeRequest', [message.isTabWide], message.key);
       case 'visibility':
@@ -100,6 +114,12 @@ export class Driver {
         this.heldStore.close();
         clearInterval(this.statsTimer);
     }
+  }
+
+  private repeatDeferredMessages(): void {
+    const messages = [...this.deferredMessages.values()];
+    this.deferredMessages.clear();
+    for (const message of messages) this.handleMessage(message);
   }
 
   private setThrottled(isThrottled: boolean): void {
@@ -145,14 +165,16 @@ export class Driver {
       commitHeld: () => void heldStore.commit().then((isSuccess) => peer.call('handleWriteResult', [isSuccess])),
 
       preconnect: (handle) => outbox.post({ type: 'preconnect', handle }),
-      fetch: (request, handle, ...slices) => {
-        const [method = '', url = '', headers = '', body] = [0, 2, 4, 6].map((index) => peer.readText(slices[index] ?? 0, slices[index + 1] ?? 0));
-        const headerPairs = [...headers.matchAll(/(.+)\n(.*)/g)].map(([, name = '', value = '']): [string, string] => [name, value]);
-        const httpRequest = { method, url, headers: headerPairs, body: body || undefined };
-        requests.start({ type: 'fetch', request, handle, httpRequest, isStream: slices[8] !== 0 });
-      },
+      fetch: (request, handle, ...slices) => requests.start({ type: 'fetch', request, handle, httpRequest: peer.readRequest(slices), isStream: slices[8] !== 0 }),
       checkContent: (request, ...content) => outbox.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
       finishFetch: (request, ...message) => requests.finish(request, peer.readText(...message)),
+
+      ...this.curve.createImports(peer),
+      deferCall: () => {
+        const message = this.currentMessage;
+        if (message && 'handle' in message) this.deferredMessages.set(message.handle, message);
+      },
+      failDirect: () => undefined,
 
       reportStats: (peerId, isJoined, isRouter, linkCount, peerCountEstimate, watchedFeedCount, relayedFeedCount, heldVersionCount, ...counters) => {
         const [displayCount, sharedDisplayCount, sentBytes, receivedBytes] = counters;

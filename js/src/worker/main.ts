@@ -1,15 +1,8 @@
 // The Worker's entry point.
 import type { PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
+import { compileModule } from './compile-module.ts';
 import { Driver } from './driver.ts';
-
-async function compileModule(url: string): Promise<WebAssembly.Module> {
-  const response = await fetch(url);
-  if (!response.ok) throw new Error(`HTTP ${response.status}`);
-  // Streaming compilation, which also enables the browser's code cache, needs exactly this type.
-  if (response.headers.get('Content-Type') === 'application/wasm') return WebAssembly.compileStreaming(response);
-  return WebAssembly.compile(await response.arrayBuffer());
-}
 
 function postMessages(messages: WorkerMessage[]): void {
   self.postMessage(messages);

@@ -1,4 +1,5 @@
 import type { Bytes } from '../engine/messages.ts';
+import type { HttpRequest } from '../sources/feed-definition.ts';
 import type { WasmCalls, WasmExports, WasmImports } from './abi.ts';
 import { createWasiImports } from './wasi.ts';
 
@@ -48,6 +49,13 @@ export class WasmPeer {
 
   readText(address: number, size: number): string {
     return decoder.decode(this.viewBytes(address, size));
+  }
+
+  /** Reads the slices of the import `fetch`. */
+  readRequest(slices: readonly number[]): HttpRequest {
+    const [method = '', url = '', headers = '', body] = [0, 2, 4, 6].map((index) => this.readText(slices[index] ?? 0, slices[index + 1] ?? 0));
+    const headerPairs = [...headers.matchAll(/(.+)\n(.*)/g)].map(([, name = '', value = '']): [string, string] => [name, value]);
+    return { method, url, headers: headerPairs, body: body || undefined };
   }
 
   /** Returns the time until `timeMs` of the module's clock, less any sleep since the current call began. */

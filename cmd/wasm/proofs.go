@@ -1,0 +1,102 @@
+//go:build wasip1
+
+package main
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// The exports in this file need no peer: in direct mode the page calls them in an instance of its own.
+
+var proofs = proof.NewVerifier(hostCurve{})
+
+// hostCurve implements proof.Curve with a script that the host loads on first use.
+type hostCurve struct{}
+
+func (hostCurve) Load() bool { return hostLoadCurve() }
+
+func (hostCurve) HashKeccak256(data []byte) (hash [32]byte) {
+	hostHashKeccak256(viewBytes(data), &hash)
+	return hash
+}
+
+func (hostCurve) RecoverAddress(digest *[32]byte, signature *[65]byte) (address [20]byte, isValid bool) {
+	isValid = hostRecoverAddress(digest, signature, &address)
+	return address, isValid
+}
+
+// deferUntilVerifiable reports whether the host must repeat the current call, once it has loaded what feed's proofs need.
+func deferUntilVerifiable(feed *provider.Feed) bool {
+	policy := feed.Descriptor.Proof
+	if policy == nil || proofs.Prepare(policy.Scheme) {
+		return false
+	}
+	hostDeferCall()
+	return true
+}
+
+// parseVerified is Feed.ParseResponse, and also fails an invalid proof. The core checks that too, but cannot explain a failure.
+func parseVerified(feed *provider.Feed, response provider.Response) (core.FetchResult, error) {
+	result, err := feed.ParseResponse(response)
+	if err == nil && feed.Descriptor.Proof != nil {
+		if err = feed.VerifySignature(result, proofs); err != nil {
+			result = core.FetchResult{Outcome: core.OutcomeFailed}
+		}
+	}
+	return result, err
+}
+
+// SetSigners takes the argument signer sets by source key.
+//
+//go:wasmexport setSigners
+func SetSigners(_ float64) {
+	if rotations, err := provider.ParseRotations(arguments[0]); err != nil {
+		hostReportError(err.Error())
+	} else {
+		proofs.SetRotations(rotations)
+	}
+}
+
+// BuildDirectRequest takes the arguments source document and parameters, and calls hostFetch.
+//
+//go:wasmexport buildDirectRequest
+func BuildDirectRequest(_ float64) {
+	if feed, err := parseFeedArguments(); err != nil {
+		hostFailDirect(err.Error(), true)
+	} else if !deferUntilVerifiable(feed) {
+		sendRequest(0, 0, feed.BuildRequest(core.FetchRequest{}))
+	}
+}
+
+// VerifyDirectResponse takes the arguments source document, parameters and body, and calls hostDeliverRecord.
+//
+//go:wasmexport verifyDirectResponse
+func VerifyDirectResponse(_ float64) {
+	var result core.FetchResult
+	feed, err := parseFeedArguments()
+	if err == nil {
+		result, err = parseVerified(feed, provider.Response{Status: 200, Body: arguments[2]})
+	}
+	if err != nil {
+		hostFailDirect(err.Error(), result.Outcome == core.OutcomeRejected)
+		return
+	}
+	deliverRecord(0, 0, &core.Record{Version: result.Version, PublishedAt: result.PublishedAt, Content: result.Content}, core.OriginProvider)
+}
+
+//go:wasmimport fetchmesh loadCurve
+func hostLoadCurve() bool
+
+//go:wasmimport fetchmesh hashKeccak256
+func hostHashKeccak256(data string, hash *[32]byte)
+
+//go:wasmimport fetchmesh recoverAddress
+func hostRecoverAddress(digest *[32]byte, signature *[65]byte, address *[20]byte) bool
+
+//go:wasmimport fetchmesh deferCall
+func hostDeferCall()
+
+//go:wasmimport fetchmesh failDirect
+func hostFailDirect(message string, isRejected bool)

@@ -1,0 +1,70 @@
+import { parseJson } from '../direct/json.ts';
+import { OracleFormat } from '../direct/oracle-format.ts';
+import { checkKeys } from '../errors.ts';
+import type { Feed, FeedParameters, SignerSet, Source } from '../types.ts';
+import { checkCommonKeys } from './check-document.ts';
+import { hashEndpoint } from './endpoint.ts';
+import { defineFeed, readDocument, type CommonSourceOptions } from './feed-definition.ts';
+import { checkParameters } from './http-source.ts';
+import type { Section } from './section.ts';
+import { checkSignerSet } from './signers.ts';
+
+const DEFAULT_PERIOD_MS = 2000;
+
+export interface OracleOptions extends Omit<CommonSourceOptions, 'trust' | 'timing'> {
+  scheme: 'pyth-hermes' | 'pyth-pro-ed25519' | 'pyth-pro-ecdsa' | (string & {});
+  /** Default: the scheme's name. */
+  key?: string;
+  /** Replaces the provider's production signers, and is part of the feeds' identity. Rotate with the `signers` of the mesh. */
+  signers?: SignerSet;
+  /** Default: a sample every `pollIntervalMs`, or else every 2,000 ms. */
+  timing?: { mode: 'sampled'; periodMs: number };
+}
+
+/** The price is exactly `price` * 10^`exponent`, and likewise for `confidence`. */
+export interface OraclePrice {
+  /** The nearest number to the price. */
+  value: number;
+  price: bigint;
+  confidence: bigint;
+  exponent: number;
+  /** When the price was last updated, in Unix milliseconds. It stands still while a market is closed. */
+  publishTime: number;
+}
+
+/** Only the WebAssembly module knows the schemes, so it checks their names, and the form of their keys and ids, on first use. */
+function checkOracleDocument(root: Section): void {
+  if (root.getString('scheme') === '') root.fail('scheme', 'is missing, expected a name such as "pyth-hermes"');
+  if (root.has('trust')) root.fail('trust', "is set, but every peer verifies an oracle's proof: remove it");
+  const secrets = root.getSection('secrets');
+  const parameter = checkCommonKeys(root, 'scheme signers', true).find((name) => !secrets.has(name));
+  if (parameter) root.fail('url', `has the placeholder {${parameter}}, expected its value in secrets`);
+  const timing = root.getSection('timing');
+  if (root.has('timing') && timing.getString('mode') !== 'sampled') timing.fail('mode', 'must be "sampled": an oracle signs new prices continuously');
+  if (root.has('signers')) checkSignerSet(root.getSection('signers'));
+}
+
+function parsePrice(content: Uint8Array): OraclePrice {
+  const { price, confidence, exponent, publishTime } = parseJson(content) as { price: string; confidence: string; exponent: number; publishTime: number };
+  return { value: Number(`${price}e${exponent}`), price: BigInt(price), confidence: BigInt(confidence), exponent, publishTime };
+}
+
+/** Declares a price oracle, whose proofs every tab verifies in every mode. `url` is the base of its API. */
+export function oracle(declared: OracleOptions): Source<OraclePrice, 'id'> {
+  checkKeys('the argument of oracle', declared);
+  const { document: members, options } = readDocument(declared, ['fetch'], checkOracleDocument);
+  const { scheme, signers, pollIntervalMs } = options;
+  const key = options.key || scheme;
+  const document = { ...members, key, kind: 'oracle' };
+  const endpoint = hashEndpoint(options, [scheme, signers]);
+  options.timing ??= { mode: 'sampled', periodMs: pollIntervalMs ?? DEFAULT_PERIOD_MS };
+
+  const withParameters = (values: FeedParameters): Feed<OraclePrice> => {
+    checkParameters(key, { ...values }, ['id']);
+    // The spellings of one 32-byte id are one feed.
+    const parameters = { id: String(values.id).replace(/^(?:0x)?([0-9a-f]{64})$/i, (_, digits: string) => digits.toLowerCase()) };
+    const format = new OracleFormat(document, parameters);
+    return defineFeed({ key, parameters, options, document, endpoint, identity: scheme, format1Identity: scheme, isVersioned: true, format, parse: parsePrice });
+  };
+  return { id: key, key, parameters: {}, withParameters };
+}
