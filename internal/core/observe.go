@@ -141,7 +141,12 @@ func (p *Peer) rebuildRound(f *feed) round {
 	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.now)
 	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.now)
 	rebuilt.plan, rebuilt.failure, rebuilt.isPolling = schedule.Plan{}, StatusLive, false
-	rebuilt.plan.SetDueTime(f.notice.dueAt)
+	dueAt := f.notice.dueAt
+	if f.notice.failure == StatusLive {
+		// The notice's time includes the wait for its fetcher's ledger, whose share may have returned since.
+		dueAt = min(dueAt, max(f.notice.leaseAt, p.now)+FreshnessBound)
+	}
+	rebuilt.plan.SetDueTime(dueAt)
 	return rebuilt
 }
 

@@ -55,6 +55,10 @@ func TestAttemptTimes(t *testing.T) {
 			},
 			[3]time.Duration{0, step, 2 * step},
 		},
+		"the last resigns late": {
+			func(list *Shortlist, peers []wire.PeerID) { list.Remove(peers[4], dueAt+step/2, dueAt+step/2) },
+			[3]time.Duration{step, 2 * step, 3 * step},
+		},
 		"the first defers when due": {
 			func(list *Shortlist, peers []wire.PeerID) { list.Defer(peers[0], dueAt+time.Minute, dueAt+step/2) },
 			[3]time.Duration{step / 2, step/2 + 2*step, step/2 + 3*step},

@@ -287,6 +287,7 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 	case computeCost(share) > updateIncome:
 		return wire.Never
 	case hasStopped:
+		// Its surplus leaves the window while it is quiet, so it may never be out of debt.
 		return lastAt + max(interval*3/2, maxCoveredDelay)
 	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
 		return firstAt

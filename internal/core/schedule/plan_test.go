@@ -226,3 +226,13 @@ func TestFeedInDebtFromASplitSurvivesAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedInDebtFromASplitResumesAfterAPause(t *testing.T) {
+	w := newDeclaredWorld(2*second, 0).withClock()
+	w.split, w.shares, w.quiet = span{minute, 4 * minute}, []float64{0.4, 0.3, 0.3}, span{5 * minute, 8 * minute}
+	for seed := range uint64(20) {
+		if delay := getRecoveryDelay(w.run(seed), w.quiet); delay > 150*second {
+			t.Errorf("seed %d: the feed resumed %v after its pause, expected at most 150s", seed, delay)
+		}
+	}
+}
