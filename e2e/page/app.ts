@@ -1,9 +1,10 @@
 // The test page: one row per source, and a record of every state and event in `probe`.
-import { createMesh, ethereum, httpSource, type Feed, type MeshEvent } from 'fetchmesh';
+import { createMesh, ethereum, httpSource, oracle, type Feed, type MeshEvent } from 'fetchmesh';
 import type { ObservedEvent, ObservedState, PageConfig, SourceDocument } from './types.ts';
 
 function createFeed(source: SourceDocument): Feed<unknown> {
   if (source.kind === 'http') return httpSource(omitKeys(source, 'kind'));
+  if (source.kind === 'oracle') return oracle(omitKeys(source, 'kind', 'id')).withParameters({ id: source.id });
   const endpoint = ethereum(omitKeys(source, 'kind', 'query', 'addresses'));
   return source.query === 'block' ? endpoint.blocks() : endpoint.balances(source.addresses ?? []);
 }
@@ -23,6 +24,7 @@ function recordEvent(event: MeshEvent): void {
     time: Date.now(),
     type: event.type,
     key: 'key' in event ? event.key : undefined,
+    feedId: 'feedId' in event ? event.feedId : undefined,
     version: 'version' in event ? Number(event.version) : undefined,
     message: 'error' in event ? event.error?.message : undefined,
   });

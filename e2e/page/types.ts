@@ -1,8 +1,9 @@
-import type { EthereumOptions, Feed, FeedState, HttpSourceOptions, Mesh, MeshOptions } from '../../js/src/index.ts';
+import type { EthereumOptions, Feed, FeedState, HttpSourceOptions, Mesh, MeshOptions, OracleOptions } from '../../js/src/index.ts';
 
-/** A source without placeholders, in the form of `fetchmesh peer`'s configuration. */
+/** A source without placeholders, in the form of `fetchmesh peer`'s configuration, in which an oracle's `id` is a parameter. */
 export type SourceDocument =
   | ({ kind: 'http' } & HttpSourceOptions<unknown>)
+  | ({ kind: 'oracle'; key: string; id: string } & OracleOptions)
   | ({ kind: 'ethereum'; key: string; query: 'block' | 'balances'; addresses?: string[] } & EthereumOptions);
 
 /** The value of the test page's query parameter `config`. */
@@ -28,6 +29,7 @@ export interface ObservedEvent {
   time: number;
   type: string;
   key?: string;
+  feedId?: string;
   version?: number;
   message?: string;
 }
