@@ -149,7 +149,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 func (p *Peer) register(f *feed, m *routed) bool {
 	e := f.election
 	if !e.shortlist.Contains(m.origin.Peer) {
-		if f.membership == nil {
+		if !f.isConfirmedMember() {
 			p.removeFailedMembers(f)
 		}
 		// An excluded watcher is better than none, once calls have found no other.
@@ -278,11 +278,15 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 // mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
 func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	e := f.election
+	order := reply.round.record.Compare(e.record)
+	if order > 0 {
+		// The members that seemed overdue were in a later round.
+		e.shortlist.ForgetRemovals()
+	}
 	e.shortlist.MergeReply(reply.members, p.id, f.isConfirmedMember(), p.now)
 	if reply.confirmedID != 0 {
 		return
 	}
-	order := reply.round.record.Compare(e.record)
 	if order >= 0 {
 		if order > 0 {
 			// The entries of this peer's ledger are about an older version.

@@ -19,7 +19,7 @@ type rootState struct {
 	actAt Time
 	// confirmationCount counts the consecutive probes that found no closer router.
 	confirmationCount int
-	probeAt           Time
+	probeAt, probedAt Time
 	probeCount        uint8
 	replicas          [replicaCount]replica
 	// reachedTops are the tops that the last fetcher sent to.
@@ -103,7 +103,7 @@ func (p *Peer) runRootTimer(f *feed) {
 		return
 	}
 	if p.now >= root.probeAt {
-		root.probeAt = p.now + p.addJitter(p.getRootProbeInterval())
+		root.probeAt, root.probedAt = p.now+p.addJitter(p.getRootProbeInterval()), p.now
 		for range max(1, rootProbeCount-root.confirmationCount) {
 			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
 		}
@@ -113,7 +113,8 @@ func (p *Peer) runRootTimer(f *feed) {
 			p.readFromOtherHolders(f)
 		}
 	}
-	root.actAt = min(root.probeAt, p.runCalls(f))
+	callAt := p.runCalls(f)
+	root.actAt = min(root.probeAt, callAt)
 }
 
 var rootRule = tune("ROOT", 0)
