@@ -244,9 +244,10 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
 		p.signRecord(f, &record)
 		w := wire.Writer{}
-		putDescriptor(&w, f.descriptor)
 		w.PutUint32(toStamp(p.now))
 		putNotice(&w, &f.notice)
+		w.PutPeers(nil)
+		putDescriptor(&w, f.descriptor)
 		p.sendToRoot(f, msgPublish, w.Bytes, record.Encode())
 		p.finishCall()
 	})

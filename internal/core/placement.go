@@ -12,16 +12,15 @@ import (
 
 // A subscription first follows the overlay, which needs no new link. In the background
 // the watcher then takes an early slot at a neighbor, or searches the tree for one and links to it.
-var (
-	// reuseSlack is how much later than the frontier, in percent, a slot may be if it needs no new link.
-	reuseSlack = tune("REUSE", 12)
-	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
-	queryRatio = tune("QUERY", 60)
-	lateSlack  = tune("LATE", 35)
-	minGain    = tune("GAIN", 15)
-)
-
 const (
+	// reuseSlack is how much later than the frontier, in percent, a slot may be if it needs no new link.
+	reuseSlack = 12
+	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
+	lateSlack = 35
+	minGain   = 15
+	// Neighbors are asked for slots in the feeds that at least one in queryRatio tabs watches.
+	queryRatio = 60
+
 	minConcurrentSearches = 4
 	searchTimeout         = 3 * time.Second
 	maxSearchInterval     = 2 * time.Minute
@@ -47,7 +46,7 @@ type placement struct {
 	lateSince Time
 	// hasQueried means that the neighbors have been asked for a slot.
 	hasQueried bool
-	// isTop means that a root has granted the peer a place at the top.
+	// isTop means that a root has accepted the peer as a top.
 	isTop    bool
 	excluded []PeerID
 }
@@ -159,7 +158,7 @@ func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 func (p *Peer) searchParent(f *feed) {
 	report := f.node.BuildReport(f.isWatched, tree.NoSlot)
 	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.hasChildren(), Limit: tree.NoSlot, Excluded: f.excluded}
-	if f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 && tune("FAST", 1) == 1 {
+	if f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
 		// A fast uplink can carry a subtree, and is placed like one.
 		search.Weight = max(search.Weight, 2)
 	}

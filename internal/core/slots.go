@@ -8,18 +8,18 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-var (
-	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
-	reserveChild      = tune("RCHILD", 14)
-	reserveSubtree    = tune("RSUB", 6)
-	maxRootChildCount = tune("RKIDS", 4)
-	holderPenalty     = tune("HPEN", 150)
-	// youthPenalty, in percent of a hop, applies to a new tab, which is about three times as likely to leave as one of settledAge.
-	loadPenalty  = tune("LOADPEN", 20)
-	youthPenalty = tune("YOUTH", 30)
-)
-
 const (
+	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
+	reserveChild   = 14
+	reserveSubtree = 6
+	// maxRootChildCount bounds the links that a root gives to watchers, unless it has more tops.
+	maxRootChildCount = 4
+	// holderPenalty and youthPenalty are in percent of a hop. A new tab is about three times as likely to leave as one of settledAge.
+	holderPenalty = 150
+	youthPenalty  = 30
+	// loadPenalty is the number of copy times that a full uplink adds to a slot.
+	loadPenalty = 20
+
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second

@@ -18,7 +18,7 @@ func (p *Peer) streamUpdate(from *link, a *transport.Assembly) {
 // streamPublication does that at a holder or a top, for what a fetcher sends.
 func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
 	m := p.decodeRouted(msgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
-	if m == nil || p.isLiteral() || tune("SPUB", 1) == 0 {
+	if m == nil || p.isLiteral() {
 		return
 	}
 	r := &wire.Reader{Bytes: m.payload}

@@ -11,13 +11,11 @@ import (
 
 // The tops of a tree are the few watchers that fetchers send to directly, beside the holders. They
 // save a hop, and keep the tree as it is when holders change. They are children of the root, which names them to the members.
-var (
-	maxTopCount = tune("TOPS", 8)
-	// topBits is the number of bits in the watcher count from which a feed has a top. It gets one more for each further bit.
-	topBits = tune("TOPBITS", 4)
-)
-
 const (
+	maxTopCount = 8
+	// topBits is the number of bits in the watcher count from which a feed has a top. It gets one more for each further bit.
+	topBits = 4
+
 	// formerTopTimeout lets the tops move to a new root before the members forget them.
 	formerTopTimeout = 15 * time.Second
 	// maxTopCopyTime bounds the time that a fetcher's uplink spends on the tops.
@@ -42,7 +40,7 @@ func (p *Peer) computeTopCount(f *feed) int {
 	return min(count, maxTopCount, max(int(maxTopCopyTime/f.getCopyTime(transport.AssumedUplinkRate)), 1))
 }
 
-// hasTopVacancy reports whether the root grants a place at the top. A former top gets one back even if the count is reached.
+// hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.
 func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
 	count := p.computeTopCount(f)
 	if wasTop {
@@ -106,5 +104,5 @@ func (p *Peer) sendToTops(f *feed, m *routed) (reached []PeerID) {
 // needsRoot reports whether this top's parent has stopped being the root.
 func (f *feed) needsRoot() bool { return f.isTop && (!f.isPlaced() || !f.isParentRoot) }
 
-// getTopSlot returns the slot of a top. It is not zero, so that it is no better than a holder's own arrival.
+// getTopSlot returns the slot of a top, which is a little later than a holder.
 func getTopSlot(costs tree.Costs) time.Duration { return costs.CopyTime }

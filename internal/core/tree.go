@@ -178,7 +178,7 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 	if former == nil || former.state == linkClosed {
 		return
 	}
-	if parent != nil && f.backup == nil && !(f.isLarge() && f.isPlaced()) {
+	if parent != nil && f.backup == nil && (!f.isLarge() || !f.isPlaced()) {
 		// The former parent stays while the new one starts to deliver.
 		f.backup, f.backupUntil = former, p.now+2*p.getBackupDelay()
 	} else {

@@ -15,9 +15,8 @@ const (
 	confirmationSpacing = 150 * time.Millisecond
 	// duplicateWeight is the subtree size from which a one-packet update is sent
 	// twice, so that one lost packet does not delay the whole subtree.
+	duplicateWeight = 12
 )
-
-var duplicateWeight = tune("DUP", 12)
 
 // notice is the unsigned part of an update, restated by each hop in its own clock.
 type notice struct {

@@ -33,7 +33,7 @@ type Search struct {
 	// Weight is that of the searching peer's subtree, and HasChildren says whether it has one.
 	Weight      uint32
 	HasChildren bool
-	// MayBeTop says that the peer could take a place at the top, and WasTop that it had one under an earlier root.
+	// MayBeTop says that the peer could be a top, and WasTop that it was one under an earlier root.
 	MayBeTop, WasTop bool
 	// Target is the slot that keeps a subtree on time, and Limit the latest that is worth a new link.
 	Target, Limit time.Duration

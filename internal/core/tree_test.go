@@ -1,0 +1,113 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// newLeafNetwork returns a mesh in which watcherCount leaves have just subscribed to one feed.
+func newLeafNetwork(t *testing.T, watcherCount, contentBytes int) (*testNetwork, *Descriptor, []*testTab) {
+	n, descriptor := newTestNetwork(t, 450), newTestDescriptor("eth")
+ n.run(20*time.Second)
+ n.grow(2*watcherCount)
+	n.contentBytes = contentBytes
+	leaves := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.role != roleLeaf })
+	if len(leaves) < watcherCount {
+		t.Fatalf("the mesh has %d leaves, expected at least %d", len(leaves), watcherCount)
+	}
+	for _, tab := range leaves[:watcherCount] {
+		tab.subscribe(descriptor, SubscribeOptions{})
+		n.run(20 * time.Millisecond)
+	}
+	return n, descriptor, leaves[:watcherCount]
+}
+
+func (n *testNetwork) listTabsWithFeed(id FeedID, isMatch func(*feed) bool) []*testTab {
+	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool {
+		f := tab.peer.feeds.get(id)
+		return f == nil || !isMatch(f)
+	})
+}
+
+func (n *testNetwork) countDataLinks() (count int) {
+	for _, tab := range n.listRunning() {
+		for _, l := range tab.peer.links.all {
+			if tab.peer.now < l.usedUntil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func omitStopped(tabs []*testTab) []*testTab {
+	return slices.DeleteFunc(slices.Clone(tabs), func(tab *testTab) bool { return tab.isStopped })
+}
+
+func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
+	t.Parallel()
+	n, descriptor, watchers := newLeafNetwork(t, 12, 300)
+	id := descriptor.ComputeID("test")
+	n.run(time.Second)
+	initialCount := len(n.listTabsWithFeed(id, (*feed).isCarried))
+	n.run(30 * time.Second)
+	if count := len(n.listTabsWithFeed(id, (*feed).isCarried)); count >= initialCount || count > len(watchers)+HolderCount || n.countDataLinks() == 0 {
+		t.Fatalf("%d tabs carry the feed after %d at first, with %d data links, expected only watchers and holders", count, initialCount, n.countDataLinks())
+	}
+	n.listRoots(id)[0].isStopped = true
+	n.run(6 * time.Second)
+	n.requireLive(omitStopped(watchers), descriptor)
+	for _, tab := range watchers {
+		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
+	}
+	if n.run(idleLinkTimeout + 5*time.Second); n.countDataLinks() != 0 {
+		t.Errorf("%d data links remain for a feed without watchers", n.countDataLinks())
+	}
+}
+
+func TestWatchersStayLiveWhenAllTopsCrash(t *testing.T) {
+	t.Parallel()
+	n, descriptor, watchers := newLeafNetwork(t, 100, 300)
+	id := descriptor.ComputeID("test")
+	n.run(40 * time.Second)
+	tops := n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop })
+	if deep := n.listTabsWithFeed(id, func(f *feed) bool { return f.isWatched && f.depth > 2 }); len(tops) < 2 || len(deep) > 5 {
+		t.Fatalf("the tree has %d tops and %d watchers over 2 hops below them, expected at least 2 and at most 5", len(tops), len(deep))
+	}
+	for _, tab := range tops {
+		tab.isStopped = true
+	}
+	for range 30 {
+		n.run(time.Second)
+		for _, tab := range omitStopped(watchers) {
+			if value := tab.values[id]; value.Status != StatusLive {
+				t.Fatalf("tab %d has status %v at %v, expected live", tab.index, value.Status, n.now)
+			}
+		}
+	}
+	n.requireLive(omitStopped(watchers), descriptor)
+	if count := len(n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop })); count == 0 {
+		t.Error("the tree has no top 30 s after the crash")
+	}
+}
+
+func TestLargeContentIsSentAboutOncePerWatcher(t *testing.T) {
+	t.Parallel()
+	const contentBytes, updateCount = 15_000, 10
+	n, descriptor, watchers := newLeafNetwork(t, 40, contentBytes)
+	n.run(40 * time.Second)
+	sentBytes := 0
+	n.onPacket = func(_, _ *testTab, packet []byte) {
+		if wire.MessageType(packet[0]) == wire.MsgFragment {
+			sentBytes += len(packet)
+		}
+	}
+	n.run(updateCount * descriptor.Contract.Period)
+	n.requireLive(watchers, descriptor)
+	if ratio := float64(sentBytes) / float64(contentBytes*updateCount*(len(watchers)+HolderCount)); ratio < 0.9 || ratio > 1.25 {
+		t.Errorf("each watcher and holder was sent %.2f copies of an update, expected 0.9 to 1.25", ratio)
+	}
+}
