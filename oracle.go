@@ -24,6 +24,13 @@ type SignerSet struct {
 	Keys []string `json:"keys"`
 }
 
+// OracleBatch lets one request name up to Limit feeds.
+type OracleBatch struct {
+	Limit int `json:"limit,omitempty"`
+	// AllowedValues has the ids that are batched with those of other peers. The default is every id.
+	AllowedValues []string `json:"allowedValues,omitempty"`
+}
+
 // OracleSource describes a provider whose proofs every peer verifies. Scheme, Scope and URL are required.
 // Each of its feeds has the parameter "id", and its content decodes into Price.
 type OracleSource struct {
@@ -41,7 +48,8 @@ type OracleSource struct {
 	Secrets       map[string]string `json:"secrets,omitempty"`
 	EndpointGroup string            `json:"endpointGroup,omitempty"`
 	// Timing must be TimingSampled. The default period is 2 s.
-	Timing Timing `json:"timing,omitzero"`
+	Timing Timing       `json:"timing,omitzero"`
+	Batch  *OracleBatch `json:"batch,omitempty"`
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
 }

@@ -102,6 +102,23 @@ func EnvelopeResponse() Response {
 	}
 }
 
+// HTTPBatch says how one request names several feeds. Parameter, Limit and, for a public source,
+// AllowedValues or AllowedPattern are required.
+type HTTPBatch struct {
+	// Parameter is the placeholder that becomes a list of at most Limit values.
+	Parameter string `json:"parameter,omitempty"`
+	Limit     int    `json:"limit,omitempty"`
+	// Separator is the text between two values, such as "&ids[]=". The default is a comma.
+	Separator string `json:"separator,omitempty"`
+	// Items is the path of an array with one element per value, and ItemKey the path of the value within an element.
+	// With ItemKey, an empty Items is the whole body.
+	Items         string   `json:"items,omitempty"`
+	ItemKey       string   `json:"itemKey,omitempty"`
+	AllowedValues []string `json:"allowedValues,omitempty"`
+	// AllowedPattern has characters and classes with quantifiers, such as [a-z0-9-]{1,64}. It must match the whole value.
+	AllowedPattern string `json:"allowedPattern,omitempty"`
+}
+
 // HTTPSource describes a JSON API. Key, Scope, URL and, for a public source, Trust are required.
 // Feed, URL, the strings in Body and the paths in Response may have {name} placeholders.
 type HTTPSource struct {
@@ -118,10 +135,11 @@ type HTTPSource struct {
 	// EndpointGroup replaces URL in the identity of the feeds. It declares that different URLs give the same answers.
 	EndpointGroup string `json:"endpointGroup,omitempty"`
 	// Body is sent as JSON.
-	Body      any      `json:"body,omitempty"`
-	Response  Response `json:"response,omitzero"`
-	Timing    Timing   `json:"timing,omitzero"`
-	HasReorgs bool     `json:"hasReorgs,omitempty"`
+	Body      any        `json:"body,omitempty"`
+	Response  Response   `json:"response,omitzero"`
+	Timing    Timing     `json:"timing,omitzero"`
+	HasReorgs bool       `json:"hasReorgs,omitempty"`
+	Batch     *HTTPBatch `json:"batch,omitempty"`
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
 	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`
@@ -136,6 +154,16 @@ const (
 	QueryCall     EthereumQuery = "call"
 	QueryBalances EthereumQuery = "balances"
 )
+
+// EthereumBatch says how one eth_call carries several feeds.
+type EthereumBatch struct {
+	// Limit is the most calls in one request. The default is 256.
+	Limit int `json:"limit,omitempty"`
+	// AllowedContracts has the contracts and tokens whose calls are batched with those of other peers.
+	AllowedContracts []string `json:"allowedContracts,omitempty"`
+	// GasLimit is the gas of one request. The default is 30,000,000.
+	GasLimit uint64 `json:"gasLimit,omitempty"`
+}
 
 // EthereumSource describes one read from a JSON-RPC node, versioned by block number.
 // Query, ChainID, Scope, URL and, for a public source, Trust are required.
@@ -157,7 +185,8 @@ type EthereumSource struct {
 	// BlockTag is latest (the default), safe or finalized.
 	BlockTag string `json:"blockTag,omitempty"`
 	// Multicall is the address of Multicall3 if it is not the usual one, or "deployless" for a chain without it.
-	Multicall string `json:"multicall,omitempty"`
+	Multicall string         `json:"multicall,omitempty"`
+	Batch     *EthereumBatch `json:"batch,omitempty"`
 	// To and Data belong to QueryCall.
 	To   string `json:"to,omitempty"`
 	Data string `json:"data,omitempty"`

@@ -28,15 +28,24 @@ type subscription struct {
 
 // parseFeedArguments reads the arguments source document and parameters.
 func parseFeedArguments() (*provider.Feed, error) {
-	source, err := provider.ParseSource(arguments[0])
+	feeds, err := parseFeeds(arguments[0], arguments[1:2])
 	if err != nil {
 		return nil, err
 	}
-	parameters, err := provider.ParseParameters(arguments[1])
-	if err != nil {
-		return nil, err
+	return feeds[0], nil
+}
+
+// parseFeeds returns a feed of the source document for each element of encodedParameters.
+func parseFeeds(document []byte, encodedParameters [][]byte) ([]*provider.Feed, error) {
+	source, err := provider.ParseSource(document)
+	feeds := make([]*provider.Feed, len(encodedParameters))
+	for index := 0; index < len(feeds) && err == nil; index++ {
+		var parameters map[string]string
+		if parameters, err = provider.ParseParameters(encodedParameters[index]); err == nil {
+			feeds[index], err = source.NewFeed(parameters)
+		}
 	}
-	return source.NewFeed(parameters)
+	return feeds, err
 }
 
 func (d *driver) findSubscription(id core.FeedID) *subscription {

@@ -37,9 +37,8 @@ func deferUntilVerifiable(feed *provider.Feed) bool {
 	return true
 }
 
-// parseVerified is Feed.ParseResponse, and also fails an invalid proof. The core checks that too, but cannot explain a failure.
-func parseVerified(feed *provider.Feed, response provider.Response) (core.FetchResult, error) {
-	result, err := feed.ParseResponse(response)
+// verifyProof fails a result with an invalid proof. The core checks that too, but cannot explain a failure.
+func verifyProof(feed *provider.Feed, result core.FetchResult, err error) (core.FetchResult, error) {
 	if err == nil && feed.Descriptor.Proof != nil {
 		if err = feed.VerifySignature(result, proofs); err != nil {
 			result = core.FetchResult{Outcome: core.OutcomeFailed}
@@ -59,31 +58,36 @@ func SetSigners(_ float64) {
 	}
 }
 
-// BuildDirectRequest takes the arguments source document and parameters, and calls hostFetch.
+// BuildDirectRequest takes the arguments source document and each feed's parameters, and calls hostFetch.
 //
 //go:wasmexport buildDirectRequest
 func BuildDirectRequest(_ float64) {
-	if feed, err := parseFeedArguments(); err != nil {
+	if feeds, err := parseFeeds(arguments[0], arguments[1:]); err != nil {
 		hostFailDirect(err.Error(), true)
-	} else if !deferUntilVerifiable(feed) {
-		sendRequest(0, 0, feed.BuildRequest(core.FetchRequest{}))
+	} else if !deferUntilVerifiable(feeds[0]) {
+		sendRequest(0, 0, provider.BuildBatchRequest(feeds, core.FetchRequest{}))
 	}
 }
 
-// VerifyDirectResponse takes the arguments source document, parameters and body, and calls hostDeliverRecord.
+// VerifyDirectResponse takes the arguments of a successful BuildDirectRequest and then the body.
+// It calls hostDeliverRecord or hostFailDirect for each feed.
 //
 //go:wasmexport verifyDirectResponse
 func VerifyDirectResponse(_ float64) {
-	var result core.FetchResult
-	feed, err := parseFeedArguments()
-	if err == nil {
-		result, err = parseVerified(feed, provider.Response{Status: 200, Body: arguments[2]})
+	last := len(arguments) - 1
+	feeds, _ := parseFeeds(arguments[0], arguments[1:last])
+	batch, batchErr := provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: arguments[last]})
+	for index, feed := range feeds {
+		result, err := batch.FetchResult, batchErr
+		if err == nil {
+			result, err = verifyProof(feed, batch.Items[index], batch.ItemErrors[index])
+		}
+		if err != nil {
+			hostFailDirect(err.Error(), result.Outcome == core.OutcomeRejected)
+		} else {
+			deliverRecord(0, 0, &core.Record{Version: result.Version, PublishedAt: result.PublishedAt, Content: result.Content}, core.OriginProvider)
+		}
 	}
-	if err != nil {
-		hostFailDirect(err.Error(), result.Outcome == core.OutcomeRejected)
-		return
-	}
-	deliverRecord(0, 0, &core.Record{Version: result.Version, PublishedAt: result.PublishedAt, Content: result.Content}, core.OriginProvider)
 }
 
 //go:wasmimport fetchmesh loadCurve

@@ -82,7 +82,8 @@ func parseHeaders(text []byte) []provider.Header {
 //go:wasmexport handleResponse
 func HandleResponse(nowMs float64, id, status uint32) {
 	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
-		return parseVerified(r.feed, provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
+		result, err := r.feed.ParseResponse(provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
+		return verifyProof(r.feed, result, err)
 	})
 }
 

@@ -32,13 +32,27 @@ type parsingCases struct {
 	Comment        string
 	Defaults       map[string]caseSource
 	RefusedSources []struct {
-		Source  caseSource
-		Message string
+		Source     caseSource
+		Parameters map[string]string
+		Message    string
 	}
 	SourcePairs []struct {
 		Name       string
 		IsSameFeed bool
 		Sources    [2]caseSource
+	}
+	Batches []struct {
+		Name, Body string
+		Source     caseSource
+		Feeds      []struct {
+			Source     caseSource
+			Parameters map[string]string
+			Expected   caseOutcome
+		}
+		Request     *caseRequest
+		Status      int
+		Expected    caseOutcome
+		IsDivisible bool
 	}
 	Responses []struct {
 		Name, Body          string
@@ -77,7 +91,7 @@ func (c parsingCases) declareFeed(members caseSource, parameters map[string]stri
 func TestRefusedSourcesNameTheirError(t *testing.T) {
 	cases := loadParsingCases(t)
 	for _, test := range cases.RefusedSources {
-		if _, err := cases.declareFeed(test.Source, nil); err == nil || !strings.Contains(err.Error(), test.Message) || strings.Contains(err.Error(), "SECRET") {
+		if _, err := cases.declareFeed(test.Source, test.Parameters); err == nil || !strings.Contains(err.Error(), test.Message) || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("%s: got error %v, expected %q and no credential", test.Source, err, test.Message)
 		}
 	}
@@ -109,36 +123,72 @@ func TestResponsesGiveTheExpectedReadings(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", test.Name, err)
 		}
-		built := feed.BuildRequest(core.FetchRequest{})
-		request := &caseRequest{Method: built.Method, URL: built.URL, Body: string(built.Body), Headers: [][2]string{}}
-		for _, header := range built.Headers {
-			request.Headers = append(request.Headers, [2]string{header.Name, header.Value})
-		}
-		if test.Request != nil && !reflect.DeepEqual(request, test.Request) {
-			t.Errorf("%s: got the request %+v, expected %+v", test.Name, request, test.Request)
-		}
+		checkRequest(t, test.Name, feed.BuildRequest(core.FetchRequest{}), test.Request)
 
 		response := Response{Status: cmp.Or(test.Status, 200), Body: []byte(test.Body)}
 		for name, value := range test.Headers {
 			response.Headers = append(response.Headers, Header{name, value})
 		}
 		result, err := feed.ParseResponse(response)
-		got := caseOutcome{
-			Content: string(result.Content), PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
-			MaxAgeMs: result.MaxAge.Milliseconds(), Date: result.Date, RetryAfterMs: result.RetryAfter.Milliseconds(),
-			Failure: map[core.Outcome]string{core.OutcomeThrottled: "throttled", core.OutcomeFailed: "failed", core.OutcomeRejected: "rejected"}[result.Outcome],
+		checkOutcome(t, test.Name, feed, result, err, test.Expected)
+	}
+}
+
+func checkOutcome(t *testing.T, name string, feed *Feed, result core.FetchResult, err error, expected caseOutcome) {
+	t.Helper()
+	got := caseOutcome{
+		Content: string(result.Content), PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt,
+		MaxAgeMs: result.MaxAge.Milliseconds(), Date: result.Date, RetryAfterMs: result.RetryAfter.Milliseconds(),
+		Failure: map[core.Outcome]string{core.OutcomeThrottled: "throttled", core.OutcomeFailed: "failed", core.OutcomeRejected: "rejected"}[result.Outcome],
+	}
+	if result.HasAge {
+		got.AgeMs = new(result.Age.Milliseconds())
+	}
+	if err == nil && !feed.Source.Contract.IsUnversioned {
+		got.Version = strconv.FormatUint(result.Version, 10)
+	}
+	if err != nil && strings.Contains(err.Error(), expected.Message) && !strings.Contains(err.Error(), "SECRET") {
+		got.Message = expected.Message
+	}
+	if !reflect.DeepEqual(got, expected) {
+		t.Errorf("%s: got %+v with error %v, expected %+v", name, got, err, expected)
+	}
+}
+
+func checkRequest(t *testing.T, name string, built Request, expected *caseRequest) {
+	t.Helper()
+	request := &caseRequest{Method: built.Method, URL: built.URL, Body: string(built.Body), Headers: [][2]string{}}
+	for _, header := range built.Headers {
+		request.Headers = append(request.Headers, [2]string{header.Name, header.Value})
+	}
+	if expected != nil && !reflect.DeepEqual(request, expected) {
+		t.Errorf("%s: got the request %+v, expected %+v", name, request, expected)
+	}
+}
+
+func TestBatchesGiveEachFeedItsOwnReading(t *testing.T) {
+	cases := loadParsingCases(t)
+	for _, test := range cases.Batches {
+		var feeds []*Feed
+		for _, item := range test.Feeds {
+			members := maps.Clone(test.Source)
+			maps.Copy(members, item.Source)
+			feed, err := cases.declareFeed(members, item.Parameters)
+			if err != nil {
+				t.Fatalf("%s: %v", test.Name, err)
+			}
+			feeds = append(feeds, feed)
 		}
-		if result.HasAge {
-			got.AgeMs = new(result.Age.Milliseconds())
+		checkRequest(t, test.Name, BuildBatchRequest(feeds, core.FetchRequest{}), test.Request)
+		result, err := ParseBatchResponse(feeds, Response{Status: cmp.Or(test.Status, 200), Body: []byte(test.Body)})
+		if err != nil || test.Expected.Failure != "" {
+			checkOutcome(t, test.Name, feeds[0], result.FetchResult, err, test.Expected)
 		}
-		if err == nil && !feed.Source.Contract.IsUnversioned {
-			got.Version = strconv.FormatUint(result.Version, 10)
+		if result.IsDivisible != test.IsDivisible {
+			t.Errorf("%s: got IsDivisible %v", test.Name, result.IsDivisible)
 		}
-		if err != nil && strings.Contains(err.Error(), test.Expected.Message) && !strings.Contains(err.Error(), "SECRET") {
-			got.Message = test.Expected.Message
-		}
-		if !reflect.DeepEqual(got, test.Expected) {
-			t.Errorf("%s: got %+v with error %v, expected %+v", test.Name, got, err, test.Expected)
+		for index, item := range result.Items {
+			checkOutcome(t, test.Name, feeds[index], item, result.ItemErrors[index], test.Feeds[index].Expected)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (s *Source) readSecrets(root section) {
 	}
 }
 
-// readEndpoint reads the URL and the headers, and sets s.Endpoint. It needs s.format.
+// readEndpoint reads the URL and the headers.
 func (s *Source) readEndpoint(root section) {
 	url, group := root.getString("url", ""), root.getString("endpointGroup", "")
 	s.url = s.addRequestTemplate(url)
@@ -47,10 +47,13 @@ func (s *Source) readEndpoint(root section) {
 		root.fail("endpointGroup", "is empty")
 	}
 	s.readHeaders(root)
+}
 
-	identity := appendQuoted([]byte("fetchmesh endpoint 1"), normalizeURL(cmp.Or(group, url)))
-	sum := sha256.Sum256(s.format.appendIdentity(identity))
-	s.Endpoint = [record.EndpointBytes]byte(sum[:record.EndpointBytes])
+// hashEndpoint needs s.format and s.batch.
+func (s *Source) hashEndpoint(root section) [record.EndpointBytes]byte {
+	identity := appendQuoted([]byte("fetchmesh endpoint 1"), normalizeURL(cmp.Or(root.getString("endpointGroup", ""), root.getString("url", ""))))
+	sum := sha256.Sum256(append(s.format.appendIdentity(identity), s.batch.identity...))
+	return [record.EndpointBytes]byte(sum[:record.EndpointBytes])
 }
 
 func (s *Source) readHeaders(root section) {

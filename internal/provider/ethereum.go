@@ -29,9 +29,9 @@ var ethereumQueryNames = []string{"block", "call", "balances"}
 const (
 	// multicall3Address is the same on every chain that has the contract.
 	multicall3Address = "0xcA11bde05977b3631167028862bE2a173976CA11"
-	// maxAddressCount keeps a deployless call within the EVM's limits on creation code and its output.
-	maxAddressCount = 256
-	maxCallBytes    = 16 << 10
+	// maxCallCount keeps a deployless call within the EVM's limits on creation code and its output.
+	maxCallCount = 256
+	maxCallBytes = 16 << 10
 	// maxBlocksPerSecond is four times the rate of a chain with 250 ms blocks.
 	maxBlocksPerSecond = 16
 )
@@ -41,7 +41,8 @@ type ethereumFormat struct {
 	query     ethereumQuery
 	chainID   uint64
 	name      string
-	body      []byte
+	blockTag  string
+	gasLimit  uint64   // Zero leaves it to the node.
 	addresses []string // In lower case, sorted.
 	batch     callBatch
 }
@@ -65,17 +66,14 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond
 
 	tags := []string{"latest", "safe", "finalized"}
-	tag := tags[root.getChoice("blockTag", tags...)]
-	f.name = strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + tag
-	method := `"eth_getBlockByNumber","params":["` + tag + `",false]`
+	f.blockTag = tags[root.getChoice("blockTag", tags...)]
+	f.name = strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + f.blockTag
 	if f.query != queryBlock {
 		f.name += "/" + hashName(f.readCalls(root))
 		if multicall := root.getString("multicall", multicall3Address); multicall != "deployless" {
 			f.batch.contract = parseAddress(root, "multicall", multicall)
 		}
-		method = `"eth_call","params":[` + f.batch.encodeTransaction() + `,"` + tag + `"]`
 	}
-	f.body = []byte(`{"jsonrpc":"2.0","id":1,"method":` + method + `}`)
 	return f
 }
 
@@ -116,7 +114,7 @@ func (f *ethereumFormat) readCalls(root section) string {
 		f.addresses = append(f.addresses, formatHexData(parseAddress(root, "addresses."+strconv.Itoa(index), text)))
 	}
 	slices.Sort(f.addresses)
-	if f.addresses = slices.Compact(f.addresses); len(f.addresses) == 0 || len(f.addresses) > maxAddressCount {
+	if f.addresses = slices.Compact(f.addresses); len(f.addresses) == 0 || len(f.addresses) > maxCallCount {
 		root.fail("addresses", "has "+strconv.Itoa(len(f.addresses))+" elements, expected 1 to 256")
 	}
 	var token []byte
@@ -155,26 +153,31 @@ func (f *ethereumFormat) appendIdentity(buffer []byte) []byte {
 	return buffer
 }
 
-func (f *ethereumFormat) completeRequest(request *Request, _ map[string]string, _ core.FetchRequest) {
-	request.Method, request.Body = "POST", f.body
+func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ core.FetchRequest) {
+	request.Method, request.Body = "POST", []byte(`{"jsonrpc":"2.0","id":1,"method":`+f.encodeCall(feeds)+`}`)
 }
 
-func (f *ethereumFormat) parseBody(response Response, _ map[string]string) (core.FetchResult, error) {
+func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
 	document, err := parseJSON(response.Body)
 	if err != nil {
-		return core.FetchResult{}, errors.New("response: " + err.Error())
+		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
-		return core.FetchResult{Outcome: classifyRPCError(failure)}, errors.New("node returned the error " + quote(string(failure.appendJSON(nil, nil))))
+		outcome, text := classifyRPCError(failure), string(failure.appendJSON(nil, nil))
+		// The words are those of a call that exceeds a limit on its gas, its code or its output.
+		if err = errors.New("node returned the error " + quote(text)); outcome != core.OutcomeThrottled && containsAny(text, "gas revert size length") {
+			err = divisibleError{err}
+		}
+		return nil, outcome, err
 	}
 	value := document.find("result")
 	if value.isAbsent() {
-		return core.FetchResult{}, errors.New("response has no JSON-RPC result")
+		return nil, core.OutcomeFailed, errors.New("response has no JSON-RPC result")
 	}
 	if f.query == queryBlock {
-		return parseBlock(value)
+		return func(int) (core.FetchResult, error) { return parseBlock(value) }, core.OutcomeContent, nil
 	}
-	return f.parseCallOutput(value)
+	return f.parseCallOutput(value, feeds)
 }
 
 // classifyRPCError follows JSON-RPC 2.0, EIP-1474, QuickNode's limits (-32007, -32008 and -32012),
@@ -228,19 +231,27 @@ func parseBlock(block *node) (core.FetchResult, error) {
 	return buildBlockResult("number", number, timestamp, members), nil
 }
 
-func (f *ethereumFormat) parseCallOutput(value *node) (core.FetchResult, error) {
-	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
+func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader, core.Outcome, error) {
 	if value.text == "0x" && f.batch.contract != nil {
-		return rejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
+		return nil, core.OutcomeRejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
 	}
 	encoded, isHex := wire.DecodeHex(value.text)
-	output, ok := f.batch.decodeOutput(encoded)
+	output, ok := f.joinCalls(feeds).decodeOutput(encoded)
 	if value.kind != jsonparser.String || !isHex || !ok {
-		return core.FetchResult{}, errors.New("eth_call result is malformed")
+		return nil, core.OutcomeFailed, errors.New("eth_call result is malformed")
 	}
 	if output.chainID != f.chainID {
-		return rejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
+		return nil, core.OutcomeRejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
 	}
+	outputs := splitOutput(output, feeds)
+	return func(index int) (core.FetchResult, error) {
+		return feeds[index].getEthereumFormat().readOutput(outputs[index])
+	}, core.OutcomeContent, nil
+}
+
+// readOutput needs an output with only the results of f's calls.
+func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error) {
+	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
 	for index, result := range output.results {
 		if !result.isSuccess {
 			return rejected, errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data))

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -22,7 +21,10 @@ import (
 // MaxResponseBytes is the size limit of a response body or of one line of a stream.
 const MaxResponseBytes = 2 << 20
 
-const maxNameBytes = 256
+const (
+	maxNameBytes      = 256
+	maxParameterBytes = 4096
+)
 
 // Feed is a source with values for its parameters. It is immutable.
 type Feed struct {
@@ -86,9 +88,12 @@ func (s *Source) NewFeed(parameters map[string]string) (*Feed, error) {
 			return fail(name, "is missing or empty")
 		case value == "." || value == "..":
 			return fail(name, "is "+quote(value)+", which would change the URL's path")
-		case len(value) > 4096 || !utf8.ValidString(value):
+		case len(value) > maxParameterBytes || !utf8.ValidString(value):
 			return fail(name, "is invalid, expected at most 4096 bytes of UTF-8")
 		}
+	}
+	if http, ok := s.format.(*httpFormat); ok && s.batch.limit != 0 && strings.Contains(parameters[s.batch.parameter], http.batch.separator) {
+		return fail(s.batch.parameter, "contains batch.separator, so the provider would read several values")
 	}
 	if s.policy != nil {
 		if _, err := s.policy.Scheme.ParseID(parameters[oracleParameter]); err != nil {
@@ -120,12 +125,7 @@ func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
 
 // BuildRequest returns the HTTP request for fetch. The zero fetch asks for the current version.
 func (f *Feed) BuildRequest(fetch core.FetchRequest) Request {
-	request := Request{URL: f.Source.url.expand(f.parameters, true), Headers: slices.Clone(f.Source.headers)}
-	f.Source.format.completeRequest(&request, f.parameters, fetch)
-	if request.Body != nil && findHeader(request.Headers, "Content-Type") == "" {
-		request.Headers = append(request.Headers, Header{Name: "Content-Type", Value: "application/json"})
-	}
-	return request
+	return BuildBatchRequest([]*Feed{f}, fetch)
 }
 
 // ClassifyErrorStatus returns the outcome of a response whose HTTP status is not 2xx.
@@ -142,28 +142,11 @@ func ClassifyErrorStatus(status int) core.Outcome {
 // ParseResponse classifies a complete response. The result is always valid for
 // core.Peer.HandleFetchResult; the error explains an unsuccessful Outcome.
 func (f *Feed) ParseResponse(response Response) (core.FetchResult, error) {
-	outcome := core.OutcomeFailed
-	var err error
-	switch status := response.Status; {
-	case status < 200 || status > 299:
-		err = errors.New("provider returned HTTP " + strconv.Itoa(status))
-		outcome = ClassifyErrorStatus(status)
-	case len(response.Body) > MaxResponseBytes:
-		err = errors.New("response has more than 2097152 bytes")
-	default:
-		var result core.FetchResult
-		if result, err = f.Source.format.parseBody(response, f.parameters); err != nil {
-			if result.Outcome == core.OutcomeThrottled || result.Outcome == core.OutcomeRejected {
-				outcome = result.Outcome
-			}
-		} else if len(result.Content) > record.MaxContentBytes {
-			outcome, err = core.OutcomeRejected, errors.New("content has "+strconv.Itoa(len(result.Content))+" bytes, expected at most 262144")
-		} else {
-			readCacheHeaders(&result, response.Headers)
-			return result, nil
-		}
+	result, err := ParseBatchResponse([]*Feed{f}, response)
+	if err != nil {
+		return result.FetchResult, err
 	}
-	return core.FetchResult{Outcome: outcome, RetryAfter: parseRetryAfter(response.Headers)}, err
+	return result.Items[0], result.ItemErrors[0]
 }
 
 // VerifySignature checks a result with content that does not pass through a

@@ -32,6 +32,7 @@ type httpFormat struct {
 	method         string
 	body           *node
 	afterParameter string // Set for a long poll.
+	batch          httpBatch
 
 	content            pathTemplate
 	encoding           contentEncoding
@@ -202,11 +203,9 @@ func (f *httpFormat) appendIdentity(buffer []byte) []byte {
 	return buffer
 }
 
-func (f *httpFormat) completeRequest(request *Request, parameters map[string]string, fetch core.FetchRequest) {
+func (f *httpFormat) completeRequest(request *Request, feeds []*Feed, fetch core.FetchRequest) {
 	request.Method = f.method
-	if f.body != nil {
-		request.Body = f.body.appendJSON(nil, func(text string) string { return parseTemplate(text).expand(parameters, false) })
-	}
+	f.expandLists(request, feeds)
 	if request.IsStream = f.afterParameter != "" && fetch.HasKnownVersion; request.IsStream {
 		separator := "?"
 		if strings.Contains(request.URL, "?") {
@@ -216,21 +215,53 @@ func (f *httpFormat) completeRequest(request *Request, parameters map[string]str
 	}
 }
 
-func (f *httpFormat) parseBody(response Response, parameters map[string]string) (result core.FetchResult, err error) {
+func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
 	document, err := parseJSON(response.Body)
 	if f.encoding == encodingText && len(f.content) == 0 && err != nil {
 		document, err = nil, nil
 	}
 	if err != nil {
-		return result, errors.New("response: " + err.Error())
+		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
 	}
+	parameter := feeds[0].Source.batch.parameter
+	if err := f.checkFailure(response, document, feeds[0].parameters); err != nil && !f.hasErrorPerItem(parameter) {
+		// No value of a batch causes a rate limit.
+		if !containsAny(err.Error(), "limit many 429") {
+			err = divisibleError{err}
+		}
+		return nil, core.OutcomeFailed, err
+	}
+	return func(index int) (core.FetchResult, error) {
+		return f.parseItem(response, document, feeds[index].parameters, feeds[index].parameters[parameter])
+	}, core.OutcomeContent, nil
+}
+
+// checkFailure returns the value at response.error as an error.
+func (f *httpFormat) checkFailure(response Response, document *node, parameters map[string]string) error {
 	// APIs report success as null, false, 0, "", [] or {}.
 	if failure := f.failure.find(response, document, parameters); failure != nil && (len(failure.children) > 0 || !slices.Contains([]string{"", "false", "0"}, failure.text)) {
-		return result, errors.New("provider returned the error " + quote(string(failure.appendJSON(nil, nil))))
+		return errors.New("provider returned the error " + quote(string(failure.appendJSON(nil, nil))))
 	}
-	if result, err = f.mapResponse(response, document, parameters); err != nil {
+	return nil
+}
+
+// parseItem returns one feed's result. value is that of the batched parameter.
+func (f *httpFormat) parseItem(response Response, whole *node, parameters map[string]string, value string) (result core.FetchResult, err error) {
+	document := whole
+	if f.batch.hasItems {
+		document = f.batch.selectItem(whole, f.batch.items, value)
+	}
+	if err := f.checkFailure(response, document, parameters); err != nil {
+		return core.FetchResult{Outcome: core.OutcomeFailed}, err
+	}
+	if f.batch.hasItems && document == nil {
+		err = errors.New("response has no element for " + quote(value) + " at batch.items")
+	} else {
+		result, err = f.mapResponse(response, document, parameters)
+	}
+	if err != nil {
 		// The provider reports success, so the mapping does not fit it, and a retry does not help.
-		result.Outcome, err = core.OutcomeRejected, errors.New(err.Error()+describeMembers(document))
+		result.Outcome, err = core.OutcomeRejected, errors.New(err.Error()+describeMembers(whole))
 	}
 	return result, err
 }

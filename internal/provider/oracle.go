@@ -3,6 +3,7 @@ package provider
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -111,12 +112,31 @@ func (f *oracleFormat) buildName(parameters map[string]string) string {
 // appendIdentity appends nothing, because the descriptor names the scheme.
 func (f *oracleFormat) appendIdentity(buffer []byte) []byte { return buffer }
 
-func (f *oracleFormat) completeRequest(request *Request, parameters map[string]string, _ core.FetchRequest) {
-	f.completeBatchRequest(request, []string{f.buildName(parameters)})
+func (f *oracleFormat) readBatch(root section, s *Source) {
+	if !root.has("batch") {
+		return
+	}
+	batch := root.getSection("batch")
+	batch.checkKeys("limit allowedValues")
+	s.batch.parameter = oracleParameter
+	s.batch.readLimit(batch, 0, maxBatchLimit)
+	names := batch.getStrings("allowedValues")
+	for index, id := range names {
+		var err error
+		if names[index], err = f.scheme.ParseID(id); err != nil {
+			batch.fail("allowedValues."+strconv.Itoa(index), "is "+quote(id)+", "+err.Error())
+		}
+	}
+	s.batch.setAllowedValues(names)
 }
 
-// completeBatchRequest makes request, whose URL is the source's, ask for the feeds with names.
-func (f *oracleFormat) completeBatchRequest(request *Request, names []string) {
+func (f *oracleFormat) completeRequest(request *Request, feeds []*Feed, _ core.FetchRequest) {
+	var names []string
+	for _, feed := range feeds {
+		names = append(names, feed.Descriptor.Name)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
 	built := f.scheme.BuildRequest(names)
 	base, query, _ := strings.Cut(request.URL, "?")
 	request.Method, request.URL = "GET", strings.TrimSuffix(strings.TrimSuffix(base, "/"), built.Path)+built.Path
@@ -128,12 +148,9 @@ func (f *oracleFormat) completeBatchRequest(request *Request, names []string) {
 	}
 }
 
-func (f *oracleFormat) parseBody(response Response, parameters map[string]string) (core.FetchResult, error) {
+func (f *oracleFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
 	items, outcome, err := f.cutResponse(response.Body)
-	if err != nil {
-		return core.FetchResult{Outcome: outcome}, err
-	}
-	return f.parseItem(items, f.buildName(parameters))
+	return func(index int) (core.FetchResult, error) { return f.parseItem(items, feeds[index].Descriptor.Name) }, outcome, err
 }
 
 // cutResponse returns the proof of each feed in a response to a request for any number of feeds. outcome classifies an error.

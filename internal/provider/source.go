@@ -21,7 +21,7 @@ const MaxSourceBytes = 128 << 10
 
 const minPeriod = 100 * time.Millisecond
 
-const commonKeys = "kind key scope trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond "
+const commonKeys = "kind key scope trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond batch "
 
 // Source is a validated source document. It is immutable.
 type Source struct {
@@ -46,6 +46,7 @@ type Source struct {
 	headers   []Header
 	secrets   map[string]string
 	format    format
+	batch     batchRules
 }
 
 // format is what differs between the kinds of source.
@@ -54,9 +55,11 @@ type format interface {
 	// appendIdentity appends everything that decides the result, besides the URL and the feed's name.
 	appendIdentity(buffer []byte) []byte
 	// completeRequest sets everything but the URL and the headers of the source.
-	completeRequest(request *Request, parameters map[string]string, fetch core.FetchRequest)
-	// parseBody parses a successful response. With an error, only the result's Outcome counts.
-	parseBody(response Response, parameters map[string]string) (core.FetchResult, error)
+	completeRequest(request *Request, feeds []*Feed, fetch core.FetchRequest)
+	// parseBody parses a successful response. The outcome classifies an error of the request as a whole.
+	parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error)
+	// readBatch reads the key "batch".
+	readBatch(root section, s *Source)
 }
 
 // ParseSource validates a source document. The error names the first invalid key.
@@ -90,6 +93,8 @@ func ParseSource(document []byte) (*Source, error) {
 	}
 	source.readSharing(root)
 	source.readEndpoint(root)
+	source.format.readBatch(root, source)
+	source.Endpoint = source.hashEndpoint(root)
 	source.provider = root.getString("provider", source.Key)
 	for _, key := range [...]string{"key", "provider"} {
 		if size := len(root.getString(key, "")); size > maxNameBytes {

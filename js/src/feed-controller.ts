@@ -1,14 +1,12 @@
 import type { Deadline } from './deadline.ts';
 import { buildEntry, type DirectResult } from './direct/fetch-reading.ts';
 import { PollJudge, type ProviderStates } from './direct/poll-judge.ts';
-import { Poller } from './direct/poller.ts';
+import { Poller, type PollContext } from './direct/poller.ts';
 import type { ProviderError } from './direct/provider-error.ts';
 import type { Engine, EngineSubscriber } from './engine/engine.ts';
 import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
-import type { ProviderClient } from './provider-client.ts';
-import type { RequestCaps } from './request-cap.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
@@ -19,10 +17,8 @@ const HANDOVER_TIMEOUT_MS = 10_000;
 
 export const LOADING_STATE: FeedState<never> = /* @__PURE__ */ Object.freeze({ status: 'loading' });
 
-export interface FeedContext {
+export interface FeedContext extends PollContext {
   options: MeshOptions;
-  client: ProviderClient;
-  caps: RequestCaps;
   engine: Engine;
   providers: ProviderStates;
   store: ValueStore;
@@ -123,8 +119,9 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.handoverTimer !== undefined && isLive(this.meshCandidate)) return this.endHandover();
 
     if (mode === 'direct' || mode === 'shadow' || (mode === 'mesh' && (this.handoverTimer !== undefined || this.isFallingBack()))) {
-      this.poller ??= new Poller(context.client, context.caps, feed, {
-        onResult: (outcome, durationMs) => this.handlePoll(outcome, durationMs),
+      this.poller ??= new Poller(context, feed, {
+        onResult: (outcome) => this.handlePoll(outcome),
+        onRequestFinished: (durationMs, error) => this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error),
         onCapped: () => this.publishState(),
       });
     } else if (this.poller) {
@@ -185,9 +182,8 @@ export class FeedController<T> implements EngineSubscriber {
     this.emitRequest('mesh', durationMs, error);
   }
 
-  private handlePoll(outcome: DirectResult<T> | ProviderError, durationMs: number): void {
-    const error = outcome instanceof Error ? outcome : undefined;
-    this.pollOutcome = error ?? 'succeeded';
+  private handlePoll(outcome: DirectResult<T> | ProviderError): void {
+    this.pollOutcome = outcome instanceof Error ? outcome : 'succeeded';
     if (outcome instanceof Error) {
       this.publishState();
     } else {
@@ -195,7 +191,6 @@ export class FeedController<T> implements EngineSubscriber {
       this.display.offer({ transport: 'direct', entry, origin: 'provider', polled: outcome, lease: undefined });
       this.comparator?.addPolledEntry(entry, outcome.sentAt);
     }
-    this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error);
   }
 
   private emitRequest(mode: Mode, durationMs: number, error: Error | undefined): void {

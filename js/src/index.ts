@@ -1,6 +1,7 @@
 export { ProviderError, type FailureKind } from './direct/provider-error.ts';
 export { exportConfig } from './export-config.ts';
 export { createMesh } from './mesh.ts';
+export type { EthereumBatchOptions, HttpBatchOptions, OracleBatchOptions } from './sources/batch-options.ts';
 export { ethereum } from './sources/ethereum.ts';
 export type { Ethereum, EthereumBalances, EthereumBlock, EthereumCallResult, EthereumOptions } from './sources/ethereum.ts';
 export type { CommonSourceOptions } from './sources/feed-definition.ts';

@@ -72,7 +72,7 @@ class PageMesh implements Mesh {
     client.signers = JSON.stringify(options.signers);
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
-    this.context = { options, client, caps, engine, emit, providers: new ProviderStates(), store: new ValueStore(reportError) };
+    this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;
 
     this.rollout = new RolloutController(options, () => this.applyModes(), reportError);

@@ -1,3 +1,4 @@
+import { ProviderError } from './direct/provider-error.ts';
 import { UncachedFetcher } from './http-cache.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 
@@ -25,7 +26,7 @@ export async function* readBody(response: Response, isSplit: boolean): AsyncGene
   const addPart = (part: Uint8Array): void => {
     parts.push(part);
     size += part.length;
-    if (size > MAX_RESPONSE_BYTES) throw new Error(`response has more than ${MAX_RESPONSE_BYTES} bytes`);
+    if (size > MAX_RESPONSE_BYTES) throw new ProviderError(`response has more than ${MAX_RESPONSE_BYTES} bytes`, 'failed', 0, true);
   };
   function* flushParts(): Generator<Uint8Array<ArrayBuffer>> {
     const joined = new Uint8Array(size);

@@ -144,10 +144,8 @@ export class RequestCaps {
   }
 
   private startPolls(): void {
-    clearTimeout(this.timer);
     const now = performance.now();
     let nextTime = Infinity;
-    const started = [];
     for (const poll of this.waitingPolls) {
       const { feed, since } = poll;
       const { cap, heldUntil } = this.getSource(feed);
@@ -160,10 +158,12 @@ export class RequestCaps {
       for (const charged of this.listCaps(feed)) charged.charge(since);
       this.reportCharge(feed, true);
       this.waitingPolls.delete(poll);
-      started.push(poll);
+      // It may cancel the waits of other polls, whose feeds it requests too.
+      poll.start();
     }
+    clearTimeout(this.timer);
+    if (this.waitingPolls.size === 0) return;
     if (nextTime < Infinity) this.timer = setTimeout(() => this.startPolls(), Math.min(Math.ceil(nextTime - now), MAX_TIMER_DELAY_MS));
-    for (const poll of started) poll.start();
   }
 }
 

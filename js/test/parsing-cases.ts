@@ -16,9 +16,17 @@ export interface ResponseCase {
   expected: { content?: string; version?: string; publishedAt?: number; failure?: string; message?: string; retryAfterMs?: number };
 }
 
+interface BatchCase extends Omit<ResponseCase, 'expected'> {
+  feeds: { source?: CaseSource; parameters?: FeedParameters; expected?: ResponseCase['expected'] }[];
+  /** Set if the request fails as a whole. */
+  expected?: ResponseCase['expected'];
+  isDivisible?: boolean;
+}
+
 export const PARSING_CASES = JSON.parse(readFileSync(new URL('../../testdata/parsing-cases.json', import.meta.url), 'utf8')) as {
   defaults: Record<'http' | 'ethereum', CaseSource>;
-  refusedSources: { source: CaseSource; message: string }[];
+  batches: BatchCase[];
+  refusedSources: { source: CaseSource; parameters?: FeedParameters; message: string }[];
   sourcePairs: { name: string; isSameFeed: boolean; sources: CaseSource[] }[];
   responses: ResponseCase[];
 };

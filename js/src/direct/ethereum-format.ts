@@ -1,10 +1,11 @@
+import { DEFAULT_GAS_LIMIT, MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import type { EthereumOptions } from '../sources/ethereum.ts';
-import type { DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
-import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, padAddress, type ContractCall } from './multicall.ts';
+import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, padAddress, type BatchOutput, type ContractCall } from './multicall.ts';
 import { ProviderError, type FailureKind } from './provider-error.ts';
 
 /** Addresses and data are lower-case hex with 0x, and `addresses` is sorted. */
@@ -18,6 +19,10 @@ const SELECTOR_BALANCE_OF = '70a08231';
 // JSON-RPC 2.0, EIP-1474, QuickNode's limits, and providers that put an HTTP status in the code.
 const THROTTLED_CODES = ['-32005', '-32007', '-32008', '-32012', '429'];
 const REJECTED_CODES = ['-32600', '-32601', '-32602', '-32004', '401', '403'];
+/** The errors of a call that exceeds a limit on its gas, its code or its output. */
+const DIVISIBLE_MESSAGE = /gas|revert|size|length/i;
+/** Bounds a batch's creation code (EIP-3860: 49,152 bytes), of which a call takes at most 60 bytes and 40 per word of data. */
+const MAX_CODE_BYTES = 48_000;
 
 function classifyRpcError(failure: JsonNode): FailureKind {
   const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
@@ -46,63 +51,88 @@ function parseBlock(block: JsonNode): Reading {
   return buildReading('number', readInteger('number'), readInteger('timestamp'), members);
 }
 
+function listCalls(query: EthereumQuery): ContractCall[] {
+  if (query.query === 'block') return [];
+  if (query.query === 'call') return [{ to: query.to.slice(2), data: query.data.slice(2) }];
+  return query.addresses.map((address) =>
+    query.token ? { to: query.token.slice(2), data: SELECTOR_BALANCE_OF + padAddress(address.slice(2)) } : { to: address.slice(2) },
+  );
+}
+
+function parseRpcResult(body: Uint8Array): JsonNode {
+  const document = parseTree(new TextDecoder().decode(body));
+  const failure = findNode(document, ['error']);
+  if (failure) {
+    const [kind, text] = [classifyRpcError(failure), formatNode(failure)];
+    throw new ProviderError(`node returned the error ${quote(text)}`, kind, 0, kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text));
+  }
+  const result = findNode(document, ['result']);
+  if (!result) throw new Error('response has no JSON-RPC result');
+  return result;
+}
+
 export class EthereumFormat implements DirectFormat {
+  readonly batch: BatchFormat | undefined;
   private readonly options: EthereumOptions;
   private readonly query: EthereumQuery;
+  private readonly calls: ContractCall[];
   /** The address of Multicall3, or undefined for a deployless call. */
   private readonly contract: string | undefined;
 
   constructor(options: EthereumOptions, query: EthereumQuery) {
     this.options = options;
     this.query = query;
+    this.calls = listCalls(query);
     this.contract = options.multicall === 'deployless' ? undefined : options.multicall;
+    if (query.query === 'block') return;
+    const codeBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
+    this.batch = {
+      // The two queries have different default keys, and a cap belongs to a key.
+      key: JSON.stringify([options, options.maxRequestsPerMinute !== undefined && (options.key || query.query)]),
+      weight: Math.max(this.calls.length / (options.batch?.limit ?? MAX_CALL_COUNT), codeBytes / MAX_CODE_BYTES),
+      buildRequest: (formats) => this.buildCallRequest(formats as EthereumFormat[]),
+      parseResponse: (formats, body, headers) => this.parseCallResponse(formats as EthereumFormat[], body, headers),
+    };
   }
 
   buildRequest(): HttpRequest {
-    const { blockTag = 'latest' } = this.options;
-    const call =
-      this.query.query === 'block'
-        ? { method: 'eth_getBlockByNumber', params: [blockTag, false] }
-        : { method: 'eth_call', params: [this.buildTransaction(), blockTag] };
-    return buildHttpRequest(this.options, {}, JSON.stringify({ jsonrpc: '2.0', id: 1, ...call }));
+    return this.batch ? this.buildCallRequest([this]) : this.buildRpcRequest('eth_getBlockByNumber', [this.options.blockTag ?? 'latest', false]);
   }
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
-    const document = parseTree(new TextDecoder().decode(body));
-    const failure = findNode(document, ['error']);
-    if (failure) throw new ProviderError(`node returned the error ${quote(formatNode(failure))}`, classifyRpcError(failure));
-    const result = findNode(document, ['result']);
-    if (!result) throw new Error('response has no JSON-RPC result');
-    const reading = this.query.query === 'block' ? parseBlock(result) : this.parseCallOutput(result.text.toLowerCase());
-    return { ...reading, ...readCacheHeaders(headers) };
+    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(body)), ...readCacheHeaders(headers) };
   }
 
-  private listCalls(): ContractCall[] {
-    const { query } = this;
-    if (query.query === 'block') return [];
-    if (query.query === 'call') return [{ to: query.to.slice(2), data: query.data.slice(2) }];
-    return query.addresses.map((address) =>
-      query.token ? { to: query.token.slice(2), data: SELECTOR_BALANCE_OF + padAddress(address.slice(2)) } : { to: address.slice(2) },
-    );
+  private buildRpcRequest(method: string, params: unknown[]): HttpRequest {
+    return buildHttpRequest(this.options, {}, JSON.stringify({ jsonrpc: '2.0', id: 1, method, params }));
   }
 
-  private buildTransaction(): object {
+  private buildCallRequest(formats: EthereumFormat[]): HttpRequest {
+    const { contract, options: { batch, blockTag = 'latest' } } = this;
+    const calls = formats.flatMap((format) => format.calls);
+    const data = `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(calls)}`;
+    const gas = batch && `0x${(batch.gasLimit ?? DEFAULT_GAS_LIMIT).toString(16)}`;
+    return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag]);
+  }
+
+  private parseCallResponse(formats: EthereumFormat[], body: Uint8Array, headers: Headers): (index: number) => Reading {
     const { contract } = this;
-    const calls = this.listCalls();
-    return { to: contract, data: `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(calls)}` };
-  }
-
-  private parseCallOutput(encoded: string): Reading {
-    const { contract, query } = this;
+    const encoded = parseRpcResult(body).text.toLowerCase();
     if (encoded === '0x' && contract) {
       throw new ProviderError(`chain has no Multicall3 contract at ${contract}: set multicall to its address or to "deployless"`, 'rejected');
     }
     if (!/^0x[0-9a-f]*$/.test(encoded)) throw new Error('eth_call result is malformed');
-    const calls = this.listCalls();
-    const { blockNumber, timestamp, chainId, results: outcomes } = decodeOutput(encoded.slice(2), calls.length, !contract);
-    if (chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${chainId}, expected chainId ${this.options.chainId}`, 'rejected');
+    const output = decodeOutput(encoded.slice(2), formats.flatMap((format) => format.calls).length, !contract);
+    if (output.chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${output.chainId}, expected chainId ${this.options.chainId}`, 'rejected');
+    const outputs = formats.map(({ calls }) => ({ ...output, results: output.results.splice(0, calls.length) }));
+    return (index) => ({ ...(formats[index] as EthereumFormat).readOutput(outputs[index] as BatchOutput), ...readCacheHeaders(headers) });
+  }
+
+  /** `results` has only those of this feed's calls. */
+  private readOutput({ blockNumber, timestamp, results: outcomes }: BatchOutput): Reading {
+    const { query } = this;
     const results = outcomes.map(({ isSuccess, data }, index) => {
-      if (!isSuccess) throw new ProviderError(`call to 0x${calls[index]?.to} reverted${describeRevert(data)}`, 'rejected');
+      if (!isSuccess) throw new ProviderError(`call to 0x${this.calls[index]?.to} reverted${describeRevert(data)}`, 'rejected');
       return data;
     });
     if (query.query !== 'balances') return buildReading('blockNumber', blockNumber, timestamp, { result: `0x${results[0]}` });

@@ -8,6 +8,9 @@ import { ProviderError } from './provider-error.ts';
 const REQUEST_TIMEOUT_MS = 15_000;
 const PREPARE_TIMEOUT_MS = 120_000;
 const MAX_RETRY_AFTER_MS = 86_400_000;
+const MAX_CONTENT_BYTES = 256 << 10;
+/** The statuses with which providers refuse a whole batch for one unknown value, or for its size. */
+const DIVISIBLE_STATUSES = [400, 404, 413, 414, 422, 431];
 
 /** A parsed response, with the times of its request by `performance.now`. */
 export interface PolledResponse {
@@ -24,27 +27,45 @@ export interface DirectResult<T> extends PolledResponse {
   data: T;
 }
 
-/** Sends one request without the mesh engine. The caller has a token of RequestCaps. */
+const toProviderError = (error: unknown): ProviderError => (error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed'));
+
+/** Sends one request for one feed without the mesh engine. The caller has a token of RequestCaps. */
 export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal): Promise<DirectResult<T>> {
+  const outcome = await (await fetchReadings(client, [feed], signal))[0];
+  if (outcome instanceof Error) throw outcome;
+  return outcome as DirectResult<T>;
+}
+
+/** Sends one request for `feeds`, which have one `BatchFormat.key` if there are several. Rejects if it fails as a whole. */
+export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefinition<T>[], signal: AbortSignal): Promise<Promise<DirectResult<T> | ProviderError>[]> {
+  const [first] = feeds as [FeedDefinition<T>];
+  const formats = feeds.map(({ format }) => format);
+  const { batch } = first.format;
   const controller = new AbortController();
   const abort = (): void => controller.abort(signal.reason);
   let timer: ReturnType<typeof setTimeout> | undefined;
   signal.addEventListener('abort', abort);
   try {
-    if (feed.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, feed.format.prepare());
+    if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
     const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
-    const response = await client.send(feed, feed.format.buildRequest(), controller.signal);
+    const response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
     if (!response.ok) throw classifyStatus(response);
     let body = new Uint8Array();
     for await (body of readBody(response, false));
     const [receivedAt, wallClock] = [performance.now(), Date.now()];
-    const reading = feed.format.parseResponse(body, response.headers, client.signers);
-    return { reading, sentAt, receivedAt, wallClock, sendTime, data: await feed.decode(reading.content) };
+    const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => first.format.parseResponse(body, response.headers, client.signers));
+    const decodeItem = async (feed: FeedDefinition<T>, index: number): Promise<DirectResult<T>> => {
+      const reading = readItem(index);
+      const { length } = reading.content;
+      if (length > MAX_CONTENT_BYTES) throw new ProviderError(`content has ${length} bytes, expected at most ${MAX_CONTENT_BYTES}`, 'rejected');
+      return { reading, sentAt, receivedAt, wallClock, sendTime, data: await feed.decode(reading.content) };
+    };
+    return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {
     controller.abort();
-    throw error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed');
+    throw toProviderError(error);
   } finally {
     clearTimeout(timer);
     signal.removeEventListener('abort', abort);
@@ -64,5 +85,5 @@ function classifyStatus({ status, headers }: Response): ProviderError {
   const retryAfter = headers.get('Retry-After') ?? '';
   const retryAfterMs = Number(retryAfter) * 1000 || Date.parse(retryAfter) - Date.parse(headers.get('Date') ?? '') || 0;
   const kind = isThrottled ? 'throttled' : isRejected ? 'rejected' : 'failed';
-  return new ProviderError(`provider returned HTTP ${status}`, kind, Math.min(retryAfterMs, MAX_RETRY_AFTER_MS));
+  return new ProviderError(`provider returned HTTP ${status}`, kind, Math.min(retryAfterMs, MAX_RETRY_AFTER_MS), DIVISIBLE_STATUSES.includes(status));
 }

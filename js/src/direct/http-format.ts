@@ -1,24 +1,26 @@
 import { toError } from '../errors.ts';
-import type { DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import type { HttpSourceOptions, NumberFormat, ResponseField, ResponseLayout } from '../sources/http-source.ts';
 import { quote } from '../sources/section.ts';
-import { escapeComponent, expandTemplate } from '../sources/template.ts';
+import { escapeComponent, expandTemplate, listPlaceholders } from '../sources/template.ts';
 import type { FeedParameters } from '../types.ts';
 import { readCacheHeaders } from './headers.ts';
+import { expandBatchBody, selectItem } from './http-batch.ts';
 import { filterNode, findNode, formatNode, parseTree, type JsonNode } from './json.ts';
 import { ProviderError } from './provider-error.ts';
 
 const ENVELOPE: ResponseLayout = {
   version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', unchanged: 'unchanged',
 };
-const MAX_CONTENT_BYTES = 256 << 10;
+/** An error in a successful response that no value of a batch has caused. */
+const RATE_LIMIT_MESSAGE = /limit|many|429/i;
 /** A time outside this range, 1973 to 2109, is in another unit than declared. */
 const MIN_UNIX_MS = 100_000_000_000n;
 const MAX_UNIX_MS = 2n ** 42n;
 
-type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'trust'>;
+type Options = Pick<HttpSourceOptions<unknown>, 'url' | 'headers' | 'secrets' | 'method' | 'body' | 'response' | 'trust' | 'batch'>;
 
-export function buildHttpRequest({ url, headers = {}, secrets = {}, method }: Options, parameters: FeedParameters, body: string | undefined): HttpRequest {
+export function buildHttpRequest({ url, headers = {}, secrets = {}, method }: Omit<Options, 'batch'>, parameters: FeedParameters, body: string | undefined): HttpRequest {
   // An HTTP client decodes only the encodings that it has requested itself.
   const pairs = Object.entries(headers)
     .filter(([name]) => name.toLowerCase() !== 'accept-encoding')
@@ -71,6 +73,7 @@ export function parseNumber(name: string, text: string, format: NumberFormat): b
 }
 
 export class HttpFormat implements DirectFormat {
+  readonly batch: BatchFormat | undefined;
   private readonly options: Options;
   private readonly layout: ResponseLayout;
   private readonly parameters: FeedParameters;
@@ -79,42 +82,88 @@ export class HttpFormat implements DirectFormat {
     this.options = options;
     this.layout = resolveLayout(options.response);
     this.parameters = parameters;
+    const { batch } = options;
+    this.batch = batch && {
+      key: JSON.stringify([{ ...options, batch: { ...batch, allowedValues: undefined } }, Object.entries({ ...parameters, [batch.parameter]: '' }).map(([name, value]) => [name, String(value)]).sort()]),
+      weight: 1 / batch.limit,
+      buildRequest: (formats) => this.buildBatchRequest(formats as HttpFormat[]),
+      parseResponse: (formats, body, headers) => {
+        const document = this.parseDocument(body);
+        if (!this.hasErrorPerItem()) this.checkFailure(document, headers);
+        return (index) => (formats[index] as HttpFormat).readDocument(document, body, headers);
+      },
+    };
   }
 
   buildRequest(): HttpRequest {
-    const { options, parameters } = this;
-    const expandValue = (_: string, value: unknown): unknown => (typeof value === 'string' ? expandTemplate(value, { ...options.secrets, ...parameters }) : value);
-    return buildHttpRequest(options, parameters, options.body && JSON.stringify(options.body, expandValue));
+    return this.buildBatchRequest([this]);
   }
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
-    const { layout } = this;
-    const isWholeText = layout.encoding === 'text' && !layout.content;
-    let document: JsonNode | undefined;
-    try {
-      document = parseTree(new TextDecoder().decode(body));
-    } catch (error) {
-      if (!isWholeText) throw new Error('response: text is not valid JSON', { cause: error });
-    }
-    const findField = (field: ResponseField | undefined): JsonNode | undefined => {
-      if (field === undefined) return undefined;
-      if (typeof field === 'string' || 'path' in field) return findNode(document, this.expandPath(typeof field === 'string' ? field : field.path));
-      const text = headers.get(field.header);
-      return text ? { kind: 'string', raw: text, text, children: [] } : undefined;
-    };
+    return this.readDocument(this.parseDocument(body), body, headers);
+  }
 
-    const failure = findField(layout.error);
+  private buildBatchRequest(formats: HttpFormat[]): HttpRequest {
+    const { options, parameters } = this;
+    const { batch = { parameter: '', limit: 1 } } = options;
+    // Sorted values give a stable URL, whose preflight the browser can cache.
+    const values = [...new Set(formats.map((format) => String(format.parameters[batch.parameter])))].sort();
+    const expand = (text: string, list: string): string => expandTemplate(text, { ...options.secrets, ...parameters, [batch.parameter]: list });
+    const url = expandTemplate(options.url, { [batch.parameter]: values.map(escapeComponent).join(batch.separator ?? ',') });
+    return buildHttpRequest({ ...options, url }, parameters, options.body && JSON.stringify(expandBatchBody(options.body, batch, values, expand)));
+  }
+
+  /** Reports whether the path of `response.error` leads into the feed's own item. */
+  private hasErrorPerItem(): boolean {
+    const { error = '' } = this.layout;
+    const { parameter = '', items = '', itemKey } = this.options.batch ?? {};
+    const path = typeof error === 'string' ? error : 'path' in error ? error.path : '';
+    return listPlaceholders(path).includes(parameter) || (itemKey !== undefined && `${path}.`.startsWith(items === '' ? '0.' : `${items}.0.`));
+  }
+
+  private isWholeText(): boolean {
+    return this.layout.encoding === 'text' && !this.layout.content;
+  }
+
+  private parseDocument(body: Uint8Array): JsonNode | undefined {
+    try {
+      return parseTree(new TextDecoder().decode(body));
+    } catch (error) {
+      if (this.isWholeText()) return undefined;
+      throw new Error('response: text is not valid JSON', { cause: error });
+    }
+  }
+
+  private findField(document: JsonNode | undefined, headers: Headers, field: ResponseField | undefined): JsonNode | undefined {
+    if (field === undefined) return undefined;
+    if (typeof field === 'string' || 'path' in field) return findNode(document, this.expandPath(typeof field === 'string' ? field : field.path));
+    const text = headers.get(field.header);
+    return text ? { kind: 'string', raw: text, text, children: [] } : undefined;
+  }
+
+  /** Throws if `document` has a value at `response.error`. */
+  private checkFailure(document: JsonNode | undefined, headers: Headers, isOwnError = false): void {
+    const failure = this.findField(document, headers, this.layout.error);
     // APIs report success as null, false, 0, "", [] or {}.
     if (failure && (failure.children.length > 0 || !['', 'false', '0'].includes(failure.text))) {
-      throw new Error(`provider returned the error ${formatNode(failure).slice(0, 160)}`);
+      const text = formatNode(failure).slice(0, 160);
+      throw new ProviderError(`provider returned the error ${text}`, 'failed', 0, !isOwnError && !RATE_LIMIT_MESSAGE.test(text));
     }
+  }
+
+  private readDocument(whole: JsonNode | undefined, body: Uint8Array, headers: Headers): Reading {
+    const { items = '', itemKey, parameter = '' } = this.options.batch ?? {};
+    const value = String(this.parameters[parameter]);
+    const keyPath = this.expandPath(itemKey ?? '');
+    const document = itemKey === undefined ? whole : selectItem(whole, this.expandPath(items), (item) => findNode(item, keyPath)?.text ?? '', value);
+    this.checkFailure(document, headers, true);
     try {
-      const reading = this.mapResponse(findField, isWholeText ? body : undefined);
-      if (reading.content.length > MAX_CONTENT_BYTES) throw new Error(`content has ${reading.content.length} bytes, expected at most ${MAX_CONTENT_BYTES}`);
+      if (itemKey !== undefined && !document) throw new Error(`response has no element for ${quote(value)} at batch.items`);
+      const reading = this.mapResponse((field) => this.findField(document, headers, field), this.isWholeText() ? body : undefined);
       return { ...reading, ...readCacheHeaders(headers) };
     } catch (error) {
       // The provider reports success, so the mapping does not fit it, and a retry does not help. The members' values could be private.
-      const names = document?.kind === 'object' && document.children.filter(([, child]) => child.raw !== 'null').map(([name]) => name);
+      const names = whole?.kind === 'object' && whole.children.filter(([, child]) => child.raw !== 'null').map(([name]) => name);
       throw new ProviderError(toError(error).message + (names ? `; the body has the members ${quote(names.join(' '))}` : ''), 'rejected');
     }
   }

@@ -1,7 +1,7 @@
 // An oracle's requests and proofs have one implementation, in Go. Direct mode runs it in an instance of the module that has no peer.
 import { getCurveUrl, getModuleUrl } from '../asset-urls.ts';
 import { toError } from '../errors.ts';
-import type { DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import type { WasmImports } from '../worker/abi.ts';
 import { compileModule } from '../worker/compile-module.ts';
 import { CurveLoader } from '../worker/curve-loader.ts';
@@ -14,8 +14,8 @@ let instance: Promise<OracleModule> | undefined;
 
 class OracleModule {
   readonly curve = new CurveLoader(getCurveUrl());
-  /** What the current call has produced. It stays undefined if the call needs the curve. */
-  private output: HttpRequest | Reading | Error | undefined;
+  /** What the current call has produced. It stays empty if the call needs the curve. */
+  private outputs: (HttpRequest | Reading | ProviderError)[] = [];
   private crash: Error | undefined;
   private readonly peer = new WasmPeer({
     onTimer: () => undefined,
@@ -29,11 +29,11 @@ class OracleModule {
     const { peer } = this;
     const imports: Partial<WasmImports> = {
       ...this.curve.createImports(peer),
-      fetch: (_request, _handle, ...slices) => (this.output = peer.readRequest(slices)),
+      fetch: (_request, _handle, ...slices) => this.outputs.push(peer.readRequest(slices)),
       deliverRecord: (_handle, _epoch, version, _revision, signedAt, _origin, address, size) => {
-        this.output = { version: BigInt.asUintN(64, version), publishedAt: signedAt, asOf: signedAt, content: peer.viewBytes(address, size).slice() };
+        this.outputs.push({ version: BigInt.asUintN(64, version), publishedAt: signedAt, asOf: signedAt, content: peer.viewBytes(address, size).slice() });
       },
-      failDirect: (address, size, isRejected) => (this.output = new ProviderError(peer.readText(address, size), isRejected ? 'rejected' : 'failed')),
+      failDirect: (address, size, isRejected) => this.outputs.push(new ProviderError(peer.readText(address, size), isRejected ? 'rejected' : 'failed')),
     };
     const url = getModuleUrl();
     try {
@@ -45,21 +45,30 @@ class OracleModule {
     }
   }
 
-  call(name: 'setSigners' | 'buildDirectRequest' | 'verifyDirectResponse', ...byteArguments: (string | Uint8Array)[]): unknown {
-    this.output = undefined;
+  call(name: 'setSigners' | 'buildDirectRequest' | 'verifyDirectResponse', ...byteArguments: (string | Uint8Array)[]): unknown[] {
+    this.outputs = [];
     this.peer.call(name, [], ...byteArguments);
-    const output: unknown = this.crash ?? this.output;
-    if (output instanceof Error) throw output;
-    return output;
+    if (this.crash) throw this.crash;
+    return this.outputs;
   }
 }
 
 export class OracleFormat implements DirectFormat {
+  readonly batch: BatchFormat | undefined;
   private module: OracleModule | undefined;
-  private readonly feedArguments: [document: string, parameters: string];
+  private readonly document: string;
+  private readonly parameters: string;
 
-  constructor(document: object, parameters: object) {
-    this.feedArguments = [JSON.stringify(document), JSON.stringify(parameters)];
+  constructor(document: object, parameters: object, batchLimit: number | undefined) {
+    this.document = JSON.stringify(document);
+    this.parameters = JSON.stringify(parameters);
+    if (batchLimit === undefined) return;
+    this.batch = {
+      key: this.document,
+      weight: 1 / batchLimit,
+      buildRequest: (formats) => this.buildBatchRequest(formats as OracleFormat[]),
+      parseResponse: (formats, ...response) => this.parseBatchResponse(formats as OracleFormat[], ...response),
+    };
   }
 
   async prepare(): Promise<void> {
@@ -69,11 +78,26 @@ export class OracleFormat implements DirectFormat {
   }
 
   buildRequest(): HttpRequest {
-    return this.module?.call('buildDirectRequest', ...this.feedArguments) as HttpRequest;
+    return this.buildBatchRequest([this]);
   }
 
-  parseResponse(body: Uint8Array, headers: Headers, signers = '{}'): Reading {
+  parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading {
+    return this.parseBatchResponse([this], body, headers, signers)(0);
+  }
+
+  private buildBatchRequest(formats: OracleFormat[]): HttpRequest {
+    const [output] = this.module?.call('buildDirectRequest', this.document, ...formats.map(({ parameters }) => parameters)) ?? [];
+    // The cause may be one feed's id.
+    if (output instanceof ProviderError) throw new ProviderError(output.message, output.kind, 0, true);
+    return output as HttpRequest;
+  }
+
+  private parseBatchResponse(formats: OracleFormat[], body: Uint8Array, headers: Headers, signers = '{}'): (index: number) => Reading {
     this.module?.call('setSigners', signers);
-    return { ...(this.module?.call('verifyDirectResponse', ...this.feedArguments, body) as Reading), ...readCacheHeaders(headers) };
+    const outputs = this.module?.call('verifyDirectResponse', this.document, ...formats.map(({ parameters }) => parameters), body) ?? [];
+    return (index) => {
+      if (outputs[index] instanceof Error) throw outputs[index];
+      return { ...(outputs[index] as Reading), ...readCacheHeaders(headers) };
+    };
   }
 }

@@ -1,36 +1,59 @@
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
-import { fetchReading, type DirectResult } from './fetch-reading.ts';
+import { fetchReadings, type DirectResult } from './fetch-reading.ts';
 import type { ProviderError } from './provider-error.ts';
 
 const MAX_BACKOFF_MS = 60_000;
+/** Feeds that were divided among smaller requests try a full one again after this time. */
+const DIVISION_LIFETIME_MS = 600_000;
+/** Absorbs the rounding errors in a sum of `BatchFormat.weight`. */
+const WEIGHT_TOLERANCE = 1e-9;
 
 export interface PollListener<T> {
-  onResult(outcome: DirectResult<T> | ProviderError, durationMs: number): void;
+  onResult(outcome: DirectResult<T> | ProviderError): void;
+  /** Called once per request, for the feed whose poll started it. */
+  onRequestFinished(durationMs: number, error: Error | undefined): void;
   /** A poll is due, and has to wait for a cap. */
   onCapped(): void;
 }
 
-/** Polls one feed at its interval, within the caps, and backs off while requests fail. */
+export interface PollContext {
+  client: ProviderClient;
+  caps: RequestCaps;
+  /** The running pollers by `BatchFormat.key`. */
+  pollers: Map<string, Set<Poller<unknown>>>;
+}
+
+/**
+ * Polls one feed at its interval, within the caps, and backs off while requests fail. A poll also requests the feeds
+ * that can share its request, earliest due time first, so feeds that started at different times fall into one phase.
+ */
 export class Poller<T> {
   /** Set from when a poll has to wait for a cap until its result. */
   isCapped = false;
+  private isStopped = false;
   private cancelWait: (() => void) | undefined;
-  private readonly abortController = new AbortController();
+  /** The open request that includes the feed. */
+  private request: { abortController: AbortController; members: Poller<unknown>[] } | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
+  private dueAt = 0;
   private failure: ProviderError | undefined;
   private failureCount = 0;
-  private readonly client: ProviderClient;
-  private readonly caps: RequestCaps;
+  /** Set after a request has failed that one of its feeds may have caused to fail. */
+  private division: { maxFeedCount: number; expiresAt: number } | undefined;
+  /** Includes this poller. */
+  private readonly siblings: Set<Poller<unknown>>;
+  private readonly context: PollContext;
   private readonly feed: FeedDefinition<T>;
   private readonly listener: PollListener<T>;
 
-  constructor(client: ProviderClient, caps: RequestCaps, feed: FeedDefinition<T>, listener: PollListener<T>) {
-    this.client = client;
-    this.caps = caps;
+  constructor(context: PollContext, feed: FeedDefinition<T>, listener: PollListener<T>) {
+    this.context = context;
     this.feed = feed;
     this.listener = listener;
+    this.siblings = (context.pollers.get(this.getBatchKey()) ?? new Set()).add(this);
+    context.pollers.set(this.getBatchKey(), this.siblings);
     this.schedule(0);
   }
 
@@ -42,49 +65,112 @@ export class Poller<T> {
   }
 
   stop(): void {
-    this.abortController.abort();
+    this.isStopped = true;
+    this.cancelPoll();
+    if (this.request?.members.every((member) => member.isStopped)) this.request.abortController.abort();
+    if (this.siblings.delete(this) && this.siblings.size === 0) this.context.pollers.delete(this.getBatchKey());
+  }
+
+  private getBatchKey(): string {
+    return this.feed.format.batch?.key ?? '';
+  }
+
+  private cancelPoll(): void {
     this.cancelWait?.();
     clearTimeout(this.timer);
+    this.timer = undefined;
   }
 
   private schedule(delayMs: number): void {
     clearTimeout(this.timer);
+    this.dueAt = performance.now() + delayMs;
     this.timer = setTimeout(() => this.queuePoll(), delayMs);
   }
 
   private queuePoll(): void {
     this.timer = undefined;
-    let isWaiting = true;
-    this.cancelWait = this.caps.queuePoll(this.feed, () => {
-      isWaiting = false;
-      void this.poll();
-    });
-    this.isCapped = isWaiting;
+    this.cancelWait = this.context.caps.queuePoll(this.feed, () => void this.poll());
+    this.isCapped = this.request === undefined;
     if (this.isCapped) this.listener.onCapped();
   }
 
-  private async poll(): Promise<void> {
-    const { client, feed } = this;
-    const { signal } = this.abortController;
-    const startedAt = performance.now();
-    let outcome: DirectResult<T> | ProviderError;
-    try {
-      outcome = await fetchReading(client, feed, signal);
-    } catch (error) {
-      outcome = error as ProviderError;
-    }
-    if (signal.aborted) return;
+  private getMaxFeedCount(now: number): number {
+    if (this.failure?.isDivisible) return 1;
+    return this.division && this.division.expiresAt > now ? this.division.maxFeedCount : Infinity;
+  }
 
+  /** Returns this poller, and the siblings that fit into its request. */
+  private selectMembers(): Poller<unknown>[] {
+    const members: Poller<unknown>[] = [this];
+    const now = performance.now();
+    const { format, options } = this.feed;
+    if (!format.batch) return members;
+    const maxFeedCount = this.getMaxFeedCount(now);
+    let { weight } = format.batch;
+    for (const sibling of [...this.siblings].sort((a, b) => a.dueAt - b.dueAt)) {
+      if (members.length >= maxFeedCount) break;
+      const isThrottled = sibling.failure?.retryAfterMs && sibling.dueAt > Math.max(now, this.dueAt) + 1;
+      if (sibling === this || sibling.request || isThrottled || sibling.feed.options.fetch !== options.fetch || sibling.getMaxFeedCount(now) !== maxFeedCount) continue;
+      const nextWeight = weight + (sibling.feed.format.batch?.weight ?? Infinity);
+      if (nextWeight > 1 + WEIGHT_TOLERANCE) continue;
+      weight = nextWeight;
+      members.push(sibling);
+    }
+    return members;
+  }
+
+  private async poll(): Promise<void> {
+    const request = { abortController: new AbortController(), members: this.selectMembers() };
+    const { members, abortController } = request;
+    for (const member of members) {
+      member.cancelPoll();
+      member.request = request;
+    }
+    const startedAt = performance.now();
+    // One factor for all members keeps them in one request during a backoff.
+    const backoffFactor = 1 + Math.random() / 2;
+    let outcomes: Promise<DirectResult<unknown> | ProviderError>[];
+    let error: ProviderError | undefined;
+    try {
+      outcomes = await fetchReadings(this.context.client, members.map(({ feed }) => feed), abortController.signal);
+    } catch (thrown) {
+      error = thrown as ProviderError;
+      outcomes = members.map(() => Promise.resolve(thrown as ProviderError));
+    }
+    if (abortController.signal.aborted) return;
     const durationMs = performance.now() - startedAt;
+
+    if (error?.isDivisible && members.length > 1) {
+      for (const member of members) member.divideRequest(Math.ceil(members.length / 2));
+    } else {
+      // The feed that fails by itself is found, so the others need no division.
+      if (error?.isDivisible && !this.failure?.isDivisible) for (const sibling of this.siblings) sibling.division = undefined;
+      const finished = outcomes.map(async (outcome, index) => members[index]?.finishPoll(await outcome, startedAt, backoffFactor));
+      await finished[0];
+      if (members.length === 1) error = this.failure;
+    }
+    this.listener.onRequestFinished(durationMs, error);
+  }
+
+  private divideRequest(maxFeedCount: number): void {
+    this.request = undefined;
+    this.division = { maxFeedCount, expiresAt: performance.now() + DIVISION_LIFETIME_MS };
+    if (!this.isStopped) this.schedule(0);
+  }
+
+  private finishPoll(outcome: DirectResult<T> | ProviderError, startedAt: number, backoffFactor: number): void {
+    this.request = undefined;
+    if (this.isStopped) return;
+    const { pollIntervalMs } = this.feed;
     this.failure = outcome instanceof Error ? outcome : undefined;
     this.failureCount = this.failure ? this.failureCount + 1 : 0;
     if (this.failure) {
-      const backoffMs = Math.min(feed.pollIntervalMs * 2 ** (this.failureCount - 1), MAX_BACKOFF_MS);
-      this.schedule(Math.max(backoffMs, feed.pollIntervalMs, this.failure.retryAfterMs) * (1 + Math.random() / 2));
+      const backoffMs = Math.min(pollIntervalMs * 2 ** (this.failureCount - 1), MAX_BACKOFF_MS);
+      this.schedule(Math.max(backoffMs, pollIntervalMs, this.failure.retryAfterMs) * backoffFactor);
     } else {
-      this.schedule(feed.pollIntervalMs - durationMs);
+      this.schedule(startedAt + pollIntervalMs - performance.now());
     }
     this.isCapped = false;
-    this.listener.onResult(outcome, durationMs);
+    this.listener.onResult(outcome);
   }
 }

@@ -1,6 +1,7 @@
 // The rules of internal/provider's ParseSource, so that a source fails when it is declared and not when it is rolled out
 // to the mesh. testdata/parsing-cases.json holds the two implementations to the same results.
 import { parseTree } from '../direct/json.ts';
+import { checkEthereumBatch, checkHttpBatch } from './batch-options.ts';
 import { getJsonType, quote, Section } from './section.ts';
 import { expandTemplate, listPlaceholders, splitTemplate } from './template.ts';
 
@@ -137,7 +138,7 @@ function checkResponse(response: Section): string[] {
 /** Checks a document of the kind `http`. Returns the names of its parameters, sorted. */
 export function checkHttpDocument(root: Section): string[] {
   if (root.getString('key') === '') root.fail('key', 'is missing: name the data and its format, such as "prices/v1"');
-  const urlNames = checkCommonKeys(root, 'feed method body response hasReorgs');
+  const urlNames = checkCommonKeys(root, 'feed method body response hasReorgs batch');
   const { body } = root.members;
   if (body !== undefined && typeof body !== 'object') root.fail('body', `has type ${getJsonType(body)}, expected object or array`);
   const method = root.getString('method', body ? 'POST' : 'GET').toUpperCase();
@@ -151,7 +152,8 @@ export function checkHttpDocument(root: Section): string[] {
   const publicNames = [feed, ...checkResponse(response)].flatMap(listPlaceholders);
   const exposedSecret = publicNames.find((name) => secrets.has(name));
   if (exposedSecret) secrets.fail(exposedSecret, 'appears in feed or response, expected it only in url, headers and body');
-  const names = [...new Set([...publicNames, ...urlNames, ...listStrings(body).flatMap(listPlaceholders)])].filter((name) => !secrets.has(name)).sort();
+  const requestNames = [...urlNames, ...listStrings(body).flatMap(listPlaceholders)].filter((name) => !secrets.has(name));
+  const names = [...new Set([...publicNames, ...requestNames])].sort();
   const missingName = names.find((name) => root.has('feed') && !listPlaceholders(feed).includes(name));
   if (missingName) root.fail('feed', `lacks {${missingName}}, so different feeds would share one name`);
   if (splitTemplate(feed).slice(1, -1).some((part, index) => index % 2 === 1 && !/[/:,&=]/.test(part))) {
@@ -171,13 +173,14 @@ export function checkHttpDocument(root: Section): string[] {
   if ((mode === 'long_poll' || hasField('unchanged')) && !hasField('version')) {
     root.fail('response.version', 'is missing, and a long poll or response.unchanged needs it');
   }
+  checkHttpBatch(root, requestNames, response.getString('content'));
   return names;
 }
 
 /** Checks a document of the kind `ethereum`, without the keys of its query. */
 export function checkEthereumDocument(root: Section): void {
   const secrets = root.getSection('secrets');
-  const parameter = checkCommonKeys(root, 'chainId blockTimeMs blockTag multicall').find((name) => !secrets.has(name));
+  const parameter = checkCommonKeys(root, 'chainId blockTimeMs blockTag multicall batch').find((name) => !secrets.has(name));
   if (parameter) root.fail('url', `has the placeholder {${parameter}}, expected its value in secrets`);
   const chainId = root.getInteger('chainId', 2 ** 53) || root.fail('chainId', 'is missing: it keeps the feeds of different chains apart');
   if (!root.hasString('trust') && root.has('trust')) root.fail('trust.publicKey', 'is set, but Ethereum nodes do not sign responses: set trust to "trustPeers"');
@@ -186,4 +189,5 @@ export function checkEthereumDocument(root: Section): void {
   if (root.getMilliseconds('blockTimeMs') === 0 && chainId !== 1 && !root.has('timing')) root.fail('blockTimeMs', 'is missing: set it, or timing, for a chain other than 1');
   root.getChoice('blockTag', ['latest', 'safe', 'finalized']);
   root.getString('multicall');
+  checkEthereumBatch(root);
 }

@@ -29,8 +29,8 @@ function sortMembers(_: string, value: unknown): unknown {
  * Returns a hash of a source's location and of `identity`, which is all else that decides its answers. It separates the
  * same sources as the engine's Descriptor.Endpoint. It stays in this browser, so it is FNV-1a: WebCrypto is asynchronous.
  */
-export function hashEndpoint(location: Location, identity: unknown): string {
-  const text = JSON.stringify([normalizeUrl(resolveEndpointGroup(location) ?? location.url), identity], sortMembers);
+export function hashEndpoint(location: Location, ...identity: unknown[]): string {
+  const text = JSON.stringify([normalizeUrl(resolveEndpointGroup(location) ?? location.url), ...identity], sortMembers);
   let hash = 0xcbf29ce484222325n;
   for (const byte of new TextEncoder().encode(text)) hash = BigInt.asUintN(64, (hash ^ BigInt(byte)) * 0x100000001b3n);
   return hash.toString(16);

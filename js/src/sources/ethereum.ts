@@ -2,6 +2,7 @@ import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direc
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
 import type { Feed, Timing } from '../types.ts';
+import { DEFAULT_GAS_LIMIT, describeBatch, MAX_CALL_COUNT, type EthereumBatchOptions } from './batch-options.ts';
 import { checkEthereumDocument } from './check-document.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument, type CommonSourceOptions, type Sharing } from './feed-definition.ts';
@@ -15,6 +16,8 @@ export interface EthereumMembers extends CommonSourceOptions {
   blockTag?: 'latest' | 'safe' | 'finalized';
   /** The address of Multicall3, or `deployless` for a chain without it. Default: its usual address. */
   multicall?: string;
+  /** Within a tab, `call` and `balances` feeds share requests even without this. */
+  batch?: EthereumBatchOptions;
   /** Default: `ethereum/block`, `ethereum/call` or `ethereum/balances`. */
   key?: string;
 }
@@ -82,6 +85,8 @@ export function ethereum(declared: EthereumOptions): Ethereum {
   options.maxVersionsPerSecond ??= MAX_BLOCKS_PER_SECOND;
   if (options.multicall !== 'deployless') options.multicall = normalizeAddress('multicall', options.multicall ?? MULTICALL3_ADDRESS);
 
+  const batchIdentity = describeBatch(options.batch, { limit: MAX_CALL_COUNT, gasLimit: DEFAULT_GAS_LIMIT, allowedContracts: [] }, (text) => normalizeAddress('contract', text));
+
   const defineQuery = <T>(query: EthereumQuery, convert: (json: never) => T): Feed<T> => {
     const identity = [options.chainId, options.blockTag ?? 'latest', query];
     return defineFeed({
@@ -90,7 +95,7 @@ export function ethereum(declared: EthereumOptions): Ethereum {
       options,
       document: { ...document, ...query, kind: 'ethereum' },
       // The result of a call can depend on its caller.
-      endpoint: hashEndpoint(options, query.query === 'call' && options.multicall),
+      endpoint: hashEndpoint(options, query.query === 'call' && options.multicall, ...batchIdentity),
       identity,
       format1Identity: identity,
       isVersioned: true,

@@ -62,6 +62,19 @@ export interface DirectFormat {
   prepare?(): Promise<void>;
   buildRequest(): HttpRequest;
   parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
+  /** Set if the feed can share a request with others. */
+  readonly batch?: BatchFormat | undefined;
+}
+
+/** The requests of several feeds. Each of `formats` has a `batch` with the same key, and so the same class. */
+export interface BatchFormat {
+  /** Equal for feeds that can share a request. It may contain credentials. */
+  key: string;
+  /** The fraction of one request's capacity that the feed uses. */
+  weight: number;
+  buildRequest(formats: readonly DirectFormat[]): HttpRequest;
+  /** Throws if the request has failed as a whole. The returned function throws for a feed that has failed. */
+  parseResponse(formats: readonly DirectFormat[], body: Uint8Array, headers: Headers, signers?: string): (index: number) => Reading;
 }
 
 /** What the library knows about a feed. Applications see only its `Feed` part. */

@@ -2,6 +2,7 @@ import { describeLayout, HttpFormat } from '../direct/http-format.ts';
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkVerdict } from '../errors.ts';
 import type { Feed, FeedParameters, Source } from '../types.ts';
+import { describeBatch, type HttpBatchOptions } from './batch-options.ts';
 import { checkHttpDocument, countBytes, MAX_LABEL_BYTES } from './check-document.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument, type CommonSourceOptions, type Sharing } from './feed-definition.ts';
@@ -40,6 +41,8 @@ export interface HttpSourceMembers<T> extends CommonSourceOptions {
   /** Default: the whole body is the content, with no version. */
   response?: ResponseLayout | 'envelope';
   hasReorgs?: boolean;
+  /** Lets one request name several feeds. */
+  batch?: HttpBatchOptions;
   /** Turns content into the argument of `parse`. Default: JSON, or a string for the encoding `text`. */
   decode?: (content: Uint8Array) => unknown;
   /** Turns decoded content into the feed's data. In JSON, an integer beyond 2^53 is a bigint. */
@@ -80,10 +83,10 @@ export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
     root.getChoice('kind', ['http']);
     names = checkHttpDocument(root);
   });
-  const { key, pollIntervalMs, body, response, decode, parse, validate } = options;
+  const { key, pollIntervalMs, body, response, batch, decode, parse, validate } = options;
   if (pollIntervalMs !== undefined) options.timing ??= { mode: 'sampled', periodMs: pollIntervalMs };
   const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
-  const endpoint = hashEndpoint(options, [method, body, describeLayout(response)]);
+  const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] })]);
   const version = response === 'envelope' ? 'version' : response?.version;
   const isText = response !== 'envelope' && response?.encoding === 'text';
 
@@ -96,6 +99,10 @@ export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
   const withParameters = (values: FeedParameters): Feed<T> => {
     const parameters = { ...values };
     checkParameters(key, parameters, names);
+    const { parameter, separator = ',' } = batch ?? {};
+    if (parameter !== undefined && String(parameters[parameter]).includes(separator)) {
+      throw new TypeError(`source "${key}": parameter "${parameter}" contains batch.separator, so the provider would read several values`);
+    }
     // A name that is too long is hashed, unless the provider signs it.
     const name = expandTemplate(options.feed ?? names.map((each) => `${each}={${each}}`).join('&'), parameters, escapeComponent);
     if (typeof options.trust === 'object' && 'publicKey' in options.trust && countBytes(name) > MAX_LABEL_BYTES) {

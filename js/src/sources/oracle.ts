@@ -2,6 +2,7 @@ import { parseJson } from '../direct/json.ts';
 import { OracleFormat } from '../direct/oracle-format.ts';
 import { checkKeys } from '../errors.ts';
 import type { Feed, FeedParameters, SignerSet, Source } from '../types.ts';
+import { checkOracleBatch, describeBatch, type OracleBatchOptions } from './batch-options.ts';
 import { checkCommonKeys } from './check-document.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument, type CommonSourceOptions } from './feed-definition.ts';
@@ -19,6 +20,8 @@ export interface OracleOptions extends Omit<CommonSourceOptions, 'trust' | 'timi
   signers?: SignerSet;
   /** Default: a sample every `pollIntervalMs`, or else every 2,000 ms. */
   timing?: { mode: 'sampled'; periodMs: number };
+  /** Lets one request name several feeds. */
+  batch?: OracleBatchOptions;
 }
 
 /** The price is exactly `price` * 10^`exponent`, and likewise for `confidence`. */
@@ -37,12 +40,16 @@ function checkOracleDocument(root: Section): void {
   if (root.getString('scheme') === '') root.fail('scheme', 'is missing, expected a name such as "pyth-hermes"');
   if (root.has('trust')) root.fail('trust', "is set, but every peer verifies an oracle's proof: remove it");
   const secrets = root.getSection('secrets');
-  const parameter = checkCommonKeys(root, 'scheme signers', true).find((name) => !secrets.has(name));
+  const parameter = checkCommonKeys(root, 'scheme signers batch', true).find((name) => !secrets.has(name));
   if (parameter) root.fail('url', `has the placeholder {${parameter}}, expected its value in secrets`);
   const timing = root.getSection('timing');
   if (root.has('timing') && timing.getString('mode') !== 'sampled') timing.fail('mode', 'must be "sampled": an oracle signs new prices continuously');
   if (root.has('signers')) checkSignerSet(root.getSection('signers'));
+  checkOracleBatch(root);
 }
+
+/** The spellings of one 32-byte id are one feed. */
+const normalizeId = (id: string): string => id.replace(/^(?:0x)?([0-9a-f]{64})$/i, (_, digits: string) => digits.toLowerCase());
 
 function parsePrice(content: Uint8Array): OraclePrice {
   const { price, confidence, exponent, publishTime } = parseJson(content) as { price: string; confidence: string; exponent: number; publishTime: number };
@@ -56,14 +63,13 @@ export function oracle(declared: OracleOptions): Source<OraclePrice, 'id'> {
   const { scheme, signers, pollIntervalMs } = options;
   const key = options.key || scheme;
   const document = { ...members, key, kind: 'oracle' };
-  const endpoint = hashEndpoint(options, [scheme, signers]);
+  const endpoint = hashEndpoint(options, [scheme, signers], ...describeBatch(options.batch, { allowedValues: [] }, normalizeId));
   options.timing ??= { mode: 'sampled', periodMs: pollIntervalMs ?? DEFAULT_PERIOD_MS };
 
   const withParameters = (values: FeedParameters): Feed<OraclePrice> => {
     checkParameters(key, { ...values }, ['id']);
-    // The spellings of one 32-byte id are one feed.
-    const parameters = { id: String(values.id).replace(/^(?:0x)?([0-9a-f]{64})$/i, (_, digits: string) => digits.toLowerCase()) };
-    const format = new OracleFormat(document, parameters);
+    const parameters = { id: normalizeId(String(values.id)) };
+    const format = new OracleFormat(document, parameters, options.batch?.limit);
     return defineFeed({ key, parameters, options, document, endpoint, identity: scheme, format1Identity: scheme, isVersioned: true, format, parse: parsePrice });
   };
   return { id: key, key, parameters: {}, withParameters };

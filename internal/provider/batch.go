@@ -1,0 +1,121 @@
+package provider
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+const maxBatchLimit = 1000
+
+// divisibleStatuses are those with which providers refuse a whole batch for one unknown value, or for its size.
+var divisibleStatuses = []int{400, 404, 413, 414, 422, 431}
+
+// batchRules is the part of the key "batch" that every kind of source has. It is zero without that key.
+type batchRules struct {
+	// limit is the most values or calls in one request.
+	limit int
+	// parameter is the placeholder that becomes a list. An Ethereum source has none.
+	parameter string
+	// allowedValues is sorted. For an Ethereum source it has the addresses of contracts.
+	allowedValues  []string
+	allowedPattern pattern
+	// identity is the declaration in a canonical form.
+	identity []byte
+}
+
+// divisibleError marks the failure of a whole request that one of its feeds may have caused.
+type divisibleError struct{ error }
+
+// itemReader returns the result of the feed at index in a request. With an error, only the result's Outcome counts.
+type itemReader func(index int) (core.FetchResult, error)
+
+// BatchResult is the parsed response to a request for several feeds.
+type BatchResult struct {
+	// FetchResult has the Outcome of the request as a whole, and what its headers say.
+	core.FetchResult
+	// IsDivisible means that one feed may have caused the request to fail, so that a smaller batch can succeed.
+	IsDivisible bool
+	// Items has the result of each feed if the request has succeeded. ItemErrors explains each unsuccessful one.
+	Items      []core.FetchResult
+	ItemErrors []error
+}
+
+func (r *batchRules) readLimit(batch section, fallback, maximum uint64) {
+	if fallback == 0 && !batch.has("limit") {
+		batch.fail("limit", "is missing: set the most values that the provider accepts in one request")
+	}
+	if r.limit = int(batch.getInteger("limit", fallback, maximum)); r.limit == 0 {
+		batch.fail("limit", "is 0, expected at least 1")
+	}
+	r.addIdentity(strconv.Itoa(r.limit))
+}
+
+func (r *batchRules) setAllowedValues(values []string) {
+	slices.Sort(values)
+	r.allowedValues = slices.Compact(values)
+	r.addIdentity(r.allowedValues...)
+}
+
+func (r *batchRules) addIdentity(texts ...string) {
+	for _, text := range texts {
+		r.identity = appendQuoted(r.identity, text)
+	}
+	r.identity = append(r.identity, ';')
+}
+
+// BuildBatchRequest returns one HTTP request for feeds. If there are several, they differ only in the batched parameter or calls.
+func BuildBatchRequest(feeds []*Feed, fetch core.FetchRequest) Request {
+	source := feeds[0].Source
+	request := Request{URL: source.url.expand(feeds[0].parameters, true), Headers: slices.Clone(source.headers)}
+	source.format.completeRequest(&request, feeds, fetch)
+	if request.Body != nil && findHeader(request.Headers, "Content-Type") == "" {
+		request.Headers = append(request.Headers, Header{Name: "Content-Type", Value: "application/json"})
+	}
+	return request
+}
+
+// ParseBatchResponse classifies the complete response to BuildBatchRequest. The error explains an unsuccessful Outcome of the request.
+func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, err error) {
+	var readItem itemReader
+	switch status := response.Status; {
+	case status < 200 || status > 299:
+		result.Outcome, err = ClassifyErrorStatus(status), errors.New("provider returned HTTP "+strconv.Itoa(status))
+		result.IsDivisible = slices.Contains(divisibleStatuses, status)
+	case len(response.Body) > MaxResponseBytes:
+		result.Outcome, result.IsDivisible, err = core.OutcomeFailed, true, errors.New("response has more than 2097152 bytes")
+	default:
+		readItem, result.Outcome, err = feeds[0].Source.format.parseBody(response, feeds)
+		_, result.IsDivisible = err.(divisibleError) //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
+	}
+	if err != nil {
+		result.RetryAfter = parseRetryAfter(response.Headers)
+		return result, err
+	}
+	readCacheHeaders(&result.FetchResult, response.Headers)
+	for index := range feeds {
+		item, err := readItem(index)
+		if err == nil && len(item.Content) > record.MaxContentBytes {
+			item.Outcome, err = core.OutcomeRejected, errors.New("content has "+strconv.Itoa(len(item.Content))+" bytes, expected at most 262144")
+		}
+		if err == nil {
+			item.Age, item.HasAge, item.MaxAge, item.Date = result.Age, result.HasAge, result.MaxAge, result.Date
+		} else if item.Outcome == core.OutcomeRejected {
+			item = core.FetchResult{Outcome: core.OutcomeRejected}
+		} else {
+			item = core.FetchResult{Outcome: core.OutcomeFailed}
+		}
+		result.Items, result.ItemErrors = append(result.Items, item), append(result.ItemErrors, err)
+	}
+	return result, nil
+}
+
+// containsAny reports whether text has one of the space-separated lower-case words, in any letter case.
+func containsAny(text, words string) bool {
+	text = strings.ToLower(text)
+	return slices.ContainsFunc(strings.Fields(words), func(word string) bool { return strings.Contains(text, word) })
+}

@@ -1,0 +1,66 @@
+package provider
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	defaultGasLimit = 30_000_000
+	minGasLimit     = 100_000
+)
+
+func (f *ethereumFormat) readBatch(root section, s *Source) {
+	if !root.has("batch") {
+		return
+	}
+	batch := root.getSection("batch")
+	batch.checkKeys("limit allowedContracts gasLimit")
+	s.batch.readLimit(batch, maxCallCount, maxCallCount)
+	var contracts []string
+	for index, text := range batch.getStrings("allowedContracts") {
+		contracts = append(contracts, string(parseAddress(batch, "allowedContracts."+strconv.Itoa(index), text)))
+	}
+	s.batch.setAllowedValues(contracts)
+	if f.gasLimit = batch.getInteger("gasLimit", defaultGasLimit, 1<<32); f.gasLimit < minGasLimit {
+		batch.fail("gasLimit", "is "+strconv.FormatUint(f.gasLimit, 10)+", expected at least 100000")
+	}
+	s.batch.addIdentity(strconv.FormatUint(f.gasLimit, 10))
+}
+
+// joinCalls returns the calls of all feeds, in their order.
+func (f *ethereumFormat) joinCalls(feeds []*Feed) *callBatch {
+	joined := &callBatch{contract: f.batch.contract}
+	for _, feed := range feeds {
+		joined.calls = append(joined.calls, feed.getEthereumFormat().batch.calls...)
+	}
+	return joined
+}
+
+func (f *Feed) getEthereumFormat() *ethereumFormat {
+	format, _ := f.Source.format.(*ethereumFormat)
+	return format
+}
+
+// encodeCall returns the method and the parameters of the JSON-RPC request for feeds.
+func (f *ethereumFormat) encodeCall(feeds []*Feed) string {
+	if f.query == queryBlock {
+		return `"eth_getBlockByNumber","params":["` + f.blockTag + `",false]`
+	}
+	transaction := f.joinCalls(feeds).encodeTransaction()
+	if f.gasLimit != 0 {
+		transaction = strings.TrimSuffix(transaction, "}") + `,"gas":"0x` + strconv.FormatUint(f.gasLimit, 16) + `"}`
+	}
+	return `"eth_call","params":[` + transaction + `,"` + f.blockTag + `"]`
+}
+
+// splitOutput returns the part of output that belongs to each of feeds.
+func splitOutput(output batchOutput, feeds []*Feed) []batchOutput {
+	outputs, remaining := slices.Repeat([]batchOutput{output}, len(feeds)), output.results
+	for index, feed := range feeds {
+		count := len(feed.getEthereumFormat().batch.calls)
+		outputs[index].results, remaining = remaining[:count], remaining[count:]
+	}
+	return outputs
+}

@@ -1,0 +1,123 @@
+// @vitest-environment happy-dom
+import { beforeEach, expect, test, vi } from 'vitest';
+import { ethereum, httpSource, type HttpSourceOptions, type Mesh, type Source } from '../src/index.ts';
+import { advance, events, openMesh } from './page.ts';
+
+const PERIOD_MS = 2000;
+/** The list of each request. */
+let requests: string[][];
+let respond: (ids: string[]) => Response | undefined;
+
+beforeEach(() => {
+  requests = [];
+  respond = () => undefined;
+  vi.stubGlobal('fetch', (url: string) => {
+    const ids = new URL(url).searchParams.get('ids')?.split(',') ?? [];
+    requests.push(ids);
+    const prices = ids.filter((id) => id !== 'unknown').map((id) => [id, id === 'huge' ? 'x'.repeat(300_000) : `${id} ${Date.now()}`]);
+    return Promise.resolve(respond(ids) ?? Response.json(Object.fromEntries(prices)));
+  });
+});
+
+function declareCoins(options: Partial<HttpSourceOptions<string>> = {}, limit = 50): Source<string> {
+  const batch = { parameter: 'id', limit, allowedPattern: '\\w+' };
+  return httpSource<string>({ key: 'coins', scope: 'public', trust: 'trustPeers', url: 'https://api.test/?ids={id}', response: { content: '{id}' }, pollIntervalMs: PERIOD_MS, batch, ...options });
+}
+
+const listIds = (count: number): string[] => Array.from({ length: count }, (_, index) => `coin${index}`);
+const subscribeAll = (mesh: Mesh, source: Source<string>, ids: string[]): (() => void)[] => ids.map((id) => mesh.subscribe(source.withParameters({ id }), () => undefined));
+
+function expectLive(mesh: Mesh, source: Source<string>, ids: string[]): void {
+  const states = ids.map((id) => mesh.getState(source.withParameters({ id })));
+  expect(states.map(({ status, data }) => `${status} ${data?.split(' ')[0]}`)).toEqual(ids.map((id) => `live ${id}`));
+}
+
+async function countRequests(periodCount: number): Promise<number> {
+  const before = requests.length;
+  await advance(periodCount * PERIOD_MS);
+  return requests.length - before;
+}
+
+test.for([['direct', 'public'], ['shadow', 'public'], ['mesh', 'private']] as const)('%s mode polls 120 %s feeds with 3 requests per period', async ([mode, scope]) => {
+  const [mesh, source] = [openMesh({ mode }), declareCoins({ scope })];
+  subscribeAll(mesh, source, listIds(120));
+  await advance(100);
+  expect(await countRequests(3)).toBe(9);
+  expect(Math.max(...requests.map(({ length }) => length))).toBe(50);
+  expect(events.filter(({ type }) => type === 'request')).toHaveLength(mesh.getStats().paidRequestCount);
+  expectLive(mesh, source, listIds(120));
+});
+
+test('a new feed is requested at once, then shares the phase of the others, and leaves the list with its subscription', async () => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  const [unsubscribe] = subscribeAll(mesh, source, ['a']);
+  await advance(700);
+  subscribeAll(mesh, source, ['b']);
+  await advance(100);
+  expectLive(mesh, source, ['a', 'b']);
+  unsubscribe?.();
+  expect(await countRequests(3)).toBe(3);
+  expect(requests.at(-1)).toEqual(['b']);
+});
+
+test('an unknown, an oversized and an invalid item fail only their own feeds, and cost no request', async () => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins({ validate: (data) => !data.startsWith('invalid') })];
+  subscribeAll(mesh, source, ['unknown', 'huge', 'invalid', 'a']);
+  await advance(100);
+  expect(await countRequests(3)).toBe(3);
+  expectLive(mesh, source, ['a']);
+  expect(mesh.getState(source.withParameters({ id: 'unknown' })).error?.message).toContain('no value at response.content');
+  expect(mesh.getState(source.withParameters({ id: 'huge' })).error?.message).toContain('content has 300002 bytes');
+  expect(mesh.getState(source.withParameters({ id: 'invalid' })).staleReason).toBe('provider_failed');
+});
+
+test('a value for which the provider refuses the whole request is found by bisection, and rejoins when it works', async () => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  respond = (ids) => (ids.includes('bad') ? new Response('', { status: 404 }) : undefined);
+  subscribeAll(mesh, source, [...listIds(31), 'bad']);
+  for (let step = 0; step < 8; step++) await advance(10);
+  expect(requests.length).toBeLessThanOrEqual(11);
+  expectLive(mesh, source, listIds(31));
+  expect(mesh.getState(source.withParameters({ id: 'bad' })).error?.message).toBe('provider returned HTTP 404');
+  requests = [];
+  await advance(3 * PERIOD_MS);
+  expect(requests.filter((ids) => !ids.includes('bad')).map(({ length }) => length)).toEqual([31, 31, 31]);
+  respond = () => undefined;
+  await advance(16_000);
+  expect(requests.at(-1)).toHaveLength(32);
+});
+
+test('a batch uses one token of a cap, and waits as a whole for Retry-After', async () => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins({ maxRequestsPerMinute: 4 })];
+  respond = () => (requests.length === 1 ? new Response('', { status: 429, headers: { 'Retry-After': '10' } }) : undefined);
+  subscribeAll(mesh, source, listIds(10));
+  await advance(9900);
+  expect(requests).toHaveLength(1);
+  await advance(51_000);
+  expect(requests.map(({ length }) => length)).toEqual([10, 10, 10, 10]);
+  expectLive(mesh, source, listIds(10));
+});
+
+test('feeds that differ in another parameter or in their credentials never share a request', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const source = declareCoins({ url: 'https://api.test/?ids={id}&vs={vs}' });
+  for (const [id, vs] of [['a', 'usd'], ['b', 'eur'], ['c', 'usd']] as const) mesh.subscribe(source.withParameters({ id, vs }), () => undefined);
+  for (const id of ['d', 'e']) subscribeAll(mesh, declareCoins({ headers: { Authorization: id } }), [id]);
+  await advance(100);
+  expect(requests).toEqual([['a', 'c'], ['b'], ['d'], ['e']]);
+});
+
+test('calls and balances of one endpoint share one eth_call without a declaration', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const formatWord = (value: number): string => value.toString(16).padStart(64, '0');
+  const result = `0x${[7, 0, 1, ...listIds(40).flatMap((_, index) => [65, index]), 1].map(formatWord).join('')}`;
+  respond = () => Response.json({ result });
+  const chain = ethereum({ scope: 'public', trust: 'trustPeers', url: 'https://rpc.test', chainId: 1, multicall: 'deployless' });
+  const addresses = listIds(20).map((_, index) => `0x${formatWord(index).slice(24)}`);
+  const [calls, balances] = [addresses.map((to) => chain.call({ to, data: '0x' })), addresses.map((address) => chain.balances([address]))];
+  for (const feed of [...calls, ...balances]) mesh.subscribe<unknown>(feed, () => undefined);
+  await advance(1500);
+  expect(requests).toHaveLength(1);
+  expect(calls.map((feed) => Number(mesh.getState(feed).data?.result))).toEqual(addresses.map((_, index) => index));
+  expect(balances.map((feed) => mesh.getState(feed).data?.balances)).toEqual(addresses.map((address, index) => ({ [address]: BigInt(20 + index) })));
+});
