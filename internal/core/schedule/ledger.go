@@ -33,8 +33,10 @@ const (
 	maxIntervalSamples  = 32
 	// maxCoveredDelay keeps the requests that are allowed at any balance to about 8 in 10 minutes.
 	maxCoveredDelay = 2 * time.Minute
-	maxRecentCount  = 100
-	maxUpdateCount  = 1 << 12
+	// stoppedDelay is the mean time between those requests for a feed that has stopped.
+	stoppedDelay   = 90 * time.Second
+	maxRecentCount = 100
+	maxUpdateCount = 1 << 12
 )
 
 // AnswerKind is what a request returned.
@@ -277,10 +279,13 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		firstAt = l.foundAt + min(contract.MinInterval, interval)/2
 	}
 	// An unchanged answer after lateAt shows that the feed has stopped. A contract allows for a few missed versions.
-	lastAt, lateAt, hasStopped := l.removedAt, l.foundAt+interval-timeTolerance+3*longest, false
+	lastAt, lateAt, hasStopped, lateCount := l.removedAt, l.foundAt+interval-timeTolerance+3*longest, false, 0
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind != AnswerNew {
 			lastAt, hasStopped = max(lastAt, e.at), hasStopped || (e.kind == AnswerSame && e.at >= lateAt)
+		}
+		if e.kind != AnswerNew && e.at >= lateAt {
+			lateCount++
 		}
 	}
 	switch {
@@ -288,7 +293,7 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 		return wire.Never
 	case hasStopped:
 		// Its surplus leaves the window while it is quiet, so it may never be out of debt.
-		return lastAt + max(interval*3/2, maxCoveredDelay)
+		return max(lastAt+interval*3/2, min(lastAt+maxCoveredDelay, lateAt+time.Duration(lateCount)*stoppedDelay))
 	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
 		return firstAt
 	}

@@ -24,7 +24,7 @@ func runScenario(t *testing.T, source *scenario.Scenario, command string, onSeco
 		}
 		t.Logf("reproduce in the repository root with:\n%s", command)
 	})
-	report, err := sim.Run(t.Context(), source, sim.Options{WorkerCount: 1, OnSecond: onSecond})
+	report, err := sim.Run(t.Context(), source, sim.Options{WorkerCount: 1, OnSecond: onSecond, IsSeparated: buildSeparation(source)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	Trace io.Writer
 	// OnSecond is called after each simulated second, while no tab runs. It may be nil.
 	OnSecond func(Snapshot)
+	// IsSeparated is passed to check.Observer.SetSeparation. It may be nil.
+	IsSeparated func(a, b int, from, until time.Duration) bool
 
 	// checkPeer is core.Peer.CheckInvariants, except in tests.
 	checkPeer func(*core.Peer) error
@@ -119,6 +121,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (*chec
 func newSimulation(source *workload.Workload, options Options) *simulation {
 	s := &simulation{options: options, workload: source, network: linkmodel.NewNetwork(source), slotCount: len(source.Slots)}
 	s.harness = harness.New(source, harness.Options{Config: options.Config, Epoch: epoch, IsTracing: options.Trace != nil})
+	s.harness.Observer.SetSeparation(options.IsSeparated)
 	s.controller = s.harness.NewController(s)
 	s.window = computeWindow(s.network.GetMinLatency())
 	if options.Trace != nil {
