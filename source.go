@@ -148,10 +148,11 @@ type HTTPSource struct {
 // EthereumQuery is what an EthereumSource reads.
 type EthereumQuery string
 
-// The queries, whose contents decode into Block, CallResult and Balances.
+// The queries, whose contents decode into Block, CallResult, CallResults and Balances.
 const (
 	QueryBlock    EthereumQuery = "block"
 	QueryCall     EthereumQuery = "call"
+	QueryCalls    EthereumQuery = "calls"
 	QueryBalances EthereumQuery = "balances"
 )
 
@@ -190,12 +191,21 @@ type EthereumSource struct {
 	// To and Data belong to QueryCall.
 	To   string `json:"to,omitempty"`
 	Data string `json:"data,omitempty"`
+	// Calls belongs to QueryCalls.
+	Calls []EthereumCall `json:"calls,omitzero"`
 	// Addresses and Token belong to QueryBalances. Without Token the balances are in wei.
 	Addresses []string `json:"addresses,omitempty"`
 	Token     string   `json:"token,omitempty"`
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64 `json:"maxRequestsPerMinute,omitempty"`
 	MaxVersionsPerSecond uint64  `json:"maxVersionsPerSecond,omitempty"`
+}
+
+// EthereumCall has To and Data for a call of a contract, or BalanceOf for the native balance of that address.
+type EthereumCall struct {
+	To        string `json:"to,omitempty"`
+	Data      string `json:"data,omitempty"`
+	BalanceOf string `json:"balanceOf,omitempty"`
 }
 
 // Block is the content of QueryBlock. Amounts are decimal text, and timestamps are Unix seconds.
@@ -214,6 +224,16 @@ type CallResult struct {
 	BlockNumber uint64 `json:"blockNumber"`
 	Timestamp   int64  `json:"timestamp"`
 	Result      string `json:"result"`
+}
+
+// CallResults is the content of QueryCalls. Results has the bytes in hex that each call returned or reverted with.
+type CallResults struct {
+	BlockNumber uint64 `json:"blockNumber"`
+	Timestamp   int64  `json:"timestamp"`
+	Results     []struct {
+		IsSuccess bool   `json:"isSuccess"`
+		Data      string `json:"data"`
+	} `json:"results"`
 }
 
 // Balances is the content of QueryBalances. It maps lower-case addresses to decimal text.

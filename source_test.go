@@ -27,6 +27,11 @@ func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
 		Query: QueryBalances, ChainID: 1, Addresses: []string{"0x00000000219ab540356cbb839cbe05303d7705fa"},
 		Scope: ScopePublic, Trust: Trust{TrustPeers: true}, URL: "https://node.example/{apiKey}", Secrets: map[string]string{"apiKey": "YOUR_KEY"},
 	}))
+	address := "0x" + strings.Repeat("ab", 20)
+	expectSame(`{"kind":"ethereum","query":"calls","chainId":1,"scope":"private","url":"http://api.test/rpc",
+		"calls":[{"to":"` + address + `","data":"0x01"},{"balanceOf":"` + address + `"}]}`)(NewEthereumSource(EthereumSource{
+		Query: QueryCalls, ChainID: 1, Scope: ScopePrivate, URL: "http://api.test/rpc", Calls: []EthereumCall{{To: address, Data: "0x01"}, {BalanceOf: address}},
+	}))
 	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "http://api.test/rpc"})
 	if err != nil || source.parsed.Contract.Timing != record.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
 		t.Errorf("got %+v, error %v", source, err)

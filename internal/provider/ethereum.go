@@ -22,9 +22,10 @@ const (
 	queryBlock ethereumQuery = iota
 	queryCall
 	queryBalances
+	queryCalls
 )
 
-var ethereumQueryNames = []string{"block", "call", "balances"}
+var ethereumQueryNames = []string{"block", "call", "balances", "calls"}
 
 const (
 	// multicall3Address is the same on every chain that has the contract.
@@ -52,7 +53,7 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
 	}
 	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...))}
-	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token"}[f.query])
+	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls"}[f.query])
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
 	}
@@ -102,13 +103,12 @@ func (s *Source) readBlockTiming(root section, chainID uint64) {
 // readCalls fills f.batch.calls, and returns text that identifies them.
 func (f *ethereumFormat) readCalls(root section) string {
 	if f.query == queryCall {
-		data, ok := wire.DecodeHex(root.getString("data", "missing"))
-		if !ok || len(data) > maxCallBytes {
-			root.fail("data", "is missing or invalid, expected at most 16384 bytes in hex")
-		}
-		to := parseAddress(root, "to", root.getString("to", ""))
-		f.batch.calls = []contractCall{{to: to, data: data}}
-		return string(to) + string(data)
+		call := readCall(root)
+		f.batch.calls = []contractCall{call}
+		return string(call.to) + string(call.data)
+	}
+	if f.query == queryCalls {
+		return f.readCallList(root)
 	}
 	for index, text := range root.getStrings("addresses") {
 		f.addresses = append(f.addresses, formatHexData(parseAddress(root, "addresses."+strconv.Itoa(index), text)))
@@ -132,6 +132,40 @@ func (f *ethereumFormat) readCalls(root section) string {
 	return formatHexData(token) + ":" + strings.Join(f.addresses, ",")
 }
 
+// readCallList is readCalls for the query "calls".
+func (f *ethereumFormat) readCallList(root section) string {
+	if !root.has("calls") {
+		root.fail("calls", "is missing, expected an array")
+	}
+	var identity []string
+	dataBytes := 0
+	for _, element := range root.getSections("calls") {
+		if element.has("balanceOf") {
+			element.checkKeys("balanceOf")
+			address := parseAddress(element, "balanceOf", element.getString("balanceOf", ""))
+			f.batch.calls = append(f.batch.calls, contractCall{to: address, isBalance: true})
+			identity = append(identity, formatHexData(address))
+			continue
+		}
+		element.checkKeys("to data")
+		call := readCall(element)
+		f.batch.calls, dataBytes = append(f.batch.calls, call), dataBytes+len(call.data)
+		identity = append(identity, formatHexData(call.to)+formatHexData(call.data))
+	}
+	if len(identity) > maxCallCount || dataBytes > maxCallBytes {
+		root.fail("calls", "has "+strconv.Itoa(len(identity))+" elements and "+strconv.Itoa(dataBytes)+" bytes of data, expected at most 256 and 16384")
+	}
+	return strings.Join(identity, ",")
+}
+
+func readCall(root section) contractCall {
+	data, ok := wire.DecodeHex(root.getString("data", "missing"))
+	if !ok || len(data) > maxCallBytes {
+		root.fail("data", "is missing or invalid, expected at most 16384 bytes in hex")
+	}
+	return contractCall{to: parseAddress(root, "to", root.getString("to", "")), data: data}
+}
+
 func parseAddress(root section, key, text string) []byte {
 	address, ok := wire.DecodeHex(text)
 	if !ok || len(address) != addressBytes {
@@ -147,7 +181,7 @@ func (f *ethereumFormat) buildName(map[string]string) string { return f.name }
 
 // appendIdentity adds the caller of a call, on which its result can depend.
 func (f *ethereumFormat) appendIdentity(buffer []byte) []byte {
-	if f.query == queryCall {
+	if f.query == queryCall || f.query == queryCalls {
 		return append(buffer, f.batch.contract...)
 	}
 	return buffer
@@ -252,6 +286,13 @@ func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader
 // readOutput needs an output with only the results of f's calls.
 func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error) {
 	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
+	if f.query == queryCalls {
+		results := make([]string, len(output.results))
+		for index, result := range output.results {
+			results[index] = `{"isSuccess":` + strconv.FormatBool(result.isSuccess) + `,"data":"` + formatHexData(result.data) + `"}`
+		}
+		return buildBlockResult("blockNumber", output.blockNumber, output.timestamp, `,"results":[`+strings.Join(results, ",")+`]`), nil
+	}
 	for index, result := range output.results {
 		if !result.isSuccess {
 			return rejected, errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data))

@@ -77,6 +77,21 @@ func (s section) getSection(key string) section {
 	return section{object: s.getNode(key, jsonparser.Object), prefix: s.prefix + key + ".", err: s.err}
 }
 
+func (s section) getSections(key string) []section {
+	var result []section
+	if list := s.getNode(key, jsonparser.Array); list != nil {
+		for index, element := range list.children {
+			elementKey := key + "." + strconv.Itoa(index)
+			if element.kind != jsonparser.Object {
+				s.fail(elementKey, "has type "+element.kind.String()+", expected object")
+				continue
+			}
+			result = append(result, section{object: element, prefix: s.prefix + elementKey + ".", err: s.err})
+		}
+	}
+	return result
+}
+
 func (s section) getString(key, fallback string) string {
 	if value := s.getNode(key, jsonparser.String); value != nil {
 		return value.text

@@ -1,6 +1,6 @@
 // Loads the table that internal/provider/cases_test.go also runs.
 import { readFileSync } from 'node:fs';
-import { ethereum, httpSource, type EthereumOptions, type Feed, type FeedParameters, type HttpSourceOptions } from '../src/index.ts';
+import { ethereum, httpSource, type EthereumCall, type EthereumOptions, type Feed, type FeedParameters, type HttpSourceOptions } from '../src/index.ts';
 import type { HttpRequest } from '../src/sources/feed-definition.ts';
 
 type CaseSource = Record<string, unknown>;
@@ -34,8 +34,9 @@ export const PARSING_CASES = JSON.parse(readFileSync(new URL('../../testdata/par
 /** Declares a case's source through the public functions. */
 export function declareFeed({ kind, ...members }: CaseSource, parameters: FeedParameters = {}): Feed<unknown> {
   if (kind !== 'ethereum') return httpSource({ ...PARSING_CASES.defaults.http, ...members } as unknown as HttpSourceOptions<unknown>).withParameters(parameters);
-  const { query, to, data, addresses, token, ...options } = { ...PARSING_CASES.defaults.ethereum, ...members };
+  const { query, to, data, addresses, token, calls, ...options } = { ...PARSING_CASES.defaults.ethereum, ...members };
   const chain = ethereum(options as unknown as EthereumOptions);
   if (query === 'call') return chain.call({ to: to as string, data: data as string });
+  if (query === 'calls') return chain.calls(calls as EthereumCall[]);
   return query === 'block' ? chain.blocks() : chain.balances(addresses as string[], { token: token as string | undefined });
 }

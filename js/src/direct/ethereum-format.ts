@@ -1,5 +1,5 @@
 import { DEFAULT_GAS_LIMIT, MAX_CALL_COUNT } from '../sources/batch-options.ts';
-import type { EthereumOptions } from '../sources/ethereum.ts';
+import type { EthereumCall, EthereumOptions } from '../sources/ethereum.ts';
 import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
 import { readCacheHeaders } from './headers.ts';
@@ -12,7 +12,8 @@ import { ProviderError, type FailureKind } from './provider-error.ts';
 export type EthereumQuery =
   | { query: 'block' }
   | { query: 'call'; to: string; data: string }
-  | { query: 'balances'; addresses: string[]; token: string | undefined };
+  | { query: 'balances'; addresses: string[]; token: string | undefined }
+  | { query: 'calls'; calls: EthereumCall[] };
 
 export const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
 const SELECTOR_BALANCE_OF = '70a08231';
@@ -54,6 +55,7 @@ function parseBlock(block: JsonNode): Reading {
 function listCalls(query: EthereumQuery): ContractCall[] {
   if (query.query === 'block') return [];
   if (query.query === 'call') return [{ to: query.to.slice(2), data: query.data.slice(2) }];
+  if (query.query === 'calls') return query.calls.map((call) => ('balanceOf' in call ? { to: call.balanceOf.slice(2) } : { to: call.to.slice(2), data: call.data.slice(2) }));
   return query.addresses.map((address) =>
     query.token ? { to: query.token.slice(2), data: SELECTOR_BALANCE_OF + padAddress(address.slice(2)) } : { to: address.slice(2) },
   );
@@ -87,7 +89,7 @@ export class EthereumFormat implements DirectFormat {
     if (query.query === 'block') return;
     const codeBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
     this.batch = {
-      // The two queries have different default keys, and a cap belongs to a key.
+      // The queries have different default keys, and a cap belongs to a key.
       key: JSON.stringify([options, options.maxRequestsPerMinute !== undefined && (options.key || query.query)]),
       weight: Math.max(this.calls.length / (options.batch?.limit ?? MAX_CALL_COUNT), codeBytes / MAX_CODE_BYTES),
       buildRequest: (formats) => this.buildCallRequest(formats as EthereumFormat[]),
@@ -131,6 +133,7 @@ export class EthereumFormat implements DirectFormat {
   /** `results` has only those of this feed's calls. */
   private readOutput({ blockNumber, timestamp, results: outcomes }: BatchOutput): Reading {
     const { query } = this;
+    if (query.query === 'calls') return buildReading('blockNumber', blockNumber, timestamp, { results: outcomes.map(({ isSuccess, data }) => ({ isSuccess, data: `0x${data}` })) });
     const results = outcomes.map(({ isSuccess, data }, index) => {
       if (!isSuccess) throw new ProviderError(`call to 0x${this.calls[index]?.to} reverted${describeRevert(data)}`, 'rejected');
       return data;

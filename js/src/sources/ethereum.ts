@@ -3,6 +3,7 @@ import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
 import type { Feed, Timing } from '../types.ts';
 import { DEFAULT_GAS_LIMIT, describeBatch, MAX_CALL_COUNT, type EthereumBatchOptions } from './batch-options.ts';
+import { countDataBytes, MAX_CALL_DATA_BYTES } from './call-data.ts';
 import { checkEthereumDocument } from './check-document.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument, type CommonSourceOptions, type Sharing } from './feed-definition.ts';
@@ -16,9 +17,9 @@ export interface EthereumMembers extends CommonSourceOptions {
   blockTag?: 'latest' | 'safe' | 'finalized';
   /** The address of Multicall3, or `deployless` for a chain without it. Default: its usual address. */
   multicall?: string;
-  /** Within a tab, `call` and `balances` feeds share requests even without this. */
+  /** Within a tab, `call`, `calls` and `balances` feeds share requests even without this. */
   batch?: EthereumBatchOptions;
-  /** Default: `ethereum/block`, `ethereum/call` or `ethereum/balances`. */
+  /** Default: `ethereum/block`, `ethereum/call`, `ethereum/calls` or `ethereum/balances`. */
   key?: string;
 }
 
@@ -40,6 +41,16 @@ export interface EthereumCallResult {
   result: string;
 }
 
+/** A call of a contract, or a read of an address's native balance. */
+export type EthereumCall = { to: string; data: string } | { balanceOf: string };
+
+export interface EthereumCallResults {
+  blockNumber: number;
+  timestamp: number;
+  /** For each call, the bytes in hex that it returned or reverted with. A balance is one 32-byte word. */
+  results: { isSuccess: boolean; data: string }[];
+}
+
 export interface EthereumBalances {
   blockNumber: number;
   timestamp: number;
@@ -50,6 +61,8 @@ export interface EthereumBalances {
 export interface Ethereum {
   blocks(): Feed<EthereumBlock>;
   call(call: { to: string; data: string }): Feed<EthereumCallResult>;
+  /** Up to 256 calls with 16 KiB of data in all, in one request per block. A call that reverts does not fail the feed. */
+  calls(calls: readonly EthereumCall[]): Feed<EthereumCallResults>;
   /** Up to 256 balances of the native currency or of an ERC-20 `token`, in one request per block. */
   balances(addresses: readonly string[], options?: { token?: string }): Feed<EthereumBalances>;
 }
@@ -68,6 +81,17 @@ function normalizeHex(name: string, text: string, pattern: RegExp, expected: str
 
 function normalizeAddress(name: string, text: string): string {
   return normalizeHex(name, text, /^[0-9a-f]{40}$/, 'an address of 40 hex digits');
+}
+
+function normalizeData(name: string, text: string): string {
+  return normalizeHex(name, text, /^([0-9a-f]{2}){0,16384}$/, 'at most 16384 bytes in hex');
+}
+
+function normalizeCall(name: string, call: EthereumCall): EthereumCall {
+  checkKeys(name, call);
+  checkKeys(name, call, 'balanceOf' in call ? ['balanceOf'] : ['to', 'data']);
+  if ('balanceOf' in call) return { balanceOf: normalizeAddress(`${name}.balanceOf`, call.balanceOf) };
+  return { to: normalizeAddress(`${name}.to`, call.to), data: normalizeData(`${name}.data`, call.data) };
 }
 
 /** Returns the timing for direct polling. The mesh engine derives its own from the same keys. */
@@ -95,7 +119,7 @@ export function ethereum(declared: EthereumOptions): Ethereum {
       options,
       document: { ...document, ...query, kind: 'ethereum' },
       // The result of a call can depend on its caller.
-      endpoint: hashEndpoint(options, query.query === 'call' && options.multicall, ...batchIdentity),
+      endpoint: hashEndpoint(options, (query.query === 'call' || query.query === 'calls') && options.multicall, ...batchIdentity),
       identity,
       format1Identity: identity,
       isVersioned: true,
@@ -113,13 +137,18 @@ export function ethereum(declared: EthereumOptions): Ethereum {
         return { ...block, gasUsed, gasLimit, baseFeePerGas };
       }),
     call: ({ to, data }) =>
-      defineQuery(
-        { query: 'call', to: normalizeAddress('to', to), data: normalizeHex('data', data, /^([0-9a-f]{2}){0,16384}$/, 'at most 16384 bytes in hex') },
-        (result: EthereumCallResult) => result,
-      ),
+      defineQuery({ query: 'call', to: normalizeAddress('to', to), data: normalizeData('data', data) }, (result: EthereumCallResult) => result),
+    calls(list) {
+      const calls = list.map((call, index) => normalizeCall(`calls[${index}]`, call));
+      const dataBytes = calls.reduce((total, call) => total + countDataBytes(call), 0);
+      if (calls.length > MAX_CALL_COUNT || dataBytes > MAX_CALL_DATA_BYTES) {
+        throw new RangeError(`calls has ${calls.length} elements and ${dataBytes} bytes of data, expected at most ${MAX_CALL_COUNT} and ${MAX_CALL_DATA_BYTES}`);
+      }
+      return defineQuery({ query: 'calls', calls }, (results: EthereumCallResults) => results);
+    },
     balances(list, { token } = {}) {
       const addresses = [...new Set(list.map((address, index) => normalizeAddress(`addresses[${index}]`, address)))].sort();
-      checkRange('the number of addresses', addresses.length, 1, 256);
+      checkRange('the number of addresses', addresses.length, 1, MAX_CALL_COUNT);
       return defineQuery(
         { query: 'balances', addresses, token: token === undefined ? undefined : normalizeAddress('token', token) },
         (content: Omit<EthereumBalances, 'balances'> & { balances: Record<string, string> }) => ({
