@@ -61,6 +61,7 @@ lint-js: build-package $(E2E_PACKAGES)
 	npx tsc -p tsconfig.json
 	npx tsc -p e2e/tsconfig.json
 	npx tsc -p $(DEMO_PAGE)/tsconfig.json
+	npx tsc -p examples/wagmi/tsconfig.json
 
 clean:
 	rm -rf bin dist node_modules e2e/node_modules

@@ -3,7 +3,7 @@ import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { getInstalledBrowsers } from '@puppeteer/browsers';
-import puppeteer, { type Browser, type Page } from 'puppeteer-core';
+import puppeteer, { type Browser, type BrowserContext, type Page } from 'puppeteer-core';
 import { findExecutable, signalProcessGroup } from './process.ts';
 import { createTemporaryDirectory, type Scope } from './scope.ts';
 
@@ -97,7 +97,7 @@ export async function killBrowser(browser: Browser): Promise<void> {
 }
 
 /** Opens a tab in front, without navigating. With FETCHMESH_E2E_VERBOSE set, its console is printed. */
-export async function createPage(browser: Browser): Promise<Page> {
+export async function createPage(browser: Browser | BrowserContext): Promise<Page> {
   const page = await browser.newPage();
   page.setDefaultTimeout(60_000);
   // tsx wraps named functions in calls to __name, also inside functions passed to page.evaluate.

@@ -1,4 +1,4 @@
-// Builds dist/: the WebAssembly core, the Worker, secp256k1, the two entry points and their types.
+// Builds dist/: the WebAssembly core, the Worker, secp256k1, the entry points and their types.
 import { execFileSync } from 'node:child_process';
 import { readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createRequire } from 'node:module';
@@ -25,6 +25,9 @@ writeFileSync(modulePath, stripLineTables(mergeDataSegments(readFileSync(moduleP
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
 await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts' }, external: ['react'] });
+// viem.js imports index.js and does not copy it, so that an application has one ProviderError class.
+const importIndex = { name: 'import-index', setup: (plugin) => plugin.onResolve({ filter: /^\.\.\/index\.ts$/ }, () => ({ path: './index.js', external: true })) };
+await build({ ...options, entryPoints: { viem: 'js/src/viem/index.ts' }, external: ['viem'], plugins: [importIndex] });
 // An application's bundler minifies the entry points, but may serve the Worker as it is.
 await build({ ...options, entryPoints: { worker: 'js/src/worker/main.ts', secp256k1: 'js/src/secp256k1.ts' }, minify: true });
 // Minifying removes the comments that tell a bundler to leave the import of secp256k1.js alone.

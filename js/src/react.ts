@@ -1,25 +1,35 @@
 import { useMemo, useSyncExternalStore } from 'react';
 import type { Feed, FeedState, Mesh } from './types.ts';
+import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
 
 export interface UseFeedOptions<T, Selected> {
   /** Derives `data`. It runs again only for a new version or a new function. */
   select?: (data: T) => Selected;
+  /** While it is false the hook does not subscribe, and its state is `loading`. Default true. */
+  enabled?: boolean;
 }
 
-const SERVER_STATE: FeedState<never> = { status: 'loading' };
-const getServerState = (): FeedState<never> => SERVER_STATE;
+const LOADING_STATE: FeedState<never> = { status: 'loading' };
+const getLoadingState = (): FeedState<never> => LOADING_STATE;
+const DISABLED_STORE = { subscribe: () => (): void => undefined, getState: getLoadingState };
+const IDLE_STATUS: ReadStatus = { status: 'idle' };
 
 /**
  * Subscribes to a feed while the component is mounted. `feed` may be a new object in every render.
- * On a server and during hydration the state is `loading`.
+ * On a server, during hydration and while `feed` is undefined the state is `loading`.
  */
-export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T>, { select }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
+export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, { select, enabled = true }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
   const { subscribe, getState } = useMemo(
-    () => ({ subscribe: (onChange: () => void) => mesh.subscribe(feed, onChange), getState: () => mesh.getState(feed) }),
-    [mesh, feed.id],
+    () => (enabled && feed ? { subscribe: (onChange: () => void) => mesh.subscribe(feed, onChange), getState: () => mesh.getState(feed) } : DISABLED_STORE),
+    [mesh, feed?.id, enabled],
   );
-  const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getServerState);
+  const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getLoadingState);
   const hasValue = state.version !== undefined;
   const data = useMemo(() => (select && hasValue ? select(state.data) : state.data), [select, hasValue, state.data]);
   return useMemo(() => (select && hasValue ? { ...state, data } : state) as FeedState<Selected>, [select, hasValue, state, data]);
+}
+
+/** Returns the status of a result of `createSharedReads` from `fetchmesh/viem`, for the page's stale mark. */
+export function useReadStatus({ subscribe, getStatus }: ReadStatusStore): ReadStatus {
+  return useSyncExternalStore(subscribe, getStatus, () => IDLE_STATUS);
 }

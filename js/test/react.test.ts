@@ -45,3 +45,18 @@ test('a new feed never shows the data of the previous one', async () => {
   rerender(2);
   expect(result.current).toEqual({ status: 'loading' });
 });
+
+test('a hook that is disabled, or has no feed, is loading and does not subscribe', async () => {
+  const mesh = openMesh();
+  const { result, rerender } = renderHook((enabled: boolean) => [useFeed(mesh, declarePrices(), { enabled }), useFeed(mesh, undefined)], { initialProps: false });
+  await act(() => advance(1));
+  expect(getWorker().findMessages('subscribe')).toHaveLength(0);
+  rerender(true);
+  await act(() => advance(1));
+  await act(() => getWorker().display(3, 100));
+  expect(result.current).toMatchObject([{ status: 'live', data: 100 }, { status: 'loading' }]);
+  rerender(false);
+  expect(result.current[0]).toEqual({ status: 'loading' });
+  await advance(1000);
+  expect(getWorker().findMessages('unsubscribe')).toHaveLength(1);
+});

@@ -1,0 +1,60 @@
+import { isAddress, type Abi, type AbiFunction, type AbiParameter, type Hex } from 'viem';
+import { getAbiItem } from 'viem/utils';
+import { MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
+
+export interface AllowlistOptions {
+  /** The contracts whose `view` and `pure` functions are shared. */
+  contracts?: readonly string[];
+  /** Further addresses whose balances are shared, and which may be arguments of a shared call. */
+  addresses?: readonly string[];
+  /** The functions whose arguments of other types than `address` are public, and the same for many users. */
+  functionsWithPublicArguments?: readonly string[];
+}
+
+export interface ContractRead {
+  address: string;
+  abi: Abi | readonly unknown[];
+  functionName: string;
+  args?: readonly unknown[] | undefined;
+}
+
+function normalizeAddresses(name: string, addresses: unknown): string[] {
+  if (!Array.isArray(addresses)) throw new TypeError(`${name} is ${JSON.stringify(addresses)}, expected an array of addresses`);
+  return addresses.map((address: string, index) => {
+    if (!isAddress(address, { strict: false })) throw new TypeError(`${name}[${index}] is ${JSON.stringify(address)}, expected an address of 0x and 40 hex digits`);
+    return address.toLowerCase();
+  });
+}
+
+/** Decides which reads are public. A read with an address that the application has not listed never is. */
+export class Allowlist {
+  private readonly contracts: Set<string>;
+  private readonly addresses: Set<string>;
+  private readonly functionsWithPublicArguments: Set<string>;
+
+  constructor({ contracts = [], addresses = [], functionsWithPublicArguments = [] }: AllowlistOptions) {
+    this.contracts = new Set(normalizeAddresses('contracts', contracts));
+    this.addresses = new Set([...this.contracts, ...normalizeAddresses('addresses', addresses)]);
+    this.functionsWithPublicArguments = new Set(functionsWithPublicArguments);
+  }
+
+  hasAddress(address: unknown): boolean {
+    return this.addresses.has(String(address).toLowerCase());
+  }
+
+  /** `data` is the encoding of the call. A function that may write is not shared, because later calls of a feed would see its effects. */
+  hasCall({ address, abi, functionName, args = [] }: ContractRead, data: Hex): boolean {
+    if (!this.contracts.has(String(address).toLowerCase()) || data.length / 2 - 1 > MAX_CALL_DATA_BYTES) return false;
+    const item = getAbiItem({ abi: abi as Abi, name: functionName, args }) as AbiFunction | undefined;
+    if (item?.stateMutability !== 'view' && item?.stateMutability !== 'pure') return false;
+    return item.inputs.every((input, index) => this.hasArgument(input, args[index], this.functionsWithPublicArguments.has(item.name)));
+  }
+
+  private hasArgument(parameter: AbiParameter, value: unknown, areOtherTypesPublic: boolean): boolean {
+    const elementType = /^(.*)\[\d*\]$/.exec(parameter.type)?.[1];
+    if (elementType) return (value as unknown[]).every((element) => this.hasArgument({ ...parameter, type: elementType }, element, areOtherTypesPublic));
+    if (!('components' in parameter)) return parameter.type === 'address' ? this.hasAddress(value) : areOtherTypesPublic;
+    const members = value as Record<string | number, unknown>;
+    return parameter.components.every((component, index) => this.hasArgument(component, members[Array.isArray(value) ? index : (component.name ?? '')], areOtherTypesPublic));
+  }
+}

@@ -1,0 +1,265 @@
+import { callListener, toError } from '../errors.ts';
+import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
+import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
+import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
+import type { Feed, FeedState, Mesh } from '../types.ts';
+import type { ReadStatus } from './read-status.ts';
+import { StaleReadError } from './stale-read-error.ts';
+
+/** New calls are collected for this long, so that the hooks of one render join one feed. */
+const REGROUP_DELAY_MS = 20;
+/** A call leaves the set when it has not been read for this long and for `IDLE_BLOCK_COUNT` new blocks. */
+const IDLE_TIMEOUT_MS = 30_000;
+const IDLE_BLOCK_COUNT = 3;
+/** The key of the block number, which every feed has. */
+const BLOCK_NUMBER_KEY = '';
+
+export interface CallAnswer {
+  blockNumber: number;
+  /** Undefined for a read of the block number. */
+  result: EthereumCallResults['results'][number] | undefined;
+}
+
+interface Member {
+  call: EthereumCall | undefined;
+  readAt: number;
+  /** `CallSet.blockCount` at `readAt`. */
+  readAtBlockCount: number;
+  isAnswered: boolean;
+}
+
+interface Group {
+  feed: Feed<EthereumCallResults>;
+  /** The index of each call's result, by the call's key. */
+  indexes: Map<string, number>;
+  unsubscribe?: () => void;
+  /** Set if the mesh refused the subscription. */
+  error?: Error;
+}
+
+function getKey(call: EthereumCall | undefined): string {
+  if (!call) return BLOCK_NUMBER_KEY;
+  return ('data' in call ? call.to + call.data : call.balanceOf).toLowerCase();
+}
+
+function hasKey({ indexes }: Group, key: string): boolean {
+  return key === BLOCK_NUMBER_KEY || indexes.has(key);
+}
+
+/**
+ * The calls that a tab keeps reading on one chain. They form one feed, or as few as the limits of a feed allow, which depends
+ * only on the set: a tab pays for at most that feed, and tabs that read the same calls share it. Invariant: an answer comes from
+ * a live version, and from no earlier block than any that was live when the read began.
+ */
+export class CallSet {
+  private readonly members = new Map<string, Member>();
+  /** The feeds of `members`. */
+  private currentGroups: Group[] = [];
+  /** The feeds of earlier sets, which answer until `currentGroups` have caught up. */
+  private previousGroups: Group[] = [];
+  /** The pending reads and the block watchers. They keep the feeds subscribed. */
+  private readonly readers = new Set<() => void>();
+  private readonly statusListeners = new Set<() => void>();
+  private lastBlockNumber: number | undefined;
+  /** Counts changes of the live block number. Unlike time it stops in an outage, when applications do not refetch. */
+  private blockCount = 0;
+  private status: ReadStatus = { status: 'idle' };
+  private regroupTimer: ReturnType<typeof setTimeout> | undefined;
+  private idleTimer: ReturnType<typeof setTimeout> | undefined;
+  private readonly mesh: Mesh;
+  private readonly source: Ethereum;
+
+  constructor(mesh: Mesh, source: Ethereum) {
+    this.mesh = mesh;
+    this.source = source;
+  }
+
+  /** Calls `listener` when the status may have changed. Returns the function that unsubscribes. */
+  subscribe(listener: () => void): () => void {
+    const wrapper = (): void => listener();
+    this.statusListeners.add(wrapper);
+    return () => void this.statusListeners.delete(wrapper);
+  }
+
+  /** Answers `call` or, without one, the block number. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`. */
+  read(call: EthereumCall | undefined, timeoutMs: number): Promise<CallAnswer> {
+    const key = getKey(call);
+    const minBlockNumber = this.getBlockNumber() ?? 0;
+    return new Promise((resolve, reject) => {
+      const trySettle = (isTimedOut: boolean): void => {
+        const answer = this.answer(call, minBlockNumber);
+        const state = this.getCurrentState(key);
+        if (!answer && !state.error && !isTimedOut) return;
+        clearTimeout(timer);
+        removeReader();
+        if (answer) resolve(answer);
+        else reject(new StaleReadError(state));
+      };
+      const timer = setTimeout(() => trySettle(true), timeoutMs);
+      const removeReader = this.addReader(() => trySettle(false));
+      trySettle(false);
+    });
+  }
+
+  /**
+   * Calls `onBlockNumber` with each new live block number, and `onError` each time that the number stops being live.
+   * A lower number is reported too: it begins a new epoch, in which the application must refetch.
+   */
+  watchBlockNumber(onBlockNumber: (blockNumber: bigint, previous: bigint | undefined) => void, onError: (error: Error) => void): () => void {
+    let reported: bigint | undefined;
+    let isFailing = false;
+    const check = (): void => {
+      if (!this.readers.has(check)) return;
+      const answer = this.answer(undefined, 0);
+      const state = this.getCurrentState(BLOCK_NUMBER_KEY);
+      const wasFailing = isFailing;
+      isFailing = !answer && (reported !== undefined || state.error !== undefined);
+      if (isFailing && !wasFailing) onError(new StaleReadError(state));
+      if (!answer || BigInt(answer.blockNumber) === reported) return;
+      const previous = reported;
+      reported = BigInt(answer.blockNumber);
+      onBlockNumber(reported, previous);
+    };
+    queueMicrotask(check);
+    return this.addReader(check);
+  }
+
+  /** Returns the highest live block number. */
+  getBlockNumber(): number | undefined {
+    return this.findAnswer(BLOCK_NUMBER_KEY)?.blockNumber;
+  }
+
+  /** Reads the clocks, as `Mesh.getState` does. */
+  getStatus(): ReadStatus {
+    const next = this.computeStatus();
+    const { status } = this;
+    if (next.status !== status.status || next.staleReason !== status.staleReason || next.error !== status.error) this.status = next;
+    return this.status;
+  }
+
+  private computeStatus(): ReadStatus {
+    if (this.members.size === 0) return { status: 'idle' };
+    const answeredKeys = [...this.members].filter(([, { isAnswered }]) => isAnswered).map(([key]) => key);
+    const staleKey = answeredKeys.find((key) => !this.findAnswer(key));
+    if (answeredKeys.length > 0 && staleKey === undefined) return { status: 'live' };
+    const { staleReason, error } = this.getCurrentState(staleKey ?? BLOCK_NUMBER_KEY);
+    if (error) return { status: 'error', error };
+    return staleKey === undefined ? { status: 'loading', staleReason } : { status: 'stale', staleReason: staleReason ?? 'unconfirmed' };
+  }
+
+  /** Calls `reader` after each change of a feed. Returns the function that removes it. The set is emptied IDLE_TIMEOUT_MS after its last reader. */
+  private addReader(reader: () => void): () => void {
+    this.readers.add(reader);
+    clearTimeout(this.idleTimer);
+    return () => {
+      if (!this.readers.delete(reader) || this.readers.size > 0) return;
+      this.idleTimer = setTimeout(() => {
+        this.members.clear();
+        this.regroup();
+      }, IDLE_TIMEOUT_MS);
+    };
+  }
+
+  /** Makes `call` a member that was just read, and returns its live answer if that is from `minBlockNumber` or later. */
+  private answer(call: EthereumCall | undefined, minBlockNumber: number): CallAnswer | undefined {
+    const key = getKey(call);
+    const found = this.findAnswer(key);
+    const answer = found && found.blockNumber >= minBlockNumber ? found : undefined;
+    const member = this.members.get(key);
+    if (!member) this.scheduleRegroup();
+    this.members.set(key, { call, readAt: performance.now(), readAtBlockCount: this.blockCount, isAnswered: answer !== undefined || member?.isAnswered === true });
+    return answer;
+  }
+
+  private findAnswer(key: string): CallAnswer | undefined {
+    let best: CallAnswer | undefined;
+    for (const group of [...this.currentGroups, ...this.previousGroups]) {
+      const data = hasKey(group, key) ? this.getLiveData(group) : undefined;
+      if (data && data.blockNumber > (best?.blockNumber ?? -1)) best = { blockNumber: data.blockNumber, result: data.results[group.indexes.get(key) ?? -1] };
+    }
+    return best;
+  }
+
+  private getState({ feed, error }: Group): FeedState<EthereumCallResults> {
+    return error ? { status: 'error', error } : this.mesh.getState(feed);
+  }
+
+  /** Any peer can forge the content, so it must at least have the shape and the block number that its feed and its version imply. */
+  private getLiveData(group: Group): EthereumCallResults | undefined {
+    const { status, data, version } = this.getState(group);
+    return status === 'live' && data?.blockNumber === Number(version) && data.results?.length === group.indexes.size ? data : undefined;
+  }
+
+  private getCurrentState(key: string): FeedState<EthereumCallResults> {
+    const group = this.currentGroups.find((candidate) => hasKey(candidate, key));
+    return group ? this.getState(group) : { status: 'loading' };
+  }
+
+  private scheduleRegroup(): void {
+    this.regroupTimer ??= setTimeout(() => this.regroup(), REGROUP_DELAY_MS);
+  }
+
+  /** Sorts the calls, and splits them where a feed is full. The block number alone is a feed without calls. */
+  private splitCalls(): EthereumCall[][] {
+    if (this.members.size === 0) return [];
+    let calls: EthereumCall[] = [];
+    let dataBytes = 0;
+    const lists = [calls];
+    for (const key of [...this.members.keys()].sort()) {
+      const call = this.members.get(key)?.call;
+      if (!call) continue;
+      if (calls.length === MAX_CALL_COUNT || dataBytes + countDataBytes(call) > MAX_CALL_DATA_BYTES) {
+        lists.push((calls = []));
+        dataBytes = 0;
+      }
+      calls.push(call);
+      dataBytes += countDataBytes(call);
+    }
+    return lists;
+  }
+
+  private regroup(): void {
+    clearTimeout(this.regroupTimer);
+    this.regroupTimer = undefined;
+    const groups = [...this.currentGroups, ...this.previousGroups];
+    this.currentGroups = this.splitCalls().map((calls) => {
+      const feed = this.source.calls(calls);
+      return groups.find((group) => group.feed.id === feed.id) ?? { feed, indexes: new Map(calls.map((call, index) => [getKey(call), index])) };
+    });
+    this.previousGroups = groups.filter((group) => !this.currentGroups.includes(group));
+    for (const group of this.currentGroups) {
+      try {
+        group.unsubscribe ??= this.mesh.subscribe(group.feed, () => this.handleChange());
+      } catch (error) {
+        group.error = toError(error);
+      }
+    }
+    this.handleChange();
+  }
+
+  private handleChange(): void {
+    const currentBlockNumber = Math.min(...this.currentGroups.map((group) => this.getLiveData(group)?.blockNumber ?? -1));
+    this.previousGroups = this.previousGroups.filter((group) => {
+      const isNeeded = (this.getLiveData(group)?.blockNumber ?? -1) > currentBlockNumber;
+      if (!isNeeded) group.unsubscribe?.();
+      return isNeeded;
+    });
+    const blockNumber = this.getBlockNumber();
+    const isNewBlock = blockNumber !== undefined && blockNumber !== this.lastBlockNumber;
+    if (isNewBlock) {
+      this.lastBlockNumber = blockNumber;
+      this.blockCount++;
+    }
+    for (const reader of [...this.readers]) if (this.readers.has(reader)) callListener(reader, undefined);
+    if (isNewBlock) this.removeIdleMembers();
+    for (const listener of [...this.statusListeners]) callListener(listener, undefined);
+  }
+
+  private removeIdleMembers(): void {
+    for (const [key, { readAt, readAtBlockCount }] of this.members) {
+      if (performance.now() - readAt < IDLE_TIMEOUT_MS || this.blockCount - readAtBlockCount < IDLE_BLOCK_COUNT) continue;
+      this.members.delete(key);
+      this.scheduleRegroup();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+import type { Chain, Client } from 'viem';
+import { checkKeys, checkRange } from '../errors.ts';
+import { ethereum } from '../index.ts';
+import type { EthereumMembers } from '../sources/ethereum.ts';
+import type { Mesh } from '../types.ts';
+import { createActions } from './actions.ts';
+import { Allowlist, type AllowlistOptions } from './allowlist.ts';
+import { CallSet } from './call-set.ts';
+import type { ReadStatusStore } from './read-status.ts';
+import { ReceiptBarrier } from './receipt-barrier.ts';
+
+/** The default of viem's HTTP transport. */
+const DEFAULT_TIMEOUT_MS = 10_000;
+
+const OPTION_KEYS =
+  'mesh chain url trust contracts addresses functionsWithPublicArguments timeoutMs ' +
+  'key provider endpointGroup headers secrets fetch timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond blockTimeMs multicall';
+
+/** The options that are not listed here are those of `ethereum`. */
+export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembers, 'scope' | 'trust' | 'chainId' | 'blockTag' | 'batch'> {
+  mesh: Mesh;
+  /** Supplies `chainId`, and the defaults of `blockTimeMs` and `multicall`. */
+  chain: Chain;
+  /** Nodes do not sign their answers, so any peer can forge a shared read. */
+  trust: 'trustPeers';
+  /** How long a read waits for a live value. Default 10,000. */
+  timeoutMs?: number;
+}
+
+/** The part of wagmi's `Config` that `attach` needs. */
+export interface WagmiConfig {
+  getClient(parameters?: { chainId?: never }): unknown;
+}
+
+export interface SharedReads extends ReadStatusStore {
+  /** Returns a client whose public reads are shared. On a server, or for another chain, it returns `client`. */
+  extend<C extends Pick<Client, 'chain' | 'uid'>>(client: C): C;
+  /** Makes wagmi's hooks and actions use `extend` for each client of `config`. */
+  attach(config: WagmiConfig): void;
+}
+
+/** Shares the listed reads of one chain. It requests nothing until the application reads. */
+export function createSharedReads(options: SharedReadsOptions): SharedReads {
+  checkKeys('the argument of createSharedReads', options, OPTION_KEYS.split(' '));
+  const { mesh, chain, contracts, addresses, functionsWithPublicArguments, timeoutMs = DEFAULT_TIMEOUT_MS, ...sourceOptions } = options;
+  if (typeof mesh?.subscribe !== 'function') throw new TypeError('mesh is missing or invalid, expected a result of createMesh()');
+  if (typeof chain?.id !== 'number') throw new TypeError('chain is missing or invalid, expected a viem chain such as mainnet');
+  checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
+  const source = ethereum({
+    ...sourceOptions,
+    blockTimeMs: sourceOptions.blockTimeMs ?? chain.blockTime,
+    multicall: sourceOptions.multicall ?? chain.contracts?.multicall3?.address ?? 'deployless',
+    chainId: chain.id,
+    scope: 'public',
+  });
+  const calls = new CallSet(mesh, source);
+  const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier() };
+  // wagmi compares clients by identity.
+  const extendedClients = new WeakMap<object, unknown>();
+
+  function extend<C extends Pick<Client, 'chain' | 'uid'>>(client: C): C {
+    if (typeof document === 'undefined') return client;
+    if (!client.chain) throw new TypeError(`client has no chain, expected the chain ${chain.id}`);
+    if (client.chain.id !== chain.id) return client;
+    if (!extendedClients.has(client)) extendedClients.set(client, (client as unknown as Client).extend((base) => createActions(base, context) as never));
+    return extendedClients.get(client) as C;
+  }
+
+  return {
+    extend,
+    attach(config) {
+      const getClient = config.getClient.bind(config);
+      config.getClient = (parameters) => extend(getClient(parameters) as Client);
+    },
+    getStatus: () => calls.getStatus(),
+    subscribe: (listener) => calls.subscribe(listener),
+  };
+}

@@ -1,0 +1,276 @@
+// @vitest-environment happy-dom
+import { act, cleanup, renderHook } from '@testing-library/react';
+import { BaseError, createPublicClient, custom, decodeFunctionData, encodeFunctionData, encodeFunctionResult, multicall3Abi, numberToHex, parseAbi, type Hex } from 'viem';
+import { mainnet, optimism } from 'viem/chains';
+import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
+import { ethereum, type Feed, type Mesh } from '../src/index.ts';
+import { useReadStatus } from '../src/react.ts';
+import { getDefinition } from '../src/sources/feed-definition.ts';
+import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
+import { advance, getWorker, openMesh } from './page.ts';
+
+const [TOKEN, TREASURY, WALLET] = [`0x${'aa'.repeat(20)}`, `0x${'bb'.repeat(20)}`, `0x${'cc'.repeat(20)}`] as const;
+const abi = parseAbi([
+  'function totalSupply() view returns (uint256)',
+  'function decimals() pure returns (uint256)',
+  'function balanceOf(address) view returns (uint256)',
+  'function sumOf(address[]) view returns (uint256)',
+  'function getShare((address owner, uint256 index)) view returns (uint256)',
+  'function getPool(uint256) view returns (uint256)',
+  'function getQuote(uint256) view returns (uint256)',
+  'function harvest() returns (uint256)',
+  'function getPrice() view returns (uint256)',
+  'function getRemote() view returns (uint256)',
+  'error NoPrice()',
+]);
+const token = { address: TOKEN, abi } as const;
+const supply = { ...token, functionName: 'totalSupply' } as const;
+const decimals = { ...token, functionName: 'decimals' } as const;
+const BLOCK_TIME_MS = 12_000;
+/** What the application's own transport returns for every read. A feed returns its block number. */
+const PROVIDER_VALUE = 999_999n;
+const REVERTS: Record<string, Hex> = {
+  [encodeFunctionData({ abi, functionName: 'getPrice' })]: encodeFunctionData({ abi: parseAbi(['function NoPrice()']) }),
+  [encodeFunctionData({ abi, functionName: 'getRemote' })]: '0x556f1830',
+};
+
+const node = { startTime: 0, status: 200, feedRequests: [] as string[], providerMethods: [] as string[] };
+const getHead = (): bigint => 100n + BigInt(Math.floor((Date.now() - node.startTime) / BLOCK_TIME_MS));
+const toWord = (value: bigint | number): Hex => numberToHex(value, { size: 32 });
+
+function answerAggregate(data: Hex, getValue: (callData: Hex) => bigint | number): Hex {
+  const [calls] = decodeFunctionData({ abi: multicall3Abi, data }).args as unknown as [{ callData: Hex }[]];
+  const result = calls.map(({ callData }) => ({ success: !REVERTS[callData], returnData: REVERTS[callData] ?? toWord(getValue(callData)) }));
+  return encodeFunctionResult({ abi: multicall3Abi, functionName: 'aggregate3', result });
+}
+
+function answerFeed(_url: string, init: RequestInit): Promise<Response> {
+  const { params } = JSON.parse(init.body as string) as { params: [{ data: Hex }] };
+  node.feedRequests.push(params[0].data);
+  const chainState: Record<string, number> = { '0x0f28c97d': (node.startTime + Number(getHead() - 100n) * BLOCK_TIME_MS) / 1000, '0x3408e470': 1 };
+  return Promise.resolve(new Response(JSON.stringify({ result: answerAggregate(params[0].data, (data) => chainState[data] ?? getHead()) }), node));
+}
+
+function answerProvider({ method, params }: { method: string; params: [{ data: Hex }] }): Promise<unknown> {
+  node.providerMethods.push(method);
+  if (method === 'eth_getTransactionReceipt') return Promise.resolve({ blockNumber: numberToHex(getHead()), logs: [] });
+  const isAggregate = method === 'eth_call' && params[0].data.startsWith('0x82ad56cb');
+  return Promise.resolve(isAggregate ? answerAggregate(params[0].data, () => PROVIDER_VALUE) : toWord(PROVIDER_VALUE));
+}
+
+const providerClient = createPublicClient({ chain: mainnet, cacheTime: 0, transport: custom({ request: answerProvider }) });
+type TestClient = typeof providerClient;
+
+function openReads(options: Partial<SharedReadsOptions> = {}): { client: TestClient; reads: SharedReads; mesh: Mesh } {
+  const mesh = options.mesh ?? openMesh({ mode: 'direct' });
+  const lists = { contracts: [TOKEN], addresses: [`0x${'BB'.repeat(20)}`], functionsWithPublicArguments: ['getPool', 'getShare'] };
+  const reads = createSharedReads({ mesh, chain: mainnet, url: 'https://rpc.test', trust: 'trustPeers', fetch: answerFeed, ...lists, ...options });
+  return { client: reads.extend(providerClient), reads, mesh };
+}
+
+/** Advances the clocks, and returns the promise's value or its error. */
+async function settle<T>(promise: Promise<T>, durationMs = 100): Promise<T | BaseError | 'pending'> {
+  const outcome = promise.catch((error: unknown) => error as BaseError);
+  await advance(durationMs);
+  return Promise.race([outcome, new Promise<'pending'>((resolve) => setImmediate(() => resolve('pending')))]);
+}
+
+const findStaleError = (error: unknown): unknown => (error instanceof BaseError ? error.walk((cause) => cause instanceof StaleReadError) : undefined);
+const encodeResults = (blockNumber: number, count: number): object => ({ blockNumber, timestamp: 1, results: Array(count).fill({ isSuccess: true, data: toWord(blockNumber) }) });
+
+beforeEach(() => {
+  Object.assign(node, { startTime: Math.floor(Date.now() / 1000) * 1000, status: 200, feedRequests: [], providerMethods: [] });
+});
+afterEach(cleanup);
+
+test.for<[string, boolean, (client: TestClient) => Promise<unknown>]>([
+  ['the block number', true, (client) => client.getBlockNumber()],
+  ['a function without arguments', true, (client) => client.readContract(supply)],
+  ['a listed address as an argument', true, (client) => client.readContract({ ...token, functionName: 'balanceOf', args: [TREASURY] })],
+  ['a public argument', true, (client) => client.readContract({ ...token, functionName: 'getPool', args: [1n] })],
+  ['a tuple with a listed address', true, (client) => client.readContract({ ...token, functionName: 'getShare', args: [{ owner: TOKEN, index: 1n }] })],
+  ['the balance of a listed address', true, (client) => client.getBalance({ address: TREASURY })],
+  ['the balance of the wallet', false, (client) => client.getBalance({ address: WALLET })],
+  ['the wallet as an argument', false, (client) => client.readContract({ ...token, functionName: 'balanceOf', args: [WALLET] })],
+  ['the wallet in an array', false, (client) => client.readContract({ ...token, functionName: 'sumOf', args: [[TREASURY, WALLET]] })],
+  ['the wallet in a tuple', false, (client) => client.readContract({ ...token, functionName: 'getShare', args: [{ owner: WALLET, index: 1n }] })],
+  ['an argument that is not declared public', false, (client) => client.readContract({ ...token, functionName: 'getQuote', args: [1n] })],
+  ['a contract that is listed only as an address', false, (client) => client.readContract({ ...supply, address: TREASURY })],
+  ['a function that writes', false, (client) => client.readContract({ ...token, functionName: 'harvest' as never })],
+  ['a read with an account', false, (client) => client.readContract({ ...supply, account: WALLET })],
+  ['a read of an earlier block', false, (client) => client.readContract({ ...supply, blockNumber: 1n })],
+  ['a pending balance', false, (client) => client.getBalance({ address: TREASURY, blockTag: 'pending' })],
+  ['a multicall of an earlier block', false, async (client) => (await client.multicall({ contracts: [supply], blockNumber: 20_000_000n }))[0].result],
+  ['a simulation', false, async (client) => (await client.simulateContract({ ...token, functionName: 'harvest' })).result],
+])('%s has isShared %s', async ([, isShared, read]) => {
+  expect(await settle(read(openReads().client))).toBe(isShared ? 100n : PROVIDER_VALUE);
+  expect([node.feedRequests.length, node.providerMethods.length]).toEqual(isShared ? [1, 0] : [0, 1]);
+});
+
+test('a multicall keeps its order, and a revert fails only its own item', async () => {
+  const { client } = openReads();
+  const walletBalance = { ...token, functionName: 'balanceOf', args: [WALLET] } as const;
+  const contracts = [walletBalance, supply, { ...token, functionName: 'getPrice' }, walletBalance] as const;
+  expect(await settle(client.multicall({ contracts }))).toMatchObject([
+    { status: 'success', result: PROVIDER_VALUE },
+    { status: 'success', result: 100n },
+    { status: 'failure', error: { cause: { name: 'ContractFunctionRevertedError', data: { errorName: 'NoPrice' } } } },
+    { status: 'success', result: PROVIDER_VALUE },
+  ]);
+  expect(await settle(client.multicall({ contracts: [supply, walletBalance], allowFailure: false }))).toEqual([100n, PROVIDER_VALUE]);
+  expect(await settle(client.multicall({ contracts, allowFailure: false }))).toMatchObject({ name: 'ContractFunctionExecutionError' });
+  expect(node.feedRequests.join()).not.toContain(WALLET.slice(2));
+});
+
+test('a call that continues off chain goes to the provider', async () => {
+  expect(await settle(openReads().client.readContract({ ...token, functionName: 'getRemote' }))).toBe(PROVIDER_VALUE);
+});
+
+test('the order of the reads does not change the feed, and 300 reads make two feeds', async () => {
+  const indexes = Array.from({ length: 300 }, (_, index) => BigInt(index));
+  for (const order of [indexes, indexes.toReversed()]) {
+    const { client } = openReads();
+    const values = await settle(Promise.all(order.map((index) => client.readContract({ ...token, functionName: 'getPool', args: [index] }))));
+    expect(values).toEqual(indexes.map(() => 100n));
+  }
+  expect([node.feedRequests.length, new Set(node.feedRequests).size]).toEqual([4, 2]);
+});
+
+test('a stale value fails its reads and sets the mark, while the wallet is read as before', async () => {
+  const { client, reads } = openReads();
+  const { result: mark } = renderHook(() => useReadStatus(reads));
+  const onError = vi.fn();
+  expect(mark.current).toEqual({ status: 'idle' });
+  client.watchBlockNumber({ onBlockNumber: () => undefined, onError });
+  await act(() => settle(client.readContract(supply)));
+  expect(mark.current).toEqual({ status: 'live' });
+
+  node.status = 503;
+  await act(() => advance(18_000));
+  expect(mark.current).toEqual({ status: 'stale', staleReason: 'provider_failed' });
+  expect(onError).toHaveBeenCalledExactlyOnceWith(expect.any(StaleReadError));
+  expect(await settle(client.getBalance({ address: WALLET }))).toBe(PROVIDER_VALUE);
+  const attempts = [client.readContract(supply), client.getBlockNumber(), client.multicall({ contracts: [supply], allowFailure: false })];
+  const errors = await act(() => settle(Promise.all(attempts.map((attempt) => attempt.catch(findStaleError))), 10_000));
+  expect(errors).toMatchObject(Array(3).fill({ name: 'StaleReadError', staleReason: 'provider_failed' }));
+  expect(node.providerMethods).toEqual(['eth_getBalance']);
+
+  node.status = 200;
+  await act(() => advance(60_000));
+  expect(mark.current).toEqual({ status: 'live' });
+  expect(await settle(client.readContract(supply))).toBeGreaterThanOrEqual(getHead() - 1n);
+});
+
+test('a value from storage does not answer a read', async () => {
+  const first = openReads();
+  await settle(first.client.readContract(supply));
+  first.mesh.close();
+  node.status = 503;
+  expect(findStaleError(await settle(openReads().client.readContract(supply), 10_000))).toBeInstanceOf(StaleReadError);
+});
+
+test('a rejected request and a closed mesh fail a read at once, with the cause', async () => {
+  node.status = 401;
+  const { client, reads, mesh } = openReads();
+  expect(await settle(client.getBalance({ address: TREASURY }))).toMatchObject({ name: 'StaleReadError', cause: { message: 'provider returned HTTP 401' } });
+  expect(reads.getStatus().status).toBe('error');
+  mesh.close();
+  expect(await settle(client.getBalance({ address: TOKEN }))).toMatchObject({ cause: { message: 'the mesh is closed' } });
+});
+
+test('a new read does not delay the others, and is not answered from an earlier block than they are', async () => {
+  const { client, reads } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(8, encodeResults(8, 1));
+  const newRead = client.readContract(decimals);
+  expect(await settle(client.readContract(supply))).toBe(8n);
+  await getWorker().display(7, encodeResults(7, 2));
+  expect(await settle(newRead)).toBe('pending');
+  expect(reads.getStatus().status).toBe('live');
+  await getWorker().display(8, encodeResults(8, 2));
+  expect(await settle(newRead, 1000)).toBe(8n);
+  expect(getWorker().findMessages('unsubscribe')).toHaveLength(1);
+});
+
+test.for([null, encodeResults(8, 2), encodeResults(9, 1)])('content of another shape or block than its feed answers no read: %#', async (content) => {
+  const read = openReads({ mesh: openMesh() }).client.readContract(supply);
+  await settle(read);
+  await getWorker().display(8, content);
+  expect(findStaleError(await settle(read, 10_000))).toBeInstanceOf(StaleReadError);
+});
+
+test('a watcher gets each block, also a lower one in a new epoch, and none after it stops', async () => {
+  const onBlockNumber = vi.fn();
+  const unwatch = openReads({ mesh: openMesh() }).client.watchBlockNumber({ onBlockNumber });
+  await advance(100);
+  await getWorker().display(8, encodeResults(8, 0));
+  await getWorker().display(9000, encodeResults(9000, 0));
+  await getWorker().display(9, encodeResults(9, 0), { epoch: 1 });
+  unwatch();
+  await getWorker().display(10, encodeResults(10, 0), { epoch: 1 });
+  expect(onBlockNumber.mock.calls).toEqual([[8n, undefined], [9000n, 8n], [9n, 9000n]]);
+});
+
+test('after a receipt, reads go to the provider until the feed has its block', async () => {
+  const { client } = openReads();
+  await settle(client.readContract(supply));
+  node.startTime -= BLOCK_TIME_MS;
+  expect(await settle(client.waitForTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 101n });
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  await advance(4000);
+  expect(await settle(client.readContract(supply))).toBe(101n);
+});
+
+test('an unused read leaves the feed, and an unused feed stops polling', async () => {
+  const { client, reads } = openReads();
+  const unwatch = client.watchBlockNumber({ onBlockNumber: () => void client.readContract(supply) });
+  await settle(client.readContract(decimals));
+  await advance(5 * BLOCK_TIME_MS);
+  expect(node.feedRequests.at(-1)).toContain(encodeFunctionData(supply).slice(2));
+  expect(node.feedRequests.at(-1)).not.toContain(encodeFunctionData(decimals).slice(2));
+  unwatch();
+  await advance(31_000);
+  node.feedRequests = [];
+  await advance(10_000);
+  expect([reads.getStatus().status, node.feedRequests]).toEqual(['idle', []]);
+});
+
+test('a client is extended once, and not for another chain or on a server', () => {
+  const { client, reads } = openReads();
+  const [otherChainClient, serverClient] = [optimism, mainnet].map((chain) => createPublicClient({ chain, transport: custom({ request: answerProvider }) }));
+  expect(reads.extend(providerClient)).toBe(client);
+  expect(reads.extend(otherChainClient as TestClient)).toBe(otherChainClient);
+  const { document } = globalThis;
+  vi.stubGlobal('document', undefined);
+  const extended = reads.extend(serverClient as TestClient);
+  vi.stubGlobal('document', document);
+  expect(extended).toBe(serverClient);
+});
+
+test.for<[object, string]>([
+  [{ contracts: [token] }, 'contracts[0] is {"address"'],
+  [{ addresses: TREASURY }, 'expected an array of addresses'],
+  [{ contract: [TOKEN] }, 'unknown key "contract"'],
+  [{ trust: undefined }, 'trust is missing'],
+  [{ chain: 1 }, 'chain is missing or invalid'],
+  [{ chain: { id: 5 } }, 'blockTimeMs is missing'],
+  [{ blockTag: 'safe' }, 'unknown key "blockTag"'],
+])('createSharedReads refuses option set %#', ([change, message]) => {
+  expect(() => openReads(change)).toThrow(message);
+});
+
+test('callContract has the types of the ABI, and is the same feed to peers as the encoded call', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const chain = ethereum({ url: 'https://rpc.test', chainId: 1, scope: 'public', trust: 'trustPeers', fetch: answerFeed });
+  const balance = { ...token, functionName: 'balanceOf', args: [TREASURY] } as const;
+  const [typed, encoded] = [callContract(chain, balance), chain.call({ to: TOKEN, data: encodeFunctionData(balance) })];
+  expectTypeOf(typed).toEqualTypeOf<Feed<ContractCallResult<bigint>>>();
+  for (const feed of [encoded, typed]) mesh.subscribe<unknown>(feed, () => undefined);
+  await advance(100);
+  expect([mesh.getState(typed).data?.result, mesh.getState(encoded).data?.result]).toEqual([100n, toWord(100)]);
+  expect(getDefinition(typed).document).toBe(getDefinition(encoded).document);
+  // @ts-expect-error -- The argument is missing.
+  expect(() => callContract(chain, { ...token, functionName: 'balanceOf' })).toThrow('mismatch');
+  // @ts-expect-error -- The function is misspelled.
+  expect(() => callContract(chain, { ...token, functionName: 'totalSuply' })).toThrow('not found on ABI');
+});
