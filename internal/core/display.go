@@ -166,7 +166,7 @@ func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
 	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {
 		// A relay could attach a new notice to an old record.
 		c, limit, isKnown := p.findClock(f.clock), Time(0), false
-		if c != nil && p.isClockTrusted(c) {
+		if c != nil && p.isClockTrusted(c) && p.isSignedTimeCorroborated(f, c) {
 			limit, isKnown = c.bounds.GetSignedLimit(&f.descriptor.Contract, f.proof, p.now)
 		}
 		if !isKnown {

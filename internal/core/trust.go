@@ -32,6 +32,12 @@ func (p *Peer) prepareVerifier(f *feed) bool {
 	return f.descriptor.Proof == nil || p.options.Proofs.Prepare(f.descriptor.Proof.Scheme)
 }
 
+// isSignedTimeCorroborated reports whether more than one neighbor says that the time of f.proof is recent. An oracle
+// sells its history, so a relay can send old proofs at the pace of new ones, and the device's clock must then agree.
+func (p *Peer) isSignedTimeCorroborated(f *feed, c *providerClock) bool {
+	return f.descriptor.Proof == nil || c.hasOwnSample || len(c.reports) > 1 || p.getWallClock()-f.proof.AsOf <= record.WallClockTolerance.Milliseconds()
+}
+
 // verifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
 func (p *Peer) verifyRecord(f *feed, encoded []byte, sender PeerID) *Record {
 	received, err := p.options.VerifyRecord(f.id, f.descriptor, encoded)

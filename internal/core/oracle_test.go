@@ -1,0 +1,84 @@
+package core
+
+import (
+	"encoding/hex"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
+)
+
+// serveOracle makes the provider answer with the proofs of age ago, and returns the feed's descriptor.
+func (n *testNetwork) serveOracle(age time.Duration) *Descriptor {
+	scheme := proof.FindScheme("pyth-pro-ed25519")
+	key, _ := hex.DecodeString(mockoracle.Generation(0).ListSigners()[scheme.Name].Keys[0])
+	n.respond = func(*Descriptor) FetchResult {
+		properties, at := []string{"price", "exponent", "confidence", "feedUpdateTimestamp"}, time.UnixMilli(testEpoch).Add(n.now-age).Truncate(time.Second)
+		update, _ := mockoracle.Generation(0).BuildProUpdate("solana", []uint32{1}, properties, at)
+		statement, _ := scheme.Parse(update, "1")
+		return FetchResult{Version: statement.Version, PublishedAt: statement.SignedAt, AsOf: statement.SignedAt, Content: statement.Content, Signature: update}
+	}
+	return &Descriptor{
+		Source: "prices", Name: "1", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second},
+		Proof: &proof.Policy{Scheme: scheme, Signers: proof.SignerSet{Threshold: 1, Keys: []string{string(key)}}},
+	}
+}
+
+// measureLiveTime returns for how much of duration tab shows a feed as live.
+func (n *testNetwork) measureLiveTime(tab *testTab, id FeedID, duration time.Duration) (liveTime time.Duration) {
+	const step = 100 * time.Millisecond
+	for range duration / step {
+		if n.run(step); tab.values[id].Record != nil && tab.values[id].Status == StatusLive {
+			liveTime += step
+		}
+	}
+	return liveTime
+}
+
+func TestOneNeighborCannotPassOffAnOldStreamOfProofsAsLive(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	descriptor, relay := n.serveOracle(time.Hour), n.tabs[0]
+	relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-time.Hour)
+	watcher := n.addTab(Options{IsReceiveOnly: true})
+	id := n.subscribeAll(descriptor)
+	if liveTime := n.measureLiveTime(watcher, id, time.Minute); liveTime > 0 || watcher.values[id].Record == nil {
+		t.Errorf("got %+v after %v live, expected a value that is never live", watcher.values[id], liveTime)
+	}
+}
+
+func TestOracleIsLiveOnADeviceWhoseClockIsFast(t *testing.T) {
+	n := newTestNetwork(t, 8)
+	descriptor, watcher := n.serveOracle(0), n.addTab(Options{IsReceiveOnly: true})
+	watcher.peer.options.WallClock = watcher.peer.options.WallClock.Add(time.Hour)
+	id := n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	if liveTime := n.measureLiveTime(watcher, id, time.Minute); liveTime < time.Minute {
+		t.Errorf("the feed was live for %v of a minute", liveTime)
+	}
+}
+
+func TestOracleCostsAboutOneRequestPerPeriodAndStaysLive(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	id := n.subscribeAll(n.serveOracle(0))
+	n.run(20 * time.Second)
+	firstCount := len(n.requestTimes)
+	liveTime := n.measureLiveTime(n.tabs[0], id, 10*time.Minute)
+	requestCount := len(n.requestTimes) - firstCount
+	if t.Logf("%d requests in 300 periods, live for %v", requestCount, liveTime); requestCount > 330 || liveTime < 10*time.Minute {
+		t.Error("expected at most 330 requests, and no stale time")
+	}
+}
+
+func TestRelayWithoutTheCurveBlamesNoSender(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	descriptor, p := n.serveOracle(0), n.tabs[0].peer
+	descriptor.Proof = &proof.Policy{Scheme: proof.FindScheme("pyth-hermes")}
+	f, sender := p.addFeed(descriptor.ComputeID("test"), descriptor, false), &link{}
+	eventCount := len(n.tabs[0].events)
+	received := p.verifyRecord(f, (&Record{Signature: []byte{1}}).Encode(), n.tabs[1].peer.id)
+	if p.distrustLink(f, sender); received != nil || sender.distrustedUntil != 0 || len(n.tabs[0].events) > eventCount {
+		t.Errorf("got the record %v, distrust until %v and the events %v", received, sender.distrustedUntil, n.tabs[0].events[eventCount:])
+	}
+}
