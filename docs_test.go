@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 )
 
 // readCodeBlock returns the first code block of a page that contains marker.
@@ -93,26 +94,21 @@ func TestModuleOutsideTheCheckoutSharesFetches(t *testing.T) {
 	}
 }
 
-func TestPythShapedExample(t *testing.T) {
+func TestHermesExample(t *testing.T) {
 	t.Parallel()
+	routes := http.NewServeMux()
+	new(mockoracle.Server).AddRoutes(routes)
 	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Path != "/v2/updates/price/latest" || request.URL.Query().Get("ids[]") != "e62d" || request.Header.Get("Authorization") != "Bearer YOUR_KEY" {
+		if request.Header.Get("Authorization") != "Bearer YOUR_KEY" {
 			http.NotFound(writer, request)
 			return
 		}
-		fmt.Fprintf(writer, `{"binary":{"encoding":"hex","data":["504e4155"]},"parsed":[{"id":"e62d",
-			"price":{"price":"9007199254740993","conf":"1","expo":-8,"publish_time":%d},"metadata":{"slot":1}}]}`, time.Now().Unix())
+		routes.ServeHTTP(writer, request)
 	}))
-	type price struct {
-		Price int64 `json:",string"`
-		Expo  int
-	}
 	document := strings.Replace(readCodeBlock(t, "sources.md", "hermes.example"), "https://hermes.example", url, 1)
-	feed := parseFeed(t, document, FeedOptions[price]{Parameters: map[string]string{"id": "e62d"}})
-	state := waitForStatus(t, subscribeFeed(t, startMesh(t, Options{}), feed), StatusLive)
-	if state.Data != (price{1<<53 + 1, -8}) || state.Version != uint64(state.PublishedAt.UnixMilli()) {
-		t.Errorf("got %+v", state)
-	}
+	feed := parseFeed(t, document, FeedOptions[Price]{Parameters: map[string]string{"id": fmt.Sprintf("%064x", oracleFeedNumber)}})
+	mesh := startMesh(t, Options{Signers: map[string][]SignerSet{"pyth-hermes": listMockSigners(SchemePythHermes, 0)}})
+	checkMockPrice(t, waitForStatus(t, subscribeFeed(t, mesh, feed), StatusLive).Value)
 }
 
 func TestCoinGeckoShapedExample(t *testing.T) {

@@ -19,7 +19,7 @@ the source parser the module was 946 KB, plus 25 KB of JavaScript.
 I expected `wasm-opt` and less inlining to help, and both lost. The gain came from compressing each section separately: the data
 section cost 409 KB, and the memory image that it describes only 355 KB. The linker omits runs of zeros, and the segment headers are
 close to random bytes. If more room is needed, the runtime's program counter tables are 128 KB and function names 24 KB; blanking
-the line tables among them would cost the line numbers in a panic, and was not tried.
+the line tables among them costs the line numbers in a panic, and [was done later](proofs.md#download).
 
 With the election, leases, ledger, shares and stored versions the module reached 1,018 KB under a limit of 1,000 KB for the whole download. At that size less inlining
 does help. The times are of two mesh tests of the core, compiled for WASI and run three times in Node 20 on a loaded machine:

@@ -6,7 +6,7 @@ import { join } from 'node:path';
 import test from 'node:test';
 import { promisify, stripVTControlCharacters } from 'node:util';
 import { createPage, launchChromium } from '../../../e2e/harness/browser.ts';
-import { REPOSITORY_ROOT, startTracker } from '../../../e2e/harness/commands.ts';
+import { REPOSITORY_ROOT, startMockProvider, startTracker } from '../../../e2e/harness/commands.ts';
 import { serveDirectories, startHttpServer } from '../../../e2e/harness/http.ts';
 import { startProcess } from '../../../e2e/harness/process.ts';
 import type { Scope } from '../../../e2e/harness/scope.ts';
@@ -22,13 +22,15 @@ declare const loggedEvents: { type: MeshEvent['type']; mode?: Mode; result?: str
 
 const readDocument = (path: string): string => readFileSync(join(REPOSITORY_ROOT, path), 'utf8');
 
-/** Returns each code block of the README that follows a line with its path. */
-function extractReadmeFiles(): Map<string, string> {
-  const blocks = readDocument('README.md').matchAll(/^`((?:src|public)\/\S+)`:\n\n```\w+\n(.*?)^```/gms);
-  return new Map([...blocks].map(([, path = '', code = '']) => [path, code]));
+/** Returns each code block of a README that follows a line with its path. */
+function extractReadmeFiles(readmePath: string): Map<string, string> {
+  const blocks = readDocument(readmePath).matchAll(/^`((?:src|public)\/\S+)`:\n\n```\w+\n(.*?)^```/gms);
+  const files = new Map([...blocks].map(([, path = '', code = '']) => [path, code]));
+  assert.deepEqual([...files.keys()], ['src/mesh.ts', 'src/App.tsx', 'public/mesh.json']);
+  return files;
 }
 
-/** Starts the API of the README. The price of sequence N is 64000 + N. */
+/** Starts the API of the README of 0.1.0. The price of sequence N is 64000 + N. */
 async function startPriceApi(scope: Scope): Promise<{ url: string; getSequence(): number; getRequestCount(): number }> {
   const startedAt = Date.now();
   const getSequence = (): number => 1 + Math.floor((Date.now() - startedAt) / PERIOD_MS);
@@ -56,6 +58,27 @@ function writePlainSite(meshModule: string, environment: Record<string, string>)
   return directory;
 }
 
+async function buildApp(app: string, files: Map<string, string>, environment: Record<string, string>): Promise<void> {
+  const directory = join(appsDirectory, app);
+  for (const [path, code] of files) writeFileSync(join(directory, path), code);
+  writeFileSync(join(directory, '.env'), Object.entries(environment).map((entry) => entry.join('=')).join('\n'));
+  // The template's build script also checks the README's code against the package's types.
+  await promisify(execFile)('npm', ['run', 'build', '--', '--base', BASE_PATH], { cwd: directory }).catch(
+    (error: Error & { stdout: string }) => assert.fail(error.message + error.stdout),
+  );
+}
+
+function buildPolicyHeaders(trackerUrl: string, providerUrl: string): Record<string, string> {
+  const policy = /^Content-Security-Policy: (.*)$/m.exec(readDocument('docs/integration.md'))?.[1] ?? assert.fail('no documented policy');
+  return { 'Content-Security-Policy': policy.replace('TRACKER', trackerUrl).replace('PROVIDER', providerUrl) };
+}
+
+function startDevelopmentServer(scope: Scope): Promise<string> {
+  const directory = join(appsDirectory, 'tarball');
+  const vite = startProcess(scope, join(directory, 'node_modules/.bin/vite'), [directory, '--host', '127.0.0.1']);
+  return waitUntil('the Vite development server runs', () => /http:\S+/.exec(stripVTControlCharacters(vite.stdoutLines.join('\n')))?.[0]);
+}
+
 async function openInNewBrowser(scope: Scope, url: string): Promise<Page> {
   const page = await createPage(await launchChromium(scope));
   await page.evaluateOnNewDocument(`
@@ -66,21 +89,11 @@ async function openInNewBrowser(scope: Scope, url: string): Promise<Page> {
   return page;
 }
 
-test('apps with only the README code share fetches, and roll from direct through shadow to mesh and back', async (t) => {
+test('apps with only the README code of 0.1.0 share fetches, and roll from direct through shadow to mesh and back', async (t) => {
   const [tracker, api] = await Promise.all([startTracker(t), startPriceApi(t)]);
   const environment = { VITE_TRACKER_URL: tracker.url, VITE_PRICES_URL: `${api.url}/prices` };
-  const files = extractReadmeFiles();
-  assert.deepEqual([...files.keys()], ['src/mesh.ts', 'src/App.tsx', 'public/mesh.json']);
-
-  for (const app of ['tarball', 'git']) {
-    const directory = join(appsDirectory, app);
-    for (const [path, code] of files) writeFileSync(join(directory, path), code);
-    writeFileSync(join(directory, '.env'), Object.entries(environment).map((entry) => entry.join('=')).join('\n'));
-    // The template's build script also checks the README's code against the package's types.
-    await promisify(execFile)('npm', ['run', 'build', '--', '--base', BASE_PATH], { cwd: directory }).catch(
-      (error: Error & { stdout: string }) => assert.fail(error.message + error.stdout),
-    );
-  }
+  const files = extractReadmeFiles('js/test/install/readme-0.1.0.md');
+  for (const app of ['tarball', 'git']) await buildApp(app, files, environment);
   const staticDirectories = [join(appsDirectory, 'tarball/dist'), join(appsDirectory, 'git/dist'), writePlainSite(files.get('src/mesh.ts') ?? '', environment)];
   const setMode = (mode: Mode): void => {
     const config = files.get('public/mesh.json')?.replace('"direct"', `"${mode}"`) ?? '';
@@ -88,12 +101,9 @@ test('apps with only the README code share fetches, and roll from direct through
   };
   setMode('direct');
 
-  const policy = /^Content-Security-Policy: (.*)$/m.exec(readDocument('docs/integration.md'))?.[1] ?? assert.fail('no documented policy');
-  const headers = { 'Content-Security-Policy': policy.replace('TRACKER', tracker.url).replace('PROVIDER', api.url) };
+  const headers = buildPolicyHeaders(tracker.url, api.url);
   const urls = await Promise.all(staticDirectories.map(async (directory) => (await serveDirectories(t, { [BASE_PATH]: directory }, headers)).url + BASE_PATH));
-  const viteDirectory = join(appsDirectory, 'tarball');
-  const vite = startProcess(t, join(viteDirectory, 'node_modules/.bin/vite'), [viteDirectory, '--host', '127.0.0.1']);
-  urls.push(await waitUntil('the Vite development server runs', () => /http:\S+/.exec(stripVTControlCharacters(vite.stdoutLines.join('\n')))?.[0]));
+  urls.push(await startDevelopmentServer(t));
 
   const pages: Page[] = [];
   for (const url of urls) pages.push(await openInNewBrowser(t, url));
@@ -140,4 +150,29 @@ test('apps with only the README code share fetches, and roll from direct through
   await buyer.click('button');
   assert.match(await alerted, /^Order at 64\d{3}$/);
   for (const page of pages) assert.deepEqual((await listEvents(page)).filter(({ message, result }) => message ?? result === 'mismatch'), []);
+});
+
+test('an app with only the README code shows a verified price in direct and in mesh mode', async (t) => {
+  const [tracker, provider] = await Promise.all([startTracker(t), startMockProvider(t)]);
+  const files = extractReadmeFiles('README.md');
+  await buildApp('tarball', files, { VITE_TRACKER_URL: tracker.url, VITE_HERMES_URL: provider.url, VITE_PYTH_KEY: 'test' });
+  // The mock's keys replace Pyth's, as in a rotation.
+  const signers = { 'pyth-hermes': [((await (await fetch(`${provider.url}/signers`)).json()) as Record<string, unknown>)['pyth-hermes']] };
+  const setMode = (mode: Mode): void => {
+    const config = JSON.stringify({ ...(JSON.parse(files.get('public/mesh.json') ?? '') as object), mode, signers });
+    for (const directory of ['dist', 'public']) writeFileSync(join(appsDirectory, 'tarball', directory, 'mesh.json'), config);
+  };
+  setMode('direct');
+  const site = await serveDirectories(t, { [BASE_PATH]: join(appsDirectory, 'tarball/dist') }, buildPolicyHeaders(tracker.url, provider.url));
+  const pages = [await openInNewBrowser(t, site.url + BASE_PATH), await openInNewBrowser(t, await startDevelopmentServer(t))];
+  // The mock's price is the last 16 bits of the id, plus under 0.01.
+  const waitForPrice = (origin: string): Promise<unknown> =>
+    Promise.all(pages.map((page) => waitUntil(`${page.url()} shows the price live from ${origin}`, async () => {
+      assert.match(await page.evaluate(() => document.body.innerText), new RegExp(`^BTC ${0x5b43}\\S* live from ${origin}`));
+      return true;
+    })));
+  await waitForPrice('provider');
+  setMode('mesh');
+  await waitForPrice('peer');
+  for (const page of pages) assert.deepEqual(await page.evaluate(() => loggedEvents.filter(({ message }) => message)), []);
 });
