@@ -22,16 +22,17 @@ const (
 	queryBlock ethereumQuery = iota
 	queryCall
 	queryBalances
+	queryCalls
 )
 
-var ethereumQueryNames = []string{"block", "call", "balances"}
+var ethereumQueryNames = []string{"block", "call", "balances", "calls"}
 
 const (
 	// multicall3Address is the same on every chain that has the contract.
 	multicall3Address = "0xcA11bde05977b3631167028862bE2a173976CA11"
-	// maxAddressCount keeps a deployless call within the EVM's limits on creation code and its output.
-	maxAddressCount = 256
-	maxCallBytes    = 16 << 10
+	// maxCallCount keeps a deployless call within the EVM's limits on creation code and its output.
+	maxCallCount = 256
+	maxCallBytes = 16 << 10
 	// maxBlocksPerSecond is four times the rate of a chain with 250 ms blocks.
 	maxBlocksPerSecond = 16
 )
@@ -41,7 +42,8 @@ type ethereumFormat struct {
 	query     ethereumQuery
 	chainID   uint64
 	name      string
-	body      []byte
+	blockTag  string
+	gasLimit  uint64   // Zero leaves it to the node.
 	addresses []string // In lower case, sorted.
 	batch     callBatch
 }
@@ -51,7 +53,7 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
 	}
 	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...))}
-	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token"}[f.query])
+	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls"}[f.query])
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
 	}
@@ -65,17 +67,14 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond
 
 	tags := []string{"latest", "safe", "finalized"}
-	tag := tags[root.getChoice("blockTag", tags...)]
-	f.name = strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + tag
-	method := `"eth_getBlockByNumber","params":["` + tag + `",false]`
+	f.blockTag = tags[root.getChoice("blockTag", tags...)]
+	f.name = strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + f.blockTag
 	if f.query != queryBlock {
 		f.name += "/" + hashName(f.readCalls(root))
 		if multicall := root.getString("multicall", multicall3Address); multicall != "deployless" {
 			f.batch.contract = parseAddress(root, "multicall", multicall)
 		}
-		method = `"eth_call","params":[` + f.batch.encodeTransaction() + `,"` + tag + `"]`
 	}
-	f.body = []byte(`{"jsonrpc":"2.0","id":1,"method":` + method + `}`)
 	return f
 }
 
@@ -104,19 +103,18 @@ func (s *Source) readBlockTiming(root section, chainID uint64) {
 // readCalls fills f.batch.calls, and returns text that identifies them.
 func (f *ethereumFormat) readCalls(root section) string {
 	if f.query == queryCall {
-		data, ok := wire.DecodeHex(root.getString("data", "missing"))
-		if !ok || len(data) > maxCallBytes {
-			root.fail("data", "is missing or invalid, expected at most 16384 bytes in hex")
-		}
-		to := parseAddress(root, "to", root.getString("to", ""))
-		f.batch.calls = []contractCall{{to: to, data: data}}
-		return string(to) + string(data)
+		call := readCall(root)
+		f.batch.calls = []contractCall{call}
+		return string(call.to) + string(call.data)
+	}
+	if f.query == queryCalls {
+		return f.readCallList(root)
 	}
 	for index, text := range root.getStrings("addresses") {
 		f.addresses = append(f.addresses, formatHexData(parseAddress(root, "addresses."+strconv.Itoa(index), text)))
 	}
 	slices.Sort(f.addresses)
-	if f.addresses = slices.Compact(f.addresses); len(f.addresses) == 0 || len(f.addresses) > maxAddressCount {
+	if f.addresses = slices.Compact(f.addresses); len(f.addresses) == 0 || len(f.addresses) > maxCallCount {
 		root.fail("addresses", "has "+strconv.Itoa(len(f.addresses))+" elements, expected 1 to 256")
 	}
 	var token []byte
@@ -134,6 +132,40 @@ func (f *ethereumFormat) readCalls(root section) string {
 	return formatHexData(token) + ":" + strings.Join(f.addresses, ",")
 }
 
+// readCallList is readCalls for the query "calls".
+func (f *ethereumFormat) readCallList(root section) string {
+	if !root.has("calls") {
+		root.fail("calls", "is missing, expected an array")
+	}
+	var identity []string
+	dataBytes := 0
+	for _, element := range root.getSections("calls") {
+		if element.has("balanceOf") {
+			element.checkKeys("balanceOf")
+			address := parseAddress(element, "balanceOf", element.getString("balanceOf", ""))
+			f.batch.calls = append(f.batch.calls, contractCall{to: address, isBalance: true})
+			identity = append(identity, formatHexData(address))
+			continue
+		}
+		element.checkKeys("to data")
+		call := readCall(element)
+		f.batch.calls, dataBytes = append(f.batch.calls, call), dataBytes+len(call.data)
+		identity = append(identity, formatHexData(call.to)+formatHexData(call.data))
+	}
+	if len(identity) > maxCallCount || dataBytes > maxCallBytes {
+		root.fail("calls", "has "+strconv.Itoa(len(identity))+" elements and "+strconv.Itoa(dataBytes)+" bytes of data, expected at most 256 and 16384")
+	}
+	return strings.Join(identity, ",")
+}
+
+func readCall(root section) contractCall {
+	data, ok := wire.DecodeHex(root.getString("data", "missing"))
+	if !ok || len(data) > maxCallBytes {
+		root.fail("data", "is missing or invalid, expected at most 16384 bytes in hex")
+	}
+	return contractCall{to: parseAddress(root, "to", root.getString("to", "")), data: data}
+}
+
 func parseAddress(root section, key, text string) []byte {
 	address, ok := wire.DecodeHex(text)
 	if !ok || len(address) != addressBytes {
@@ -149,32 +181,37 @@ func (f *ethereumFormat) buildName(map[string]string) string { return f.name }
 
 // appendIdentity adds the caller of a call, on which its result can depend.
 func (f *ethereumFormat) appendIdentity(buffer []byte) []byte {
-	if f.query == queryCall {
+	if f.query == queryCall || f.query == queryCalls {
 		return append(buffer, f.batch.contract...)
 	}
 	return buffer
 }
 
-func (f *ethereumFormat) completeRequest(request *Request, _ map[string]string, _ core.FetchRequest) {
-	request.Method, request.Body = "POST", f.body
+func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ core.FetchRequest) {
+	request.Method, request.Body = "POST", []byte(`{"jsonrpc":"2.0","id":1,"method":`+f.encodeCall(feeds)+`}`)
 }
 
-func (f *ethereumFormat) parseBody(response Response, _ map[string]string) (core.FetchResult, error) {
+func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
 	document, err := parseJSON(response.Body)
 	if err != nil {
-		return core.FetchResult{}, errors.New("response: " + err.Error())
+		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
-		return core.FetchResult{Outcome: classifyRPCError(failure)}, errors.New("node returned the error " + quote(string(failure.appendJSON(nil, nil))))
+		outcome, text := classifyRPCError(failure), string(failure.appendJSON(nil, nil))
+		// The words are those of a call that exceeds a limit on its gas, its code or its output.
+		if err = errors.New("node returned the error " + quote(text)); outcome != core.OutcomeThrottled && containsAny(text, "gas revert size length") {
+			err = divisibleError{err}
+		}
+		return nil, outcome, err
 	}
 	value := document.find("result")
 	if value.isAbsent() {
-		return core.FetchResult{}, errors.New("response has no JSON-RPC result")
+		return nil, core.OutcomeFailed, errors.New("response has no JSON-RPC result")
 	}
 	if f.query == queryBlock {
-		return parseBlock(value)
+		return func(int) (core.FetchResult, error) { return parseBlock(value) }, core.OutcomeContent, nil
 	}
-	return f.parseCallOutput(value)
+	return f.parseCallOutput(value, feeds)
 }
 
 // classifyRPCError follows JSON-RPC 2.0, EIP-1474, QuickNode's limits (-32007, -32008 and -32012),
@@ -228,18 +265,33 @@ func parseBlock(block *node) (core.FetchResult, error) {
 	return buildBlockResult("number", number, timestamp, members), nil
 }
 
-func (f *ethereumFormat) parseCallOutput(value *node) (core.FetchResult, error) {
-	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
+func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader, core.Outcome, error) {
 	if value.text == "0x" && f.batch.contract != nil {
-		return rejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
+		return nil, core.OutcomeRejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
 	}
 	encoded, isHex := wire.DecodeHex(value.text)
-	output, ok := f.batch.decodeOutput(encoded)
+	output, ok := f.joinCalls(feeds).decodeOutput(encoded)
 	if value.kind != jsonparser.String || !isHex || !ok {
-		return core.FetchResult{}, errors.New("eth_call result is malformed")
+		return nil, core.OutcomeFailed, errors.New("eth_call result is malformed")
 	}
 	if output.chainID != f.chainID {
-		return rejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
+		return nil, core.OutcomeRejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
+	}
+	outputs := splitOutput(output, feeds)
+	return func(index int) (core.FetchResult, error) {
+		return feeds[index].getEthereumFormat().readOutput(outputs[index])
+	}, core.OutcomeContent, nil
+}
+
+// readOutput needs an output with only the results of f's calls.
+func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error) {
+	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
+	if f.query == queryCalls {
+		results := make([]string, len(output.results))
+		for index, result := range output.results {
+			results[index] = `{"isSuccess":` + strconv.FormatBool(result.isSuccess) + `,"data":"` + formatHexData(result.data) + `"}`
+		}
+		return buildBlockResult("blockNumber", output.blockNumber, output.timestamp, `,"results":[`+strings.Join(results, ",")+`]`), nil
 	}
 	for index, result := range output.results {
 		if !result.isSuccess {
