@@ -153,6 +153,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 	}
 	timing := p.getTiming(f)
 	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
+	if !own.isAlone && !e.shortlist.IsRanked(p.id) && f.status == StatusLive && f.notice.dueAt != 0 {
+		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
+		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+FreshnessBound))
+	}
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
 	switch cooldownEnd := p.getCooldownEnd(f); {

@@ -261,6 +261,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	isAnnounced := e.announcedIDs.contains(o.requestID)
 	// A long poll is answered whenever the provider chooses.
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
+	if !isAnnounced && f.descriptor.Contract.Timing == record.TimingLongPoll && e.shortlist.HasOpenRequest(m.origin.Peer, p.now) {
+		// A result that nobody announced must not end another member's open poll.
+		isPremature = true
+	}
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {

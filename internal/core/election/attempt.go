@@ -9,9 +9,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// unrankedStepCount is the least wait of a member that no fetcher has listed. It may not
+// UnrankedStepCount is the least wait of a member that no fetcher has listed. It may not
 // know the other members, and leaves them time to deliver the version to it as a watcher.
-const unrankedStepCount = 2
+const UnrankedStepCount = 2
 
 // Timing is a peer's own view of when a round's attempts start.
 type Timing struct {
@@ -66,7 +66,7 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 			changedAt = max(changedAt, m.movedAt)
 		}
 		if isAhead && !m.IsRanked && s.dueAt != 0 {
-			startAt = max(startAt, timing.StartAt+time.Duration(unrankedStepCount-aheadCount)*timing.Step)
+			startAt = max(startAt, timing.StartAt+time.Duration(UnrankedStepCount-aheadCount)*timing.Step)
 		}
 		switch {
 		case m.Peer == peer:
@@ -155,4 +155,11 @@ func (s *Shortlist) Release(peer wire.PeerID) {
 	if index := s.find(peer); index >= 0 {
 		s.members[index].state, s.members[index].requestDeadline = attemptWaiting, 0
 	}
+}
+
+// HasOpenRequest reports whether a member other than excluded has announced a request whose result is not overdue.
+func (s *Shortlist) HasOpenRequest(excluded wire.PeerID, now wire.Time) bool {
+	return slices.ContainsFunc(s.members, func(m Member) bool {
+		return m.Peer != excluded && m.state == attemptAnnounced && now < m.requestDeadline
+	})
 }
