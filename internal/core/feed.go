@@ -32,7 +32,9 @@ type feed struct {
 	holding    *holding       // Set while the peer stores versions.
 	root       *rootState     // Set while no neighbor is closer to the feed.
 	// volunteerAt is the earliest time of the next registration.
-	volunteerAt          Time
+	volunteerAt Time
+	// spareUntil follows a refused registration.
+	spareUntil           Time
 	cooldown             cooldown
 	maxRequestsPerMinute float64
 }

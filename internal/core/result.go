@@ -261,8 +261,8 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	isAnnounced := e.announcedIDs.contains(o.requestID)
 	// A long poll is answered whenever the provider chooses.
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
-	if !isAnnounced && f.descriptor.Contract.Timing == record.TimingLongPoll && e.shortlist.HasOpenRequest(m.origin.Peer, p.now) {
-		// A result that nobody announced must not end another member's open poll.
+	if !isAnnounced && f.descriptor.Contract.Timing == record.TimingLongPoll && (!o.isHeartbeat || e.shortlist.HasOpenRequest(m.origin.Peer, p.now)) {
+		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
 		isPremature = true
 	}
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)

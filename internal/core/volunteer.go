@@ -15,6 +15,8 @@ const (
 	callInterval         = 900 * time.Millisecond
 	maxCallInterval      = 5 * time.Second
 	maxRegistrationCount = 4
+	// spareVolunteerDelay follows a refusal while the feed works, so that repeated calls cannot flood the holders.
+	spareVolunteerDelay = 10 * time.Second
 	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
 	confirmingHolderCount = 2
 )
@@ -39,7 +41,7 @@ func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
 		ticket *= ticketPenalty
 	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.
-	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !f.isOverdue(p.now))
+	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !f.isOverdue(p.now)) || (p.now < f.spareUntil && f.isBeingFetched(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}
@@ -55,6 +57,11 @@ func (p *Peer) isPoorFetcher(f *feed) bool {
 	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks
 }
 
+// isBeingFetched reports whether the tree shows that some peer fetches f on time.
+func (f *feed) isBeingFetched(now Time) bool {
+	return f.status == StatusLive && now < f.notice.dueAt+callInterval
+}
+
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
 
 // runRegistration registers with the holders until enough of them have answered.
@@ -62,8 +69,8 @@ func (p *Peer) runRegistration(f *feed) {
 	own := f.membership
 	switch {
 	case p.now < own.askAt:
-	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0:
-		// No second holder answers, on either of two routes.
+	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0 && !f.isBeingFetched(p.now):
+		// No second holder answers, on either of two routes. It may only be busy, so that counts only if nobody else fetches.
 		p.confirmRegistration(f)
 		return
 	case own.askCount >= maxRegistrationCount || (len(own.unlistedBy) > 0 && own.askCount >= 2):
@@ -115,7 +122,7 @@ func (p *Peer) withdraw(f *feed) {
 	} else {
 		p.endMembership(f)
 	}
-	f.volunteerAt = max(f.volunteerAt, p.now+callInterval)
+	f.volunteerAt, f.spareUntil = max(f.volunteerAt, p.now+callInterval), p.now+p.addJitter(spareVolunteerDelay)
 }
 
 // computeCallLevel returns the threshold for volunteers that fills f's shortlist.
