@@ -16,8 +16,6 @@ const (
 	// values and placements of its feeds load all routers on their routes.
 	admissionInterval = 800 * time.Millisecond
 	admissionBurst    = 6
-	// backlogRefusalCount urgent offers that a router passes on in quick succession show that tabs wait for routers.
-	backlogRefusalCount = 3
 	// Each hop of a walk takes the neighbor with the most room among walkChoiceCount.
 	walkChoiceCount = 4
 	// A walk ends at any router with room after choosyHopCount hops, and fails after maxWalkHopCount.
@@ -28,8 +26,17 @@ const (
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() &&
-		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent)
+		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && p.now >= p.roles.backlogUntil)
 }
+
+// hasTrackerBacklog reports whether the tabs at the tracker need many more routers than there are.
+func (p *Peer) hasTrackerBacklog() bool {
+	return p.now-p.join.swarmSizeAt < lingerInterval+joinInterval && float64(p.join.swarmSize) > float64(backlogRatio)*p.estimatePeerCount()
+}
+
+var backlogRatio = tune("K", 12)
+
+func (p *Peer) noteBacklog() { p.roles.backlogUntil = p.now + p.getFindTimeout() }
 
 func (p *Peer) noteAdmission() {
 	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + admissionInterval
@@ -61,6 +68,9 @@ func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
 
 // routeAttachment answers a leaf's offer or passes it on.
 func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
+	if terms.hasBacklog {
+		p.noteBacklog()
+	}
 	next := p.selectRoomyRouter(m.path)
 	isLast := next == nil || m.hopCount >= maxWalkHopCount
 	existing := p.links.getByPeer(terms.getOfferer(m))
@@ -69,14 +79,10 @@ func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
 	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.state == linkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.hopCount >= choosyHopCount)):
 		p.noteAdmission()
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
-		return
 	case !isLast:
 		p.sendRoutedOver(next, m)
 	default:
 		p.forwardRouted(p.newAnswer(m, terms))
-	}
-	if terms.isUrgent && m.hopCount > 1 {
-		p.roles.refusalCount = min(p.roles.refusalCount+1, 2*backlogRefusalCount)
 	}
 }
 

@@ -24,10 +24,6 @@ var maxInvitationCount = tune("INV", 3)
 
 var leadFactor = tune("LEAD", 4)
 
-var backRate = tune("BACK", 60)
-
-var gate = tune("GATE", 12)
-
 // roleState is what a peer knows of the routers' load and of its own fitness.
 type roleState struct {
 	// changedAt is when the peer took its role.
@@ -36,8 +32,8 @@ type roleState struct {
 	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	tabsPerRouter float64
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
-	// refusalCount counts the recent offers of tabs without a router that other routers and this one had no room for.
-	refusalCount                 int
+	// backlogUntil follows the last report that many tabs wait at the tracker.
+	backlogUntil                 Time
 	admissionDebtUntil           Time
 	missingLeafCount             int
 	setupCount, failedSetupCount int
@@ -134,10 +130,9 @@ func (p *Peer) tickRole() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
-	hasBacklog := p.roles.refusalCount >= backlogRefusalCount && !p.lacksWholeShare() && sample.GetTabsPerRouter() >= float64(gate)/2+1
-	p.roles.refusalCount = max(p.roles.refusalCount-1, 0) * 2 / 3
+	hasBacklog := p.now < p.roles.backlogUntil && p.getShare() > 0.5
 	isTiny := len(p.table.routers) < nearCount && !p.lacksWholeShare()
-	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) || (hasBacklog && draw*100 < float64(backRate)) {
+	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) || hasBacklog {
 		p.inviteLeaf(func(l *link) bool {
 			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
 		})

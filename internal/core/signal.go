@@ -137,6 +137,8 @@ type offerTerms struct {
 	prefixBits int
 	// isUrgent marks the attachment of a leaf that has no router.
 	isUrgent bool
+	// hasBacklog is Peer.hasTrackerBacklog of the origin.
+	hasBacklog bool
 	// newcomer made the offer, if its origin only passed it on from the tracker.
 	newcomer PeerID
 }
@@ -146,14 +148,14 @@ func (t offerTerms) encode() []byte {
 	w.PutUvarint(t.id)
 	w.PutUvarint(uint64(t.newcomer))
 	w.PutRaw([]byte{byte(t.purpose), byte(t.reserve), byte(t.prefixBits)})
-	w.PutFlags(t.isUrgent)
+	w.PutFlags(t.isUrgent, t.hasBacklog)
 	return w.Bytes
 }
 
 func decodeOfferTerms(r *wire.Reader) (t offerTerms) {
 	t.id, t.newcomer = r.GetUvarint(), PeerID(r.GetUvarint())
 	t.purpose, t.reserve, t.prefixBits = purpose(r.GetByte()), int(r.GetByte()), int(r.GetByte())
-	r.GetFlags(&t.isUrgent)
+	r.GetFlags(&t.isUrgent, &t.hasBacklog)
 	return t
 }
 
