@@ -31,7 +31,7 @@ func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 
 // hasTrackerBacklog reports whether the tabs at the tracker need many more routers than there are.
 func (p *Peer) hasTrackerBacklog() bool {
-	return p.now-p.join.swarmSizeAt < lingerInterval+joinInterval && float64(p.join.swarmSize) > float64(backlogRatio)*p.estimatePeerCount()
+	return p.now-p.join.tracker.GetCountTime() < lingerInterval+joinInterval && float64(p.join.tracker.GetMemberCount()) > float64(backlogRatio)*p.estimatePeerCount()
 }
 
 var backlogRatio = tune("K", 12)
@@ -52,14 +52,14 @@ func (p *Peer) countLinksKeptForLeaves() int {
 
 // selectRoomyRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
 func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
-	routers, count := p.table.routers, 0
+	routers, count := p.table.ListRouters(), 0
 	if len(routers) == 0 {
 		return nil
 	}
 	for offset, index := p.drawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
-		if r := routers[(offset+index)%len(routers)]; !r.isAvoided && !slices.Contains(path, r.peer) {
-			if count++; best == nil || r.link.load.GetRoom() > best.load.GetRoom() {
-				best = r.link
+		if r := routers[(offset+index)%len(routers)]; !r.IsAvoided && !slices.Contains(path, r.Peer) {
+			if count++; best == nil || r.Link.load.GetRoom() > best.load.GetRoom() {
+				best = r.Link
 			}
 		}
 	}

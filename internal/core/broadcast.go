@@ -110,8 +110,8 @@ func (p *Peer) listOtherHolders(f *feed) (peers []PeerID) {
 			peers = append(peers, r.link.peer)
 		}
 	}
-	if closest := p.listClosest(uint64(f.id), 1); len(peers) == 0 && len(closest) > 0 {
-		peers = append(peers, closest[0].peer)
+	if closest := p.table.ListClosest(uint64(f.id), 1); len(peers) == 0 && len(closest) > 0 {
+		peers = append(peers, closest[0].Peer)
 	}
 	return peers
 }

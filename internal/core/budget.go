@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -54,7 +55,7 @@ func (p *Peer) getBudget(provider providerKey) *budget {
 
 // addToPool counts what one of this peer's own requests offers to the provider's other feeds, or demands.
 func (p *Peer) addToPool(f *feed, pooled schedule.Pool) {
-	if b := p.getBudget(f.provider); p.isBuyingAlone(f) || (p.role == roleRouter && len(p.table.routers) < nearCount) {
+	if b := p.getBudget(f.provider); p.isBuyingAlone(f) || (p.role == roleRouter && len(p.table.ListRouters()) < overlay.NearCount) {
 		b.pool.Add(pooled, 1)
 	} else {
 		b.unsent.Add(pooled, 1)

@@ -65,8 +65,8 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: kind, hasRound: f.election.hasRound()}.encode()))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
-	if closest := p.listClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
-		m.addressTo(address{Peer: closest[0].peer, Gateway: closest[0].peer})
+	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
+		m.addressTo(address{Peer: closest[0].Peer, Gateway: closest[0].Peer})
 	}
 	p.forwardRouted(m)
 }
@@ -74,8 +74,8 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 // readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
 func (p *Peer) readFromOtherHolders(f *feed) {
 	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.now >= e.getDueTime() {
-		for _, r := range p.listClosest(uint64(f.id), HolderCount) {
-			p.readFrom(f, address{Peer: r.peer, Gateway: r.peer})
+		for _, r := range p.table.ListClosest(uint64(f.id), HolderCount) {
+			p.readFrom(f, address{Peer: r.Peer, Gateway: r.Peer})
 		}
 	}
 }

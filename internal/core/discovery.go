@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -91,17 +92,17 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 	isOffered := true
 	if isLastHop {
 		// A search of a large region is answered with routers that have room, if there are any.
-		closest := p.listClosest(m.key, maxFoundPeers+2)
+		closest := p.table.ListClosest(m.key, maxFoundPeers+2)
 		hasChoice := slices.ContainsFunc(closest, func(r router) bool {
-			return isInRegion(r.peer, m.key, prefixBits) && !r.link.isFull && r.peer != m.origin.Peer
+			return overlay.IsInRegion(r.Peer, m.key, prefixBits) && !r.Link.isFull && r.Peer != m.origin.Peer
 		})
 		for _, r := range closest {
-			if r.peer != m.origin.Peer && r.link.via == nil && r.link.GetHealth() == transport.HealthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.link.isFull) {
-				peers = append(peers, r.peer)
+			if r.Peer != m.origin.Peer && r.Link.via == nil && r.Link.GetHealth() == transport.HealthGood && len(peers) < maxFoundPeers && (!hasChoice || !r.Link.isFull) {
+				peers = append(peers, r.Peer)
 			}
 		}
 		isOffered = !hasChoice || !p.table.isFull
-	} else if !isInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, 0) {
+	} else if !overlay.IsInRegion(p.id, m.key, prefixBits) || !p.acceptsNewLink(m.origin.Peer, 0) {
 		return false
 	}
 	if isOffered {
@@ -139,7 +140,7 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 			value, _ := p.rateNeed(peer)
 			isSettled = isSettled && value != needEssential
 		}
-		hasMatch = hasMatch || isInRegion(peer, key, prefixBits)
+		hasMatch = hasMatch || overlay.IsInRegion(peer, key, prefixBits)
 		candidate := linkCandidate{path: path, neighbors: peers, hasAsked: prefixBits == prefixUnreachable}
 		if candidate.needsLink = candidate.hasAsked && peer == responder; peer != responder {
 			candidate.path, candidate.neighbors = append(slices.Clip(path), peer), []PeerID{responder}
@@ -150,20 +151,20 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	case m.feed != 0:
 		isClosest := !slices.ContainsFunc(peers, func(peer PeerID) bool { return uint64(peer)^key < uint64(p.id)^key })
 		// An answer from anyone but a runner-up only shows that the lookup met a gap.
-		isRunnerUp := slices.ContainsFunc(p.listClosest(key, HolderCount), func(r router) bool { return r.peer == responder })
+		isRunnerUp := slices.ContainsFunc(p.table.ListClosest(key, HolderCount), func(r router) bool { return r.Peer == responder })
 		if isRunnerUp || !isClosest {
 			p.handleRootProbe(m.feed, isClosest, p.links.getUsable(path[min(1, len(path)-1)]))
 		}
 	case prefixBits == prefixExact && key == uint64(p.id):
 		// An answer far from where the peer count puts the nearest routers comes from a gap.
 		// The tolerance widens with time, in case the count is wrong.
-		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/maxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.table.startedAt).Seconds()/2)
+		isPlausible := len(peers) > 0 && float64(p.distanceTo(peers[0]))/overlay.MaxDistance*p.estimatePeerCount() < 8*math.Exp2((p.now-p.table.startedAt).Seconds()/2)
 		if !isPlausible {
 			p.table.findSelfAt = p.now + transport.InitialRoundTrip
 			break
 		}
-		if len(peers) >= nearCount {
-			p.noteGrowth(float64(p.distanceTo(peers[nearCount-1])) / maxDistance / nearSpacingCount)
+		if len(peers) >= overlay.NearCount {
+			p.noteGrowth(float64(p.distanceTo(peers[overlay.NearCount-1])) / overlay.MaxDistance / nearSpacingCount)
 		}
 		// Only a much better answer moves the goal, or a growing mesh would outrun its newcomers.
 		if !p.table.hasFoundSelf || (len(peers) >= HolderCount && p.distanceTo(peers[HolderCount-1]) < p.table.foundDistance/8) {
@@ -196,7 +197,7 @@ func (p *Peer) getSearch(slot int) *search {
 func (p *Peer) seekLinks() (isComplete bool) {
 	t := &p.table
 	p.seekNearRouters()
-	var isFilled, isReady [slotCount]bool
+	var isFilled, isReady [overlay.SlotCount]bool
 	var distances []uint64
 	for _, l := range p.links.all {
 		if l.fillsSlot() && !p.isUnwanted(l) && (l.state < linkReady || l.role == roleRouter) {
@@ -209,27 +210,27 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	t.searches = slices.DeleteFunc(t.searches, func(s search) bool { return isReady[s.slot] })
 	slices.Sort(distances)
 	// Some of the nearest may be unreachable or gone.
-	foundBucket := getBucket(t.foundDistance)
-	isComplete = len(t.routers) >= max(1, t.foundCount-1) &&
-		(getBucket(p.distanceTo(t.routers[0].peer)) >= foundBucket || p.now-p.table.startedAt > connectTimeout)
+	foundBucket := overlay.GetBucket(t.foundDistance)
+	isComplete = len(t.ListRouters()) >= max(1, t.foundCount-1) &&
+		(overlay.GetBucket(p.distanceTo(t.ListRouters()[0].Peer)) >= foundBucket || p.now-p.table.startedAt > connectTimeout)
 	soughtCount := 0
 	switch {
-	case len(distances) >= nearCount && t.hasFoundSelf:
-		if soughtCount = (getBucket(distances[nearCount-1]) + 1) * slotsPerBucket; p.role == roleJoining {
-			soughtCount = max(soughtCount, foundBucket*slotsPerBucket)
+	case len(distances) >= overlay.NearCount && t.hasFoundSelf:
+		if soughtCount = (overlay.GetBucket(distances[overlay.NearCount-1]) + 1) * overlay.SlotsPerBucket; p.role == roleJoining {
+			soughtCount = max(soughtCount, foundBucket*overlay.SlotsPerBucket)
 		} else if p.hasLowLinkTarget() {
-			soughtCount = max(soughtCount, getBucket(distances[HolderCount-1])*slotsPerBucket)
+			soughtCount = max(soughtCount, overlay.GetBucket(distances[HolderCount-1])*overlay.SlotsPerBucket)
 		}
 	case t.hasFoundSelf && t.foundCount == HolderCount:
-		soughtCount = foundBucket * slotsPerBucket
+		soughtCount = foundBucket * overlay.SlotsPerBucket
 	}
 	populousBits := p.countPopulousBits()
 	if p.role == roleJoining {
 		// The estimate names the large buckets before the nearest routers are known.
-		soughtCount = max(soughtCount, populousBits*slotsPerBucket)
+		soughtCount = max(soughtCount, populousBits*overlay.SlotsPerBucket)
 	}
 	missingCount, hasLowLinkTarget := 0, p.hasLowLinkTarget()
-	allowance := searchesPerRouter * (len(t.routers) + 3)
+	allowance := searchesPerRouter * (len(t.ListRouters()) + 3)
 	for _, l := range p.links.all {
 		if l.setup != nil && l.isOfferer && l.peer != 0 {
 			allowance--
@@ -242,8 +243,8 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	}
 	for slot := range soughtCount {
 		isBucketReady := isReady[slot] || isReady[slot^1]
-		if bucket := slot / slotsPerBucket; slot&1 == 0 && !isBucketReady && bucket < foundBucket &&
-			(bucket+implausibleBuckets+1 < foundBucket || !p.getSearch(slot).isEmpty) {
+		if bucket := slot / overlay.SlotsPerBucket; slot&1 == 0 && !isBucketReady && bucket < foundBucket &&
+			(bucket+overlay.ImplausibleBuckets+1 < foundBucket || !p.getSearch(slot).isEmpty) {
 			missingCount++
 		}
 		if isFilled[slot] {
@@ -260,7 +261,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 		}
 		if p.now >= s.retryAt && allowance > 0 && (!isBucketReady || p.hasLinkCapacity(reserveSlot)) && p.takeDialTokens(urgency) {
 			allowance--
-			key, prefixBits := p.drawSlotKey(slot)
+			key, prefixBits := overlay.GetSlotKey(p.id, slot, p.random.Uint64())
 			if hasLowLinkTarget {
 				prefixBits-- // Either slot of the bucket will do.
 			}
@@ -286,8 +287,8 @@ func (p *Peer) seekNearRouters() {
 	t := &p.table
 	if t.askNearAt != 0 && p.now >= t.askNearAt {
 		t.askNearAt, t.askedNearAt = 0, p.now
-		for _, r := range t.routers[:min(3, len(t.routers))] {
-			p.sendFind(r.link, uint64(p.id), prefixNeighbor, 0)
+		for _, r := range t.ListRouters()[:min(3, len(t.ListRouters()))] {
+			p.sendFind(r.Link, uint64(p.id), prefixNeighbor, 0)
 		}
 		t.findSelfAt = min(t.findSelfAt, p.now+p.getFindTimeout())
 	}
@@ -314,7 +315,7 @@ func (p *Peer) noteLostRouter(l *link) {
 		copy(p.table.lostAt[1:], p.table.lostAt[:])
 		p.table.lostAt[0] = p.now
 	}
-	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.nearDistance {
+	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.GetNearDistance() {
 		p.table.nearLostAt = p.now
 		p.askNearRouters()
 	}
@@ -328,12 +329,12 @@ func (p *Peer) introduceRouter(l *link) {
 		return
 	}
 	distance := p.distanceTo(l.peer)
-	isNear := distance <= t.nearDistance
-	isFirstInBucket := !slices.ContainsFunc(t.routers, func(r router) bool {
-		return r.link != l && getBucket(p.distanceTo(r.peer)) == getBucket(distance)
+	isNear := distance <= t.GetNearDistance()
+	isFirstInBucket := !slices.ContainsFunc(t.ListRouters(), func(r router) bool {
+		return r.Link != l && overlay.GetBucket(p.distanceTo(r.Peer)) == overlay.GetBucket(distance)
 	})
 	// Far buckets are never empty; a link that is first in one only replaces a lost link.
-	isFirstInBucket = isFirstInBucket && getBucket(distance)+3 >= getBucket(t.nearDistance)
+	isFirstInBucket = isFirstInBucket && overlay.GetBucket(distance)+3 >= overlay.GetBucket(t.GetNearDistance())
 	if isNear {
 		// A slot that was empty may have gained a router too.
 		t.nearChangedAt, t.findSelfAt = p.now, min(t.findSelfAt, p.now+4*p.getFindTimeout())
@@ -347,11 +348,11 @@ func (p *Peer) introduceRouter(l *link) {
 		return
 	}
 	found := encodeFound(uint64(l.peer), prefixNeighbor, []PeerID{l.peer})
-	for index, r := range t.routers {
-		if r.link != l && (index < nearCount || (isFirstInBucket && p.distanceTo(r.peer) < distance)) {
+	for index, r := range t.ListRouters() {
+		if r.Link != l && (index < overlay.NearCount || (isFirstInBucket && p.distanceTo(r.Peer) < distance)) {
 			m := p.newRouted(msgFound, 0, found)
-			m.mode, m.path = routeAlongPath, []PeerID{p.id, r.peer}
-			p.sendRoutedOver(r.link, m)
+			m.mode, m.path = routeAlongPath, []PeerID{p.id, r.Peer}
+			p.sendRoutedOver(r.Link, m)
 		}
 	}
 	if isNear && l.isEstablished && min(p.now-p.roles.changedAt, p.now-t.nearLostAt) > establishedAge && p.now-t.mergedAt > p.getFindTimeout() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -19,7 +20,7 @@ const (
 	// the peer's own table. A higher value follows changes faster, with more noise.
 	localEstimateWeight = 0.2
 	// nearSpacingCount is the geometric mean of the number of spacings to the
-	// nearCount-th router: the exponential of the digamma function at 5.
+	// overlay.NearCount-th router: the exponential of the digamma function at 5.
 	nearSpacingCount = 4.509
 )
 
@@ -82,17 +83,17 @@ func (p *Peer) runGossip() {
 
 // getLocalSpacing returns the spacing of this router's nearest routers.
 func (p *Peer) getLocalSpacing() float64 {
-	if t := &p.table; len(t.routers) >= nearCount {
-		return float64(t.nearDistance) / math.MaxUint64 / nearSpacingCount
+	if t := &p.table; len(t.ListRouters()) >= overlay.NearCount {
+		return float64(t.GetNearDistance()) / math.MaxUint64 / nearSpacingCount
 	}
-	return 1 / float64(len(p.table.routers)+1)
+	return 1 / float64(len(p.table.ListRouters())+1)
 }
 
 func (p *Peer) blendLocalEstimate() {
 	switch g, local := &p.gossip, p.getLocalSpacing(); {
-	case g.spacing != 0 && local > g.spacing && len(p.table.routers) >= HolderCount && (p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge):
+	case g.spacing != 0 && local > g.spacing && len(p.table.ListRouters()) >= HolderCount && (p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge):
 		// The table lags behind the mesh.
-	case g.spacing == 0 || len(p.table.routers) < nearCount:
+	case g.spacing == 0 || len(p.table.ListRouters()) < overlay.NearCount:
 		g.spacing = local
 	default:
 		g.spacing = blendGeometrically(g.spacing, local, localEstimateWeight)

@@ -47,7 +47,7 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 		tab.isOnTracker = false
 		tab.call(tab.peer.HandleTrackerClosed)
 		// The mesh's routers are the last to return.
-		tab.peer.join.trackerAt = never
+		tab.peer.join.tracker.SetRetryTime(never)
 	}
 	for index := range waitingCount {
 		n.addTab(Options{}).subscribe(descriptors[index%feedCount], SubscribeOptions{})
@@ -65,7 +65,7 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 	}
 	n.run(3 * time.Second)
 	for _, tab := range oldTabs {
-		tab.peer.join.trackerAt = 0
+		tab.peer.join.tracker.SetRetryTime(0)
 	}
 	n.run(time.Minute)
 	if count := len(n.requestTimes) - requestCount; count != 0 {

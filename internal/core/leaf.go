@@ -29,7 +29,7 @@ type attachment struct {
 
 // selectUplink keeps the uplink while it works.
 func (p *Peer) selectUplink() (best *link) {
-	if len(p.table.routers) > 0 {
+	if len(p.table.ListRouters()) > 0 {
 		return nil
 	}
 	for _, l := range p.links.all {
@@ -56,7 +56,7 @@ func (p *Peer) selectRandomBridge() (selected *link) {
 
 // mayRelayFor reports whether this peer routes the subscriptions of l's neighbor. A router that takes a leaf for a next hop has missed a change of role.
 func (p *Peer) mayRelayFor(l *link) bool {
-	return p.role == roleRouter || (len(p.table.routers) > 0 && l.declaredRole != roleRouter)
+	return p.role == roleRouter || (len(p.table.ListRouters()) > 0 && l.declaredRole != roleRouter)
 }
 
 // isOverlayLink reports whether l, which leads to a leaf, is an attachment or may be an uplink in either direction.
@@ -64,7 +64,7 @@ func (p *Peer) isOverlayLink(l *link) bool {
 	if p.role == roleRouter {
 		return !l.isRemoteSpare
 	}
-	return l == p.table.uplink || (!l.hasRouter && len(p.table.routers) > 0)
+	return l == p.table.uplink || (!l.hasRouter && len(p.table.ListRouters()) > 0)
 }
 
 // advertiseRouter tells the neighbors when this peer ceases or starts to be a possible uplink.
@@ -96,8 +96,8 @@ func (p *Peer) rankAttachment(l *link) int {
 func (p *Peer) maintainAttachments() {
 	t := &p.table
 	var links []*link
-	for _, r := range t.routers {
-		links = append(links, r.link)
+	for _, r := range t.ListRouters() {
+		links = append(links, r.Link)
 	}
 	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(p.rankAttachment(b), p.rankAttachment(a)) })
 	attachedCount := 0

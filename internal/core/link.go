@@ -239,7 +239,7 @@ func (p *Peer) openLink(l *link) {
 	p.transport.OpenLink(&l.Link)
 	l.setup.expiresAt = p.now + p.getConnectTimeout()
 	// A leaf's link is spare until maintainAttachments chooses it.
-	l.isSpare, l.spareSince = p.role == roleLeaf && len(p.table.routers) >= overlay.AttachmentCount, p.now
+	l.isSpare, l.spareSince = p.role == roleLeaf && len(p.table.ListRouters()) >= overlay.AttachmentCount, p.now
 	p.sendHello(l)
 }
 
@@ -289,7 +289,7 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 		p.mergeShare(l, shareReport)
 		if l.state == linkReady {
 			p.invalidateTable()
-			if wasRouter != (l.role == roleRouter) || len(p.table.routers) == 0 {
+			if wasRouter != (l.role == roleRouter) || len(p.table.ListRouters()) == 0 {
 				p.rebuildRouters()
 			}
 			if remoteRole != roleRouter && p.role == roleRouter {
@@ -391,7 +391,7 @@ func (p *Peer) handleHealthChange(l *link, isWorse bool) {
 	if l.GetHealth() == transport.HealthUnresponsive {
 		p.noteLostRouter(l)
 	}
-	if l.role == roleRouter || len(p.table.routers) == 0 {
+	if l.role == roleRouter || len(p.table.ListRouters()) == 0 {
 		p.rebuildRouters()
 	}
 	p.table.hasChanged = true

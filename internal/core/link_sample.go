@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 )
 
@@ -66,12 +67,12 @@ func (p *Peer) noteSilentLink(l *link) {
 // noteClosingLink counts an orderly close as a loss if l may be a small group's last link to a larger mesh.
 func (p *Peer) noteClosingLink(l *link) {
 	count := 0
-	for _, r := range p.table.routers {
-		if r.link.via == nil {
+	for _, r := range p.table.ListRouters() {
+		if r.Link.via == nil {
 			count++
 		}
 	}
-	if count <= nearCount && l.routerCount > 2*float64(count+1) && !p.isClosed {
+	if count <= overlay.NearCount && l.routerCount > 2*float64(count+1) && !p.isClosed {
 		l.hasFailed = true
 		p.noteSilentLink(l)
 	}

@@ -80,7 +80,7 @@ func TestSilentLinksGiveWayAtTheLinkLimit(t *testing.T) {
 		t.Fatal("the peer has capacity at its limit")
 	}
 	p.options.Config.MaxLinkCount = n.config.MaxLinkCount
-	silent := p.table.routers[len(p.table.routers)-1].link
+	silent := p.table.ListRouters()[len(p.table.ListRouters())-1].Link
 	n.findTab(silent.peer).isStopped = true
 	n.tabs[0].call(func(now Time) {
 		p.beginCall(now)
@@ -121,7 +121,7 @@ func TestRoutedStampIsEarlyByItsUncertaintyFromADistantPeer(t *testing.T) {
 	distant := n.addTab(Options{})
 	distant.pathDelay = 200 * time.Millisecond
 	n.run(time.Minute)
-	receiver := n.findTab(distant.peer.table.routers[0].peer)
+	receiver := n.findTab(distant.peer.table.ListRouters()[0].Peer)
 	for _, tab := range []*testTab{distant, receiver} {
 		tab.call(tab.peer.HandleTimer)
 	}

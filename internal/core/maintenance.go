@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
 // maintainTable releases spare links, seeks missing ones and updates the role.
@@ -11,8 +13,8 @@ func (p *Peer) maintainTable() {
 	if p.join.joinedAt == 0 {
 		return
 	}
-	for _, r := range p.table.routers {
-		if r.isAvoided && !r.link.isAvoided(p.now) {
+	for _, r := range p.table.ListRouters() {
+		if r.IsAvoided && !r.Link.isAvoided(p.now) {
 			p.rebuildRouters()
 			break
 		}
@@ -55,8 +57,8 @@ func (p *Peer) advertiseLoad() {
 	}
 	if isFull := !p.hasLinkCapacity(reserve); isFull != p.table.isFull || (load.Supersedes(p.roles.reportedLoad) && !p.isCongested()) {
 		p.table.isFull, p.roles.reportedLoad = isFull, load
-		for _, r := range p.table.routers {
-			p.sendHello(r.link)
+		for _, r := range p.table.ListRouters() {
+			p.sendHello(r.Link)
 		}
 	}
 }
@@ -70,7 +72,7 @@ func (p *Peer) isUnwanted(l *link) bool {
 // and closes the links that neither side needs. In each slot the link to keep
 // is one that the other side needs too, and then the oldest.
 func (p *Peer) releaseSpareLinks() {
-	var keepers [slotCount]*link
+	var keepers [overlay.SlotCount]*link
 	getRank := func(l *link) int {
 		rank := 0
 		if l.via == nil && !p.isUnwanted(l) {
@@ -89,9 +91,9 @@ func (p *Peer) releaseSpareLinks() {
 		}
 	}
 	var released []*link
-	for _, r := range p.table.routers {
-		l := r.link
-		isNear := p.distanceTo(l.peer) <= p.table.nearDistance
+	for _, r := range p.table.ListRouters() {
+		l := r.Link
+		isNear := p.distanceTo(l.peer) <= p.table.GetNearDistance()
 		isRelay := len(p.links.all) > p.links.directCount && slices.ContainsFunc(p.links.all, func(other *link) bool { return other.via == l })
 		slot := p.getSlot(l.peer)
 		isKeeper := keepers[slot] == l

@@ -92,18 +92,3 @@ func TestATabOnAnotherNetworkReplacesItsTrackerSocket(t *testing.T) {
 	n.run(15 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 }
-
-func TestASlowTrackerGetsALongerTimeout(t *testing.T) {
-	var reply trackerReply
-	now, expiryCount := time.Second, 0
-	for range 20 {
-		reply.awaitedSince = now
-		if now += 7 * time.Second; reply.expire(now) {
-			expiryCount++
-		}
-		reply.observe(now)
-	}
-	if expiryCount != 2 {
-		t.Errorf("got %d timeouts for replies after 7s, expected those at 2s and 4s", expiryCount)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -20,10 +21,6 @@ const (
 	// scatterHopCount hops spread the searches of one origin over many routers.
 	scatterHopCount = 3
 )
-
-func isInRegion(peer PeerID, key uint64, prefixBits int) bool {
-	return bits.LeadingZeros64(uint64(peer)^key) >= prefixBits
-}
 
 // countPopulousBits returns the longest prefix whose region is expected to hold minOpenDialRouters.
 func (p *Peer) countPopulousBits() int {
@@ -65,15 +62,15 @@ func (p *Peer) routeOpenDial(m *routed) {
 		p.routeAttachment(m, terms)
 		return
 	}
-	isInside := p.role == roleRouter && isInRegion(p.id, m.key, terms.prefixBits)
+	isInside := p.role == roleRouter && overlay.IsInRegion(p.id, m.key, terms.prefixBits)
 	if isInside && p.acceptsNewLink(m.origin.Peer, m.hopCount) {
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
 		return
 	}
 	var candidates []*link
-	for _, r := range p.table.routers {
-		if isInRegion(r.peer, m.key, terms.prefixBits) && !r.isAvoided && !r.link.isFull && !slices.Contains(m.path, r.peer) {
-			candidates = append(candidates, r.link)
+	for _, r := range p.table.ListRouters() {
+		if overlay.IsInRegion(r.Peer, m.key, terms.prefixBits) && !r.IsAvoided && !r.Link.isFull && !slices.Contains(m.path, r.Peer) {
+			candidates = append(candidates, r.Link)
 		}
 	}
 	switch next, _ := p.selectRoute(m); {

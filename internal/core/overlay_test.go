@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
 func (n *testNetwork) findTab(peer PeerID) *testTab {
@@ -24,7 +26,7 @@ func TestOpenDialLinksToARouterOfTheRegion(t *testing.T) {
 		p.finishCall()
 	})
 	n.run(3 * time.Second)
-	if dialed.state != linkReady || !isInRegion(dialed.peer, key, 3) || n.findTab(dialed.peer).peer.links.getUsable(p.id) == nil {
+	if dialed.state != linkReady || !overlay.IsInRegion(dialed.peer, key, 3) || n.findTab(dialed.peer).peer.links.getUsable(p.id) == nil {
 		t.Errorf("the link has state %d and peer %x, expected a ready link with the first 3 bits of %x", dialed.state, dialed.peer, key)
 	}
 }

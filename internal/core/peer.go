@@ -90,7 +90,6 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	p.getAt = never
 	p.transport.Init((*transportHandler)(p), now)
 	p.table.maintainAt = never
-	p.table.nearDistance = maxDistance
 	p.feeds.deadline = never
 	return p, nil
 }

@@ -1,6 +1,10 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+)
 
 // Two routers that are essential to each other must have a link, or each is the closest router that
 // some routes reach, and a feed has two roots. Without a direct link they need a common neighbor. If
@@ -30,7 +34,9 @@ func (p *Peer) hasExhaustedDials(peer PeerID) bool {
 	if p.role == roleLeaf || p.findUnreachable(peer) == nil {
 		return false
 	}
-	isInBucket := func(other PeerID) bool { return getBucket(p.distanceTo(other)) == getBucket(p.distanceTo(peer)) }
+	isInBucket := func(other PeerID) bool {
+		return overlay.GetBucket(p.distanceTo(other)) == overlay.GetBucket(p.distanceTo(peer))
+	}
 	failedCount := 0
 	for _, u := range p.table.unreachable {
 		if p.now < u.until && !u.hasRefused && isInBucket(u.peer) {
@@ -89,9 +95,9 @@ func (p *Peer) linkThroughRelay(candidate linkCandidate) {
 func (p *Peer) sendOwnNeighbors(path []PeerID) {
 	peer := path[len(path)-1]
 	var peers []PeerID
-	for _, r := range p.listClosest(uint64(peer), len(p.table.routers)) {
-		if r.link.via == nil && len(peers) < maxFoundPeers {
-			peers = append(peers, r.peer)
+	for _, r := range p.table.ListClosest(uint64(peer), len(p.table.ListRouters())) {
+		if r.Link.via == nil && len(peers) < maxFoundPeers {
+			peers = append(peers, r.Peer)
 		}
 	}
 	m := p.newRouted(msgFound, 0, encodeFound(uint64(peer), prefixUnreachable, append(peers, p.id)))

@@ -110,11 +110,11 @@ func (p *Peer) takeParentChangeToken(f *feed) bool {
 // selectBackup starts with the next closest neighbor, and later tries others. One that is
 // not closer than this peer helps too: it may be a holder, which the fetcher sends to directly.
 func (p *Peer) selectBackup(f *feed) *link {
-	candidates := slices.DeleteFunc(p.listClosest(uint64(f.id), 4), func(r router) bool { return r.link == f.parent || r.isAvoided })
+	candidates := slices.DeleteFunc(p.table.ListClosest(uint64(f.id), 4), func(r router) bool { return r.Link == f.parent || r.IsAvoided })
 	if len(candidates) == 0 {
 		return nil
 	}
-	return candidates[int(f.repairCount)/4%len(candidates)].link
+	return candidates[int(f.repairCount)/4%len(candidates)].Link
 }
 
 func (f *feed) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }

@@ -71,9 +71,9 @@ func (f *feed) listReplicas() []*replica {
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
 func (p *Peer) listReplicaCandidates(f *feed, count int) (links []*link) {
 	devices := []uint32{p.options.Device}
-	for _, r := range p.listClosest(uint64(f.id), maxReplicaCandidates) {
-		if len(links) < count && (r.link.device == 0 || !slices.Contains(devices, r.link.device)) && p.now >= r.link.distrustedUntil {
-			links, devices = append(links, r.link), append(devices, r.link.device)
+	for _, r := range p.table.ListClosest(uint64(f.id), maxReplicaCandidates) {
+		if len(links) < count && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && p.now >= r.Link.distrustedUntil {
+			links, devices = append(links, r.Link), append(devices, r.Link.device)
 		}
 	}
 	return links

@@ -64,7 +64,7 @@ func (n *testNetwork) findConvergingBackup() (*Descriptor, []*testTab) {
 		descriptor := newTestDescriptor(strconv.Itoa(index))
 		id := descriptor.ComputeID("test")
 		for _, tab := range n.tabs {
-			route, backup := n.listRoute(tab, id), n.findTab(tab.peer.listClosest(uint64(id), 2)[1].peer)
+			route, backup := n.listRoute(tab, id), n.findTab(tab.peer.table.ListClosest(uint64(id), 2)[1].Peer)
 			if len(route) > 2 && slices.Index(n.listRoute(backup, id), route[1]) == 2 {
 				return descriptor, route
 			}

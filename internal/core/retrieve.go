@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -162,7 +163,7 @@ func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
 }
 
 func (p *Peer) hasCompleteTable() bool {
-	return len(p.table.routers) >= nearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
+	return len(p.table.ListRouters()) >= overlay.NearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
 }
 
 // walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
@@ -172,9 +173,9 @@ func (p *Peer) walkGet(m *routed) bool {
 	if len(m.path) == 0 || m.excluded != 0 || p.hasCompleteTable() || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
 		return false
 	}
-	routers := slices.DeleteFunc(slices.Clone(p.table.routers), func(r router) bool { return r.isAvoided || slices.Contains(m.path, r.peer) })
+	routers := slices.DeleteFunc(slices.Clone(p.table.ListRouters()), func(r router) bool { return r.IsAvoided || slices.Contains(m.path, r.Peer) })
 	if len(routers) > 0 {
-		p.sendRoutedOver(routers[p.drawIndex(len(routers))].link, m)
+		p.sendRoutedOver(routers[p.drawIndex(len(routers))].Link, m)
 	}
 	return len(routers) > 0
 }
@@ -253,8 +254,8 @@ func (p *Peer) handleGet(m *routed, r *wire.Reader) {
 	if attemptCount >= sweepAttempt {
 		askedCount = 1
 	}
-	for _, r := range selectRoundRobin(p.listClosest(uint64(m.feed), replicaCount*askedCount), attemptCount, askedCount) {
-		if holder := (address{Peer: r.peer, Gateway: r.peer}); !slices.Contains(asked, holder) {
+	for _, r := range selectRoundRobin(p.table.ListClosest(uint64(m.feed), replicaCount*askedCount), attemptCount, askedCount) {
+		if holder := (address{Peer: r.Peer, Gateway: r.Peer}); !slices.Contains(asked, holder) {
 			asked = append(asked, holder)
 		}
 	}

@@ -36,9 +36,9 @@ func TestGetFindsAFormerHolderThatTheRootDoesNotKnow(t *testing.T) {
 	descriptor := newTestDescriptor("eth")
 	id := n.subscribeAll(descriptor)
 	n.run(10 * time.Second)
-	routers := n.listRoots(id)[0].peer.listClosest(uint64(id), len(n.tabs))
-	n.storeOnlyCopy(n.findTab(routers[len(routers)-1].peer), descriptor)
-	n.requireGet(n.findTab(routers[0].peer), descriptor, 1, 10*time.Second)
+	routers := n.listRoots(id)[0].peer.table.ListClosest(uint64(id), len(n.tabs))
+	n.storeOnlyCopy(n.findTab(routers[len(routers)-1].Peer), descriptor)
+	n.requireGet(n.findTab(routers[0].Peer), descriptor, 1, 10*time.Second)
 }
 
 func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
@@ -50,7 +50,7 @@ func TestGetFindsAFormerHolderThatIsALeaf(t *testing.T) {
 		t.Fatalf("the phone has role %d, expected a leaf", phone.peer.role)
 	}
 	n.storeOnlyCopy(phone, descriptor)
-	n.requireGet(n.findTab(phone.peer.table.routers[0].peer), descriptor, 1, 10*time.Second)
+	n.requireGet(n.findTab(phone.peer.table.ListRouters()[0].Peer), descriptor, 1, 10*time.Second)
 }
 
 func TestGetPassesARouterThatTakesItselfForTheRoot(t *testing.T) {
@@ -76,7 +76,7 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	n.run(30 * time.Second)
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
-	requester := n.findTab(replica.table.routers[len(replica.table.routers)-1].peer).peer
+	requester := n.findTab(replica.table.ListRouters()[len(replica.table.ListRouters())-1].Peer).peer
 	w := wire.Writer{}
 	w.PutUvarint(n.getVersion(descriptor) - 3)
 	w.PutByte(1)

@@ -131,7 +131,7 @@ func (p *Peer) tickRole() {
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
 	hasBacklog := p.now < p.roles.backlogUntil && p.getShare() > 0.5
-	isTiny := len(p.table.routers) < nearCount && !p.lacksWholeShare()
+	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
 	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) || hasBacklog {
 		p.inviteLeaf(func(l *link) bool {
 			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
@@ -148,13 +148,13 @@ func (p *Peer) estimateRouterCountForRoles() float64 {
 
 func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 	desktopCount := 0
-	for _, r := range p.table.routers {
-		if !r.link.isMobile {
+	for _, r := range p.table.ListRouters() {
+		if !r.Link.isMobile {
 			desktopCount++
 		}
 	}
 	switch estimate := p.estimatePeerCount(); {
-	case p.lacksWholeShare() || len(p.table.routers) <= nearCount:
+	case p.lacksWholeShare() || len(p.table.ListRouters()) <= overlay.NearCount:
 		return 0
 	case p.options.IsMobile && sample.GetPressure() < 0 && ((desktopCount >= minDesktopRouters && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
 		return 0.1
@@ -227,7 +227,7 @@ func (p *Peer) setRole(value role) {
 		p.roles.reportedLoad = p.getLoad()
 	} else {
 		t.discovery = discovery{startedAt: p.now, unreachable: t.unreachable}
-		p.join.bootstrapUntil = 0
+		p.join.term.End()
 	}
 	p.invalidateTable()
 	for _, l := range p.links.all {

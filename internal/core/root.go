@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
 const (
@@ -52,17 +54,17 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	if (rootRule&1 != 0 && p.isCongested()) || (rootRule&2 != 0 && len(p.table.routers) >= nearCount && p.now-p.roles.changedAt < establishedAge/2) {
+	if (rootRule&1 != 0 && p.isCongested()) || (rootRule&2 != 0 && len(p.table.ListRouters()) >= overlay.NearCount && p.now-p.roles.changedAt < establishedAge/2) {
 		return false
 	}
-	return p.getShare() > 0 && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
+	return p.getShare() > 0 && (len(p.table.ListRouters()) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
 // mayHaveCompetingRoot reports whether a root of a merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	key := uint64(f.id)
-	return p.isMeshGrowing() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
+	return p.isMeshGrowing() && (p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(p.table.ListRouters()) < 2*overlay.NearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
 	}))
 }

@@ -128,7 +128,7 @@ func (p *Peer) isAddressOutdated(gateway PeerID) bool {
 	if p.role == roleRouter {
 		return gateway != p.id
 	}
-	return len(p.table.routers) > 0 && !slices.ContainsFunc(p.table.routers, func(r router) bool { return r.peer == gateway })
+	return len(p.table.ListRouters()) > 0 && !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Peer == gateway })
 }
 
 func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {

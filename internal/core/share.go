@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -62,9 +63,9 @@ func (p *Peer) getShare() float64 {
 // the other side of a split still shows the share from before it.
 func (p *Peer) getNeighborShare() float64 {
 	lowest := math.Inf(1)
-	for _, r := range p.table.routers {
-		if r.link.hasShare {
-			lowest = min(lowest, r.link.share)
+	for _, r := range p.table.ListRouters() {
+		if r.Link.hasShare {
+			lowest = min(lowest, r.Link.share)
 		}
 	}
 	if lowest > 1 {
@@ -76,8 +77,8 @@ func (p *Peer) getNeighborShare() float64 {
 // isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
 func (p *Peer) isJoined() bool {
 	if p.role != roleRouter {
-		return p.table.uplink != nil || slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare }) &&
-			!slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare && !r.link.isJoined })
+		return p.table.uplink != nil || slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Link.hasShare }) &&
+			!slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Link.hasShare && !r.Link.isJoined })
 	}
 	return share.Round(p.share.account.GetLevel(p.now)) > 0
 }
@@ -98,7 +99,8 @@ func (p *Peer) forgetShare() {
 
 // recoverShareFromPause tests all links after a short pause, in which the mesh may have split.
 func (p *Peer) recoverShareFromPause(gap time.Duration) {
-	p.join.announceAt, p.join.connectedAt = p.now, p.now
+	p.join.announceAt = p.now
+	p.join.tracker.NotePause(p.now)
 	if gap >= longPause {
 		p.forgetShare()
 		return
@@ -166,12 +168,12 @@ func (p *Peer) exchangeShare() {
 		s.exchangeAt = s.sample.endAt
 		return
 	}
-	if s.exchangeCount--; p.role != roleRouter || len(p.table.routers) == 0 {
+	if s.exchangeCount--; p.role != roleRouter || len(p.table.ListRouters()) == 0 {
 		s.exchangeCount = 0
 		return
 	}
-	for offset, index := p.drawIndex(len(p.table.routers)), 0; index < len(p.table.routers); index++ {
-		if l := p.table.routers[(offset+index)%len(p.table.routers)].link; !l.IsSilent() {
+	for offset, index := p.drawIndex(len(p.table.ListRouters())), 0; index < len(p.table.ListRouters()); index++ {
+		if l := p.table.ListRouters()[(offset+index)%len(p.table.ListRouters())].Link; !l.IsSilent() {
 			s.exchangeAt = p.now + 3*l.GetRetryTimeout()
 			p.sendShare(l, shareRequest, 0)
 			return
@@ -278,7 +280,7 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 }
 
 func (p *Peer) hasWorkingRouterBesides(excluded *link) bool {
-	return slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link != excluded && !r.link.IsSilent() })
+	return slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Link != excluded && !r.Link.IsSilent() })
 }
 
 // getComponentSize estimates the number of tabs in this peer's component, for comparisons with other components.
@@ -290,7 +292,7 @@ func (p *Peer) getComponentSize() float64 {
 			size, routerCount = size+1, routerCount+compareBools(l.role == roleRouter, false)
 		}
 	}
-	if routerCount < nearCount {
+	if routerCount < overlay.NearCount {
 		return size
 	}
 	estimate := p.estimatePeerCount()
@@ -304,7 +306,7 @@ func (p *Peer) getComponentSize() float64 {
 // tickShare runs once per tick.
 func (p *Peer) tickShare() {
 	s := &p.share
-	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker == trackerConnected {
+	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker.IsConnected() {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
 	}
@@ -317,10 +319,10 @@ func (p *Peer) tickShare() {
 
 func (p *Peer) reviewClaim() {
 	j := &p.join
-	if p.role != roleRouter || j.tracker != trackerConnected || j.swarmSizeAt < max(j.connectedAt, p.now-2*joinInterval) || p.share.sample.isComplete {
+	if p.role != roleRouter || !j.tracker.IsConnected() || j.tracker.GetCountTime() < max(j.tracker.GetConnectTime(), p.now-2*joinInterval) || p.share.sample.isComplete {
 		return
 	}
-	census := share.Census{ConnectedAt: j.connectedAt, MemberCount: j.swarmSize, CountedAt: j.swarmSizeAt, Size: p.getComponentSize()}
+	census := share.Census{ConnectedAt: j.tracker.GetConnectTime(), MemberCount: j.tracker.GetMemberCount(), CountedAt: j.tracker.GetCountTime(), Size: p.getComponentSize()}
 	if p.share.account.ReviewClaim(p.now, census, uint32(p.random.Uint64())) {
 		p.spreadShare()
 	}

@@ -286,7 +286,7 @@ func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
 
 func TestRouterWhoseOnlyNeighborLeavesHasNoShare(t *testing.T) {
 	n := newTestNetwork(t, 40)
-	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.routers[0].peer)
+	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.ListRouters()[0].Peer)
 	n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != neighbor && to != neighbor }
 	n.run(time.Minute)
 	n.requireShare(n.tabs, 1, 1)

@@ -1,27 +1,14 @@
 package core
 
 import (
-	"cmp"
-	"math"
-	"math/bits"
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
-// A router keeps one link in each slot, and links to its nearest routers. A
-// slot is a bucket of XOR distance (the position of its leading bit) and the
-// bit after it, so a link fills the same slot at both ends, and one hop
-// corrects three bits on average. The second slot of a bucket is filled only from spare links.
 const (
-	slotsPerBucket = 2
-	slotCount      = 64 * slotsPerBucket
-	nearCount      = 5
-	// A bucket more than implausibleBuckets above that of the last near router holds 20 or more on average.
-	implausibleBuckets = 2
-	maxDistance        = math.MaxUint64
-
 	// growingJoiningCount joining neighbors at once show that the mesh grows fast.
 	growingJoiningCount = 3
 
@@ -29,21 +16,13 @@ const (
 	maintenanceDelay = 60 * time.Millisecond
 )
 
-// router is an entry of the routing table: a ready, responsive link to a router.
-type router struct {
-	peer PeerID
-	link *link
-	// isAvoided marks a suspect or distrusted link.
-	isAvoided bool
-}
+type router = overlay.Router[*link]
 
 type table struct {
-	routers []router // Nearest first.
+	overlay.Table[*link]
 	// hasChanged asks for the parent of every feed to be reviewed.
 	hasChanged bool
 	maintainAt Time
-	// nearDistance is the distance of the last of the nearCount nearest routers.
-	nearDistance uint64
 	// growingUntil follows the last time at which the mesh grew fast.
 	growingUntil Time
 	// isFull asks the neighbors whose links this peer does not need to replace them.
@@ -54,36 +33,15 @@ type table struct {
 
 func (p *Peer) distanceTo(peer PeerID) uint64 { return uint64(p.id ^ peer) }
 
-func getBucket(distance uint64) int { return min(bits.LeadingZeros64(distance), 62) }
-
-func (p *Peer) getSlot(peer PeerID) int {
-	distance := p.distanceTo(peer)
-	bucket := getBucket(distance)
-	return bucket*slotsPerBucket + int(distance>>(62-bucket)&1)
-}
-
-// drawSlotKey returns a random key in slot, and the length of the prefix that all its keys share.
-func (p *Peer) drawSlotKey(slot int) (key uint64, prefixBits int) {
-	prefixBits = slot/slotsPerBucket + 2
-	return uint64(p.id) ^ uint64(2|slot&1)<<(64-prefixBits) ^ p.random.Uint64()>>prefixBits, prefixBits
-}
+func (p *Peer) getSlot(peer PeerID) int { return overlay.GetSlot(p.distanceTo(peer)) }
 
 func (p *Peer) rebuildRouters() {
 	t := &p.table
-	hadRouters := len(t.routers) > 0
-	clear(t.routers)
-	t.routers = t.routers[:0]
-	for _, l := range p.links.all {
-		if l.isUsable() && l.role == roleRouter {
-			t.routers = append(t.routers, router{l.peer, l, l.isAvoided(p.now)})
-		}
-	}
-	slices.SortFunc(t.routers, func(a, b router) int { return cmp.Compare(a.peer^p.id, b.peer^p.id) })
-	t.nearDistance = maxDistance
-	if len(t.routers) >= nearCount {
-		t.nearDistance = p.distanceTo(t.routers[nearCount-1].peer)
-	}
-	if hadRouters && len(t.routers) == 0 {
+	hadRouters := len(t.ListRouters()) > 0
+	t.Rebuild(p.id, p.links.all, func(l *link) (router, bool) {
+		return router{Peer: l.peer, Link: l, IsAvoided: l.isAvoided(p.now)}, l.isUsable() && l.role == roleRouter
+	})
+	if hadRouters && len(t.ListRouters()) == 0 {
 		t.attachAt, t.attachAttempts = p.now, 0
 	}
 	t.uplink = p.selectUplink()
@@ -104,83 +62,52 @@ func (p *Peer) getProgressLimit(key uint64) uint64 {
 	if p.role == roleRouter && !p.transport.IsSlow() {
 		return uint64(p.id) ^ key
 	}
-	return maxDistance
+	return overlay.MaxDistance
 }
 
 // selectNextHop returns the neighbor closest to key among those that make
-// progress, preferring links that are not avoided, or nil.
+// progress, the uplink of a leaf without routers, or nil.
 func (p *Peer) selectNextHop(key uint64, excluded PeerID) *link {
-	limit := p.getProgressLimit(key)
-	var best, bestAvoided *link
-	distance, avoidedDistance := limit, limit
-	for _, r := range p.table.routers {
-		switch d := uint64(r.peer) ^ key; {
-		case r.peer == excluded:
-		case !r.isAvoided && d < distance:
-			best, distance = r.link, d
-		case r.isAvoided && d < avoidedDistance:
-			bestAvoided, avoidedDistance = r.link, d
-		}
-	}
 	if uplink := p.table.uplink; uplink != nil && p.role != roleRouter && uplink.peer != excluded {
 		return uplink
 	}
-	return cmp.Or(best, bestAvoided)
+	return p.table.SelectNextHop(key, p.getProgressLimit(key), excluded)
 }
 
 // isInLargeBucket reports whether peer's bucket has many routers to choose from.
 func (p *Peer) isInLargeBucket(peer PeerID) bool {
-	nearBucket := getBucket(p.table.nearDistance)
+	nearBucket := overlay.GetBucket(p.table.GetNearDistance())
 	if p.role == roleJoining && p.table.hasFoundSelf {
-		nearBucket = max(nearBucket, getBucket(p.table.foundDistance))
+		nearBucket = max(nearBucket, overlay.GetBucket(p.table.foundDistance))
 	}
-	return getBucket(p.distanceTo(peer))+implausibleBuckets < nearBucket
+	return overlay.GetBucket(p.distanceTo(peer))+overlay.ImplausibleBuckets < nearBucket
 }
 
 // lacksRouteTo reports whether key, for which this router has no next hop, lies in
 // a bucket so much larger than its neighborhood that it is unlikely to be empty.
 func (p *Peer) lacksRouteTo(key uint64) bool {
-	t := &p.table
-	if p.role != roleRouter || len(t.routers) < nearCount {
-		return false
-	}
-	return getBucket(uint64(p.id)^key)+implausibleBuckets < getBucket(t.nearDistance)
-}
-
-// listClosest returns up to count routers, closest to key first, whether or not they make progress.
-func (p *Peer) listClosest(key uint64, count int) []router {
-	closest := make([]router, 0, min(count, len(p.table.routers))+1)
-	for _, r := range p.table.routers {
-		index := len(closest)
-		for index > 0 && uint64(r.peer)^key < uint64(closest[index-1].peer)^key {
-			index--
-		}
-		if index < count {
-			closest = slices.Insert(closest, index, r)[:min(count, len(closest)+1)]
-		}
-	}
-	return closest
+	return p.role == roleRouter && p.table.ExpectsRouterNear(key)
 }
 
 // selectRandomCloser returns one of the three best next hops, or nil.
 func (p *Peer) selectRandomCloser(key uint64, excluded PeerID) *link {
 	limit := p.getProgressLimit(key)
-	closer := slices.DeleteFunc(p.listClosest(key, 3), func(r router) bool {
-		return uint64(r.peer)^key >= limit || r.isAvoided || r.peer == excluded
+	closer := slices.DeleteFunc(p.table.ListClosest(key, 3), func(r router) bool {
+		return uint64(r.Peer)^key >= limit || r.IsAvoided || r.Peer == excluded
 	})
 	if len(closer) == 0 {
 		return p.selectNextHop(key, excluded)
 	}
-	return closer[p.drawIndex(len(closer))].link
+	return closer[p.drawIndex(len(closer))].Link
 }
 
 // selectRandomRouter returns a random neighbor among the farther half. Without routers it returns the uplink, which may be nil.
 func (p *Peer) selectRandomRouter() *link {
-	routers := p.table.routers
+	routers := p.table.ListRouters()
 	if len(routers) == 0 {
 		return p.table.uplink
 	}
-	return routers[len(routers)-1-p.drawIndex((len(routers)+1)/2)].link
+	return routers[len(routers)-1-p.drawIndex((len(routers)+1)/2)].Link
 }
 
 // fillsSlot reports whether l is, or is about to be, a working link to a router.
@@ -216,7 +143,7 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 	for index, other := range p.links.peers {
 		otherSlot := p.getSlot(other)
 		isNearer := p.distanceTo(other) < distance
-		if other == peer || (otherSlot/slotsPerBucket != slot/slotsPerBucket && (!isNearer || nearerCount >= nearCount)) {
+		if other == peer || (otherSlot/overlay.SlotsPerBucket != slot/overlay.SlotsPerBucket && (!isNearer || nearerCount >= overlay.NearCount)) {
 			continue
 		}
 		if l := p.links.all[index]; !l.fillsSlot() || p.isUnwanted(l) {
@@ -228,7 +155,7 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		if l := p.links.all[index]; l.state == linkReady && l.role != roleRouter {
 			continue // A joining neighbor will fill the slot, but cannot route yet.
 		}
-		if otherSlot/slotsPerBucket == slot/slotsPerBucket {
+		if otherSlot/overlay.SlotsPerBucket == slot/overlay.SlotsPerBucket {
 			bucketLinkCount++
 		}
 		if isNearer {
@@ -236,7 +163,7 @@ func (p *Peer) rateNeed(peer PeerID) (value need, slotLinkCount int) {
 		}
 	}
 	switch {
-	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < nearCount && p.role == roleRouter)):
+	case p.role != roleLeaf && (bucketLinkCount == 0 || nearerCount < HolderCount || (nearerCount < overlay.NearCount && p.role == roleRouter)):
 		return needEssential, slotLinkCount
 	case slotLinkCount == 0 && !p.hasLowLinkTarget():
 		return needSlot, 0

@@ -43,7 +43,7 @@ func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []b
 	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
-	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
+	if !p.join.tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
 		return signalHeader{}, nil
 	}
 	return header, r.Bytes
@@ -59,7 +59,7 @@ func (p *Peer) observeComponent(component share.Advertisement) {
 func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(0, description)}
 	switch {
-	case p.join.tracker == trackerDisconnected:
+	case p.join.tracker.IsDisconnected():
 		p.closeLink(l)
 	case l.isOfferer:
 		l.setup.expiresAt = p.now + heldOfferTimeout + 2*time.Second
@@ -73,13 +73,18 @@ func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 // flushOffers announces the finished offers together, so that the tracker gives them to different peers.
 func (p *Peer) flushOffers(isOverdue bool) {
 	j := &p.join
-	if len(j.offers) == 0 || j.tracker != trackerConnected {
+	if len(j.offers) == 0 || !j.tracker.IsConnected() {
 		return
 	}
 	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isFromTracker && l.peer == 0 && l.state == linkDescribing }) {
 		p.sendAnnounce(j.offers)
 		j.offers = nil
 	}
+}
+
+func (p *Peer) sendAnnounce(offers []Signal) {
+	p.join.tracker.NoteAnnounce(p.now)
+	p.host.AnnounceToTracker(offers)
 }
 
 // HandleTrackerOffer passes in another peer's offer.
@@ -97,9 +102,9 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 // acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
 func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 	if !offer.isFromReceiveOnly {
-		p.join.attempts.candidateOfferCount++
+		p.join.attempts.NoteCandidateOffer()
 	}
-	if p.role == roleRouter || len(p.table.routers) > 0 || offer.isFromRouter {
+	if p.role == roleRouter || len(p.table.ListRouters()) > 0 || offer.isFromRouter {
 		p.answerTrackerOffer(offer)
 		return
 	}
@@ -114,7 +119,7 @@ func (p *Peer) answerTrackerOffer(offer trackerOffer) {
 	existing := p.links.getByPeer(offer.peer)
 	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
 	next := p.selectRoomyRouter([]PeerID{offer.peer})
-	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.routers) == 0 && p.hasLinkCapacity(reserveTracker))
+	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.ListRouters()) == 0 && p.hasLinkCapacity(reserveTracker))
 	switch {
 	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
 		p.noteAdmission()
@@ -151,7 +156,7 @@ func (p *Peer) expireForwardedOffers() {
 func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer PeerID, description []byte) {
 	j := &p.join
 	index := slices.IndexFunc(j.forwardedOffers, func(o trackerOffer) bool { return o.peer == newcomer && o.id == offerID })
-	if index < 0 || j.tracker != trackerConnected {
+	if index < 0 || !j.tracker.IsConnected() {
 		return
 	}
 	if j.forwardedOffers = slices.Delete(j.forwardedOffers, index, index+1); len(description) > 0 {
@@ -160,7 +165,7 @@ func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer Pee
 }
 
 func (p *Peer) answerHeldOffers() {
-	if p.role != roleRouter && len(p.table.routers) == 0 {
+	if p.role != roleRouter && len(p.table.ListRouters()) == 0 {
 		return
 	}
 	for _, held := range p.join.heldOffers {
@@ -182,7 +187,7 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	switch {
 	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
 	case len(description) > 0:
-		if p.join.attempts.answerCount++; p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		if p.join.attempts.NoteAnswer(); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:

@@ -92,7 +92,7 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 	} else {
 		own.unlistedBy = append(own.unlistedBy, holder)
 	}
-	routerCount := len(p.table.routers) + compareBools(p.role == roleRouter, false)
+	routerCount := len(p.table.ListRouters()) + compareBools(p.role == roleRouter, false)
 	switch {
 	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
 		p.confirmRegistration(f)

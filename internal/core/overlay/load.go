@@ -1,4 +1,3 @@
-// Package overlay decides which tabs are routers, and which links a router or a leaf keeps.
 package overlay
 
 import (

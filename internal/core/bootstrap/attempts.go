@@ -1,0 +1,89 @@
+package bootstrap
+
+import "time"
+
+const (
+	// RetryOfferCount is the usual number of offers in an attempt after the first.
+	RetryOfferCount = 4
+	// MaxOfferCount applies where few members of the tracker answer, because the others sleep.
+	MaxOfferCount = 10
+	// holderOfferCount applies to a peer that rejoins among over largeMemberCount others, and may have the only copy of a version.
+	holderOfferCount = 12
+	largeMemberCount = 100
+	maxJoinBackoff   = 60 * time.Second
+
+	// founderCount waiting tabs are expected to found a mesh per attempt in which no router answers.
+	founderCount = 0.8
+	// fewCandidateCount tabs that have all had each other's offers found a mesh without further attempts.
+	fewCandidateCount = 3
+)
+
+// Attempts counts the signals since the peer connected to the tracker, or lost its mesh.
+type Attempts struct {
+	count, sentOfferCount, answerCount int
+	// candidateOfferCount counts the offers from tabs that may found a mesh.
+	candidateOfferCount int
+}
+
+// NoteAttempt counts one announce with offerCount offers.
+func (a *Attempts) NoteAttempt(offerCount int) {
+	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+offerCount
+}
+
+// NoteAnswer counts an answer with a description.
+func (a *Attempts) NoteAnswer() { a.answerCount++ }
+
+// NoteCandidateOffer counts an offer from a tab that is not receive-only.
+func (a *Attempts) NoteCandidateOffer() { a.candidateOfferCount++ }
+
+// HasOffered reports whether any attempt had an offer.
+func (a *Attempts) HasOffered() bool { return a.sentOfferCount > 0 }
+
+// IsExhausted reports whether the peer should leave the tracker for a while.
+// Behind a symmetric NAT most members cannot be reached, so the first failures are only bad draws.
+func (a *Attempts) IsExhausted() bool { return a.count >= 10 || (a.count >= 3 && a.answerCount >= 4) }
+
+// GetJoinBackoff returns the time away from the tracker after failureCount exhausted Attempts in a row.
+// A tab that has had links is probably cut off by a partition, which may end at any time, and not by its own network.
+func GetJoinBackoff(failureCount int, hadLinks bool) time.Duration {
+	limit := maxJoinBackoff
+	if hadLinks {
+		limit = maxTrackerBackoff
+	}
+	return min(time.Second<<min(2*(failureCount-1), 6), limit)
+}
+
+// CountJoinOffers returns the size of the next attempt of a tab without a mesh. isHolder means that it has stored versions.
+func (a *Attempts) CountJoinOffers(memberCount int, isHolder bool) int {
+	switch {
+	case isHolder && memberCount > largeMemberCount:
+		return holderOfferCount
+	case a.count > 0 && a.answerCount+a.candidateOfferCount == 0 && memberCount > MaxOfferCount:
+		return MaxOfferCount
+	case a.answerCount > 0 && memberCount <= 2*PeerCount:
+		// Answers gave no link. A small mesh may have just one member that this tab can reach.
+		return min(max(RetryOfferCount, memberCount-1), MaxOfferCount)
+	}
+	return RetryOfferCount
+}
+
+// CountRejoinOffers is CountJoinOffers for a tab whose routers have fallen silent.
+func (a *Attempts) CountRejoinOffers(memberCount int) int {
+	if a.count > 0 && a.answerCount == 0 && memberCount > MaxOfferCount {
+		return MaxOfferCount
+	}
+	return RetryOfferCount
+}
+
+// DrawFounder reports whether this waiting tab founds a mesh. drawFraction returns a uniform number in [0, 1).
+func (a *Attempts) DrawFounder(memberCount int, drawFraction func() float64) bool {
+	if a.sentOfferCount == 0 || memberCount == 0 {
+		return false
+	}
+	// The tracker also counts sleeping and receive-only tabs. Every other member answers offers or sends as many as this one.
+	otherCount := float64(memberCount - 1)
+	deliveredCount := min(float64(a.sentOfferCount), float64(a.count)*otherCount)
+	candidateCount := 1 + otherCount*min(1, float64(a.candidateOfferCount+a.answerCount)/max(deliveredCount, 1))
+	hasWaited := a.count > 2 || (a.answerCount == 0 && candidateCount <= fewCandidateCount && deliveredCount >= otherCount)
+	return hasWaited && (candidateCount == 1 || drawFraction()*candidateCount < founderCount)
+}
