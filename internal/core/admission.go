@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -26,17 +27,22 @@ const (
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() &&
-		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && p.now >= p.roles.backlogUntil)
+		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.isMeshGrowing())
 }
 
-// hasTrackerBacklog reports whether the tabs at the tracker need many more routers than there are.
-func (p *Peer) hasTrackerBacklog() bool {
-	return p.now-p.join.tracker.GetCountTime() < lingerInterval+joinInterval && float64(p.join.tracker.GetMemberCount()) > float64(backlogRatio)*p.estimatePeerCount()
+// countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
+func (p *Peer) countWaitingTabs() int {
+	if t := &p.join.tracker; p.now-t.GetCountTime() < lingerInterval+joinInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimatePeerCount()) {
+		return t.GetMemberCount()
+	}
+	return 0
 }
 
-var backlogRatio = tune("K", 12)
-
-func (p *Peer) noteBacklog() { p.roles.backlogUntil = p.now + p.getFindTimeout() }
+func (p *Peer) noteWaitingTabs(count int) {
+	if count > 0 {
+		p.roles.waitingCount, p.roles.backlogUntil = count, p.now+p.getFindTimeout()
+	}
+}
 
 func (p *Peer) noteAdmission() {
 	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + admissionInterval
@@ -68,9 +74,7 @@ func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
 
 // routeAttachment answers a leaf's offer or passes it on.
 func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
-	if terms.hasBacklog {
-		p.noteBacklog()
-	}
+	p.noteWaitingTabs(terms.waitingCount)
 	next := p.selectRoomyRouter(m.path)
 	isLast := next == nil || m.hopCount >= maxWalkHopCount
 	existing := p.links.getByPeer(terms.getOfferer(m))

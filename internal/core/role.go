@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
@@ -24,6 +25,8 @@ var maxInvitationCount = tune("INV", 3)
 
 var leadFactor = tune("LEAD", 4)
 
+var waitWeight = tune("W", 10)
+
 // roleState is what a peer knows of the routers' load and of its own fitness.
 type roleState struct {
 	// changedAt is when the peer took its role.
@@ -32,7 +35,8 @@ type roleState struct {
 	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	tabsPerRouter float64
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
-	// backlogUntil follows the last report that many tabs wait at the tracker.
+	// waitingCount tabs are taken to wait at the tracker until backlogUntil.
+	waitingCount                 int
 	backlogUntil                 Time
 	admissionDebtUntil           Time
 	missingLeafCount             int
@@ -130,9 +134,11 @@ func (p *Peer) tickRole() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
-	hasBacklog := p.now < p.roles.backlogUntil && p.getShare() > 0.5
+	if p.now < p.roles.backlogUntil && p.getShare() > 0.5 {
+		sample.AddWaitingTabs(float64(p.roles.waitingCount) * float64(waitWeight) / 10 / p.estimateFutureRouterCount())
+	}
 	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
-	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) || hasBacklog {
+	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) {
 		p.inviteLeaf(func(l *link) bool {
 			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
 		})
@@ -144,6 +150,21 @@ func (p *Peer) tickRole() {
 // estimateRouterCountForRoles is at least about the router's own density estimate, which follows growth sooner than gossip does.
 func (p *Peer) estimateRouterCountForRoles() float64 {
 	return max(p.estimatePeerCount(), p.distortEstimate(1/p.getLocalSpacing())*2/3)
+}
+
+// estimateFutureRouterCount counts the joining neighbors too. It is noisy, but lags behind growth by only a handshake.
+func (p *Peer) estimateFutureRouterCount() float64 {
+	var distances []uint64
+	for _, l := range p.links.all {
+		if l.isUsable() && l.declaredRole != roleLeaf {
+			distances = append(distances, p.distanceTo(l.peer))
+		}
+	}
+	count := float64(len(distances) + 1)
+	if slices.Sort(distances); len(distances) >= overlay.NearCount {
+		count = nearSpacingCount * overlay.MaxDistance / float64(distances[overlay.NearCount-1])
+	}
+	return max(p.distortEstimate(count), p.estimatePeerCount())
 }
 
 func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {

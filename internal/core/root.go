@@ -54,7 +54,7 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	if (rootRule&1 != 0 && p.isCongested()) || (rootRule&2 != 0 && len(p.table.ListRouters()) >= overlay.NearCount && p.now-p.roles.changedAt < establishedAge/2) {
+	if rootRule != 0 && p.isCongested() {
 		return false
 	}
 	return p.getShare() > 0 && (len(p.table.ListRouters()) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))

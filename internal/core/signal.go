@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -137,8 +138,8 @@ type offerTerms struct {
 	prefixBits int
 	// isUrgent marks the attachment of a leaf that has no router.
 	isUrgent bool
-	// hasBacklog is Peer.hasTrackerBacklog of the origin.
-	hasBacklog bool
+	// waitingCount is Peer.countWaitingTabs of the origin.
+	waitingCount int
 	// newcomer made the offer, if its origin only passed it on from the tracker.
 	newcomer PeerID
 }
@@ -148,14 +149,16 @@ func (t offerTerms) encode() []byte {
 	w.PutUvarint(t.id)
 	w.PutUvarint(uint64(t.newcomer))
 	w.PutRaw([]byte{byte(t.purpose), byte(t.reserve), byte(t.prefixBits)})
-	w.PutFlags(t.isUrgent, t.hasBacklog)
+	w.PutUvarint(uint64(t.waitingCount))
+	w.PutFlags(t.isUrgent)
 	return w.Bytes
 }
 
 func decodeOfferTerms(r *wire.Reader) (t offerTerms) {
 	t.id, t.newcomer = r.GetUvarint(), PeerID(r.GetUvarint())
 	t.purpose, t.reserve, t.prefixBits = purpose(r.GetByte()), int(r.GetByte()), int(r.GetByte())
-	r.GetFlags(&t.isUrgent, &t.hasBacklog)
+	t.waitingCount = int(min(r.GetUvarint(), math.MaxInt32))
+	r.GetFlags(&t.isUrgent)
 	return t
 }
 

@@ -113,9 +113,7 @@ func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 }
 
 func (p *Peer) answerTrackerOffer(offer trackerOffer) {
-	if p.hasTrackerBacklog() {
-		p.noteBacklog()
-	}
+	p.noteWaitingTabs(p.countWaitingTabs())
 	existing := p.links.getByPeer(offer.peer)
 	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
 	next := p.selectRoomyRouter([]PeerID{offer.peer})
@@ -143,7 +141,7 @@ func (p *Peer) forwardTrackerOffer(next *link, offer trackerOffer) {
 		return
 	}
 	m := p.newOpenOffer()
-	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true, hasBacklog: p.hasTrackerBacklog()}.encode(), offer.description...)
+	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true, waitingCount: p.countWaitingTabs()}.encode(), offer.description...)
 	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.now})
 	p.sendRoutedOver(next, m)
 }

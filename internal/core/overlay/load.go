@@ -30,7 +30,7 @@ const (
 	loadStep = 6
 
 	// maxGrowthRate, in promotions per router and second, is about the inverse of the time to build a table.
-	maxGrowthRate = 0.35
+	maxGrowthRate = 0.45
 	// driftRate applies to the changes that rest on the estimate of the router count, which may be wrong for a while.
 	driftRate = 1.0 / 90
 	// minPromotionLinkCount free links hold a table and a few leaves.
@@ -80,6 +80,11 @@ type Sample struct {
 // Add takes in one router's load.
 func (s *Sample) Add(l Load) {
 	s.count, s.leafCount, s.freeLinkCount = s.count+1, s.leafCount+l.LeafCount, s.freeLinkCount+l.FreeLinkCount
+}
+
+// AddWaitingTabs adds future leaves, countPerRouter for each router. They count as one link each, because a tracker also counts recent arrivals.
+func (s *Sample) AddWaitingTabs(countPerRouter float64) {
+	s.leafCount += int(min(countPerRouter, LinkScale) * float64(s.count))
 }
 
 func (s Sample) getMeans() (leafCount, freeLinkCount float64) {
