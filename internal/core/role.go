@@ -179,7 +179,10 @@ func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 		return 0
 	case p.options.IsMobile && sample.GetPressure() < 0 && ((desktopCount >= minDesktopRouters && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
 		return 0.1
-	case desktopCount < 2*minDesktopRouters:
+	case desktopCount < 2*minDesktopRouters || slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return entry.feed.holding != nil && p.isCurrentHolder(entry.feed.holding) || entry.feed.root != nil
+	}):
+		// A holder would have to hand over its versions and its ledger.
 		return 0
 	}
 	return sample.GetDemotionRate(p.estimatePeerCount())
