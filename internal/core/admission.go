@@ -38,6 +38,31 @@ func (p *Peer) countWaitingTabs() int {
 	return 0
 }
 
+var maxDeferral = time.Duration(tune("DEFER", 20)) * time.Second
+
+// reviewDeferral holds back a newcomer's subscriptions while its routers are letting many others build tables. Congested
+// routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
+func (p *Peer) reviewDeferral() {
+	if p.role == roleRouter && p.roles.wasGrowing != p.isMeshGrowing() {
+		p.roles.wasGrowing = !p.roles.wasGrowing
+		for _, l := range p.links.all {
+			if l.state == linkReady && l.declaredRole != roleRouter && l.isNewcomer {
+				p.sendHello(l)
+			}
+		}
+	}
+	if !p.join.isDeferring {
+		return
+	}
+	growingCount, routers := 0, p.table.ListRouters()
+	for _, r := range routers {
+		growingCount += compareBools(r.Link.isGrowing, false)
+	}
+	if 2*growingCount < len(routers) || p.now-p.join.joinedAt > maxDeferral {
+		p.join.isDeferring, p.table.hasChanged = false, true
+	}
+}
+
 func (p *Peer) noteWaitingTabs(count int) {
 	if count > 0 {
 		p.roles.waitingCount, p.roles.backlogUntil = count, p.now+p.getFindTimeout()

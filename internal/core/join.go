@@ -20,6 +20,8 @@ const (
 	lingerInterval = 6 * time.Second
 	// delegatePrefixBits splits the id space into regions, each of which has one delegate; see isDelegate.
 	delegatePrefixBits = 5
+	// A newcomer that sees over minBacklogCount tabs wait defers its subscriptions for at most maxDeferral.
+	minBacklogCount = 100
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 )
@@ -40,8 +42,10 @@ type joinState struct {
 	heldOffers       []trackerOffer
 	// forwardedOffers wait for the answer of a router.
 	forwardedOffers []trackerOffer
-	isCutOff        bool
-	isFallback      bool
+	// isDeferring holds back a newcomer's own subscriptions; see reviewDeferral.
+	isDeferring bool
+	isCutOff    bool
+	isFallback  bool
 }
 
 func (p *Peer) runJoin() {
@@ -171,6 +175,8 @@ func (p *Peer) markJoined() {
 	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
 	// The other offers of the attempt may still give a link.
 	p.table.attachAt = p.now + p.getFindTimeout()/2
+	j.isDeferring = p.countWaitingTabs() > minBacklogCount
+	p.reviewDeferral()
 	p.answerHeldOffers()
 	if len(p.table.ListRouters()) > 0 {
 		j.joinFailureCount = 0

@@ -30,7 +30,9 @@ var waitWeight = tune("W", 10)
 // roleState is what a peer knows of the routers' load and of its own fitness.
 type roleState struct {
 	// changedAt is when the peer took its role.
-	changedAt    Time
+	changedAt Time
+	// wasGrowing is what a router last told its leaves.
+	wasGrowing   bool
 	reportedLoad overlay.Load
 	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	tabsPerRouter float64
@@ -97,20 +99,20 @@ func (p *Peer) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.now-p.startedAt < newcomerAge)
+	w.PutFlags(p.now-p.startedAt < newcomerAge, p.isMeshGrowing())
 	w.PutByte(byte(min(4*p.roles.tabsPerRouter, 255)))
 }
 
 type loadReport struct {
-	load          overlay.Load
-	ticket        overlay.Ticket
-	isNewcomer    bool
-	tabsPerRouter float64
+	load                  overlay.Load
+	ticket                overlay.Ticket
+	isNewcomer, isGrowing bool
+	tabsPerRouter         float64
 }
 
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer)
+	r.GetFlags(&report.isNewcomer, &report.isGrowing)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }
@@ -125,6 +127,7 @@ func (p *Peer) mergeLoad(l *link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Peer) tickRole() {
 	p.advertiseRouter()
+	p.reviewDeferral()
 	if p.role != roleRouter {
 		return
 	}

@@ -54,9 +54,6 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	if rootRule != 0 && p.isCongested() {
-		return false
-	}
 	return p.getShare() > 0 && (len(p.table.ListRouters()) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
@@ -118,5 +115,3 @@ func (p *Peer) runRootTimer(f *feed) {
 	callAt := p.runCalls(f)
 	root.actAt = min(root.probeAt, callAt)
 }
-
-var rootRule = tune("ROOT", 0)

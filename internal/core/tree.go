@@ -76,7 +76,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	if !p.isBuyingAlone(f) {
 		route = p.selectNextHop(uint64(f.id), 0)
 	}
-	isCarried := f.isCarried()
+	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
 	if p.now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
