@@ -38,12 +38,15 @@ func (p *Peer) countWaitingTabs() int {
 	return 0
 }
 
-var maxDeferral = time.Duration(tune("DEFER", 20)) * time.Second
+// needsDeferral reports whether this router's neighborhood grows fast, or is about to.
+func (p *Peer) needsDeferral() bool {
+	return p.isMeshGrowing() || (p.now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
+}
 
 // reviewDeferral holds back a newcomer's subscriptions while its routers are letting many others build tables. Congested
 // routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
 func (p *Peer) reviewDeferral() {
-	if p.role == roleRouter && p.roles.wasGrowing != p.isMeshGrowing() {
+	if p.role == roleRouter && p.roles.wasGrowing != p.needsDeferral() {
 		p.roles.wasGrowing = !p.roles.wasGrowing
 		for _, l := range p.links.all {
 			if l.state == linkReady && l.declaredRole != roleRouter && l.isNewcomer {
@@ -65,12 +68,16 @@ func (p *Peer) reviewDeferral() {
 
 func (p *Peer) noteWaitingTabs(count int) {
 	if count > 0 {
-		p.roles.waitingCount, p.roles.backlogUntil = count, p.now+p.getFindTimeout()
+		p.roles.waitingCount, p.roles.backlogUntil = count, p.now+2*p.getFindTimeout()
 	}
 }
 
 func (p *Peer) noteAdmission() {
-	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + admissionInterval
+	cost := admissionInterval
+	if p.needsDeferral() {
+		cost /= 2
+	}
+	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + cost
 }
 
 // countLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.

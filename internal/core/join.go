@@ -22,6 +22,7 @@ const (
 	delegatePrefixBits = 5
 	// A newcomer that sees over minBacklogCount tabs wait defers its subscriptions for at most maxDeferral.
 	minBacklogCount = 100
+	maxDeferral     = 20 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 )

@@ -13,6 +13,9 @@ import (
 
 const (
 	// maxInvitationCount bounds the leaves that build their tables through one router.
+	maxInvitationCount = 3
+	// growthLag is about the factor by which routers and joining tabs outnumber the estimate while the mesh grows fast.
+	growthLag         = 4
 	invitationTimeout = 8 * time.Second
 	newcomerAge       = 20 * time.Second
 	// minDesktopRouters keep a mesh above the size at which a phone that has stepped down would be invited again.
@@ -20,12 +23,6 @@ const (
 	// mobilePressure is the overlay.Sample.GetPressure from which phones are invited.
 	mobilePressure = 0.7
 )
-
-var maxInvitationCount = tune("INV", 3)
-
-var leadFactor = tune("LEAD", 4)
-
-var waitWeight = tune("W", 10)
 
 // roleState is what a peer knows of the routers' load and of its own fitness.
 type roleState struct {
@@ -99,7 +96,7 @@ func (p *Peer) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.now-p.startedAt < newcomerAge, p.isMeshGrowing())
+	w.PutFlags(p.now-p.startedAt < newcomerAge, p.needsDeferral())
 	w.PutByte(byte(min(4*p.roles.tabsPerRouter, 255)))
 }
 
@@ -138,8 +135,9 @@ func (p *Peer) tickRole() {
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
 	if p.now < p.roles.backlogUntil && p.getShare() > 0.5 {
-		sample.AddWaitingTabs(float64(p.roles.waitingCount) * float64(waitWeight) / 10 / p.estimateFutureRouterCount())
+		sample.AddWaitingTabs(float64(p.roles.waitingCount) / p.estimateFutureRouterCount())
 	}
+	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
 	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) {
 		p.inviteLeaf(func(l *link) bool {
@@ -193,7 +191,7 @@ func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 
 // inviteNewcomers makes every arrival a router while the routers are few.
 func (p *Peer) inviteNewcomers() {
-	if p.estimateRouterCountForRoles()*float64(leadFactor) < overlay.MinRouterCount || (p.estimateRouterCountForRoles() < overlay.MinRouterCount && !p.isMeshGrowing()) {
+	if count := p.estimateRouterCountForRoles(); count*growthLag < overlay.MinRouterCount || (count < overlay.MinRouterCount && !p.isMeshGrowing()) {
 		for p.inviteLeaf(func(l *link) bool {
 			return l.isNewcomer && l.ticket > overlay.TicketMobile
 		}) {
@@ -201,20 +199,26 @@ func (p *Peer) inviteNewcomers() {
 	}
 }
 
+// countInvitations counts the invited neighbors that are not routers yet.
+func (p *Peer) countInvitations() (count int) {
+	for _, l := range p.links.all {
+		if l.isUsable() && l.declaredRole != roleRouter && p.now < l.invitedUntil {
+			count++
+		}
+	}
+	return count
+}
+
 // inviteLeaf invites the eligible leaf with the highest ticket, and reports whether there was one.
 func (p *Peer) inviteLeaf(isEligible func(*link) bool) bool {
 	var best *link
-	openCount := 0
 	for _, l := range p.links.all {
-		switch {
-		case !l.isUsable() || l.declaredRole == roleRouter:
-		case p.now < l.invitedUntil:
-			openCount++
-		case l.declaredRole == roleLeaf && l.ticket != overlay.TicketNone && !l.isAvoided(p.now) && isEligible(l) && (best == nil || l.ticket > best.ticket):
+		isCandidate := l.isUsable() && l.declaredRole == roleLeaf && p.now >= l.invitedUntil && l.ticket != overlay.TicketNone && !l.isAvoided(p.now)
+		if isCandidate && isEligible(l) && (best == nil || l.ticket > best.ticket) {
 			best = l
 		}
 	}
-	if best == nil || openCount >= maxInvitationCount {
+	if best == nil || p.countInvitations() >= maxInvitationCount {
 		return false
 	}
 	best.invitedUntil = p.now + invitationTimeout

@@ -10,6 +10,7 @@ import (
 
 const (
 	// growingJoiningCount joining neighbors at once show that the mesh grows fast.
+	growingJoiningCount = 3
 
 	// maintenanceDelay batches the link changes that arrive together.
 	maintenanceDelay = 60 * time.Millisecond
@@ -132,8 +133,6 @@ const (
 func (p *Peer) hasLowLinkTarget() bool {
 	return p.role != roleRouter || p.isMeshGrowing() || p.now-p.roles.changedAt < establishedAge || !p.hasLinkCapacity(reserveSecondSlot)
 }
-
-var growingJoiningCount = tune("GROW", 3)
 
 func (p *Peer) isMeshGrowing() bool { return p.now < p.table.growingUntil }
 

@@ -12,6 +12,8 @@ import (
 // signalHeader precedes the description in the payload of a tracker signal.
 type signalHeader struct {
 	isFromRouter, isFromReceiveOnly bool
+	// hasSeenOutage is the sender's bootstrap.Tracker.IsRecovering.
+	hasSeenOutage bool
 	// component is present in the signals of routers.
 	component share.Advertisement
 	// answerer is the router that made an answer, if the sender only passed it on.
@@ -29,7 +31,7 @@ type trackerOffer struct {
 func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 	w := newWriter()
 	w.PutUvarint(uint64(answerer))
-	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly); p.role == roleRouter {
+	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly, p.join.tracker.IsRecovering(p.now)); p.role == roleRouter {
 		p.share.account.Advertise(p.getComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -40,7 +42,7 @@ func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	header.answerer = PeerID(r.GetUvarint())
-	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
 	if !p.join.tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
@@ -49,9 +51,13 @@ func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []b
 	return header, r.Bytes
 }
 
-func (p *Peer) observeComponent(component share.Advertisement) {
+func (p *Peer) observeComponent(header signalHeader) {
+	if header.hasSeenOutage {
+		// A founder that opened after the outage cannot know by itself that an older mesh may return.
+		p.share.account.NoteDisruption(p.now)
+	}
 	previous := p.share.account.GetState()
-	if p.share.account.Observe(p.now, component, p.getComponentSize()); p.share.account.GetState() != previous {
+	if p.share.account.Observe(p.now, header.component, p.getComponentSize()); p.share.account.GetState() != previous {
 		p.spreadShare()
 	}
 }
@@ -93,7 +99,7 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 		return
 	}
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
-		p.observeComponent(header.component)
+		p.observeComponent(header)
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
 	}
 	p.finishCall()
@@ -181,7 +187,7 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	}
 	l := p.links.getByID(LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
-	p.observeComponent(header.component)
+	p.observeComponent(header)
 	switch {
 	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
 	case len(description) > 0:

@@ -11,8 +11,8 @@ import (
 // newLeafNetwork returns a mesh in which watcherCount leaves have just subscribed to one feed.
 func newLeafNetwork(t *testing.T, watcherCount, contentBytes int) (*testNetwork, *Descriptor, []*testTab) {
 	n, descriptor := newTestNetwork(t, 450), newTestDescriptor("eth")
- n.run(20*time.Second)
- n.grow(2*watcherCount)
+	n.run(20 * time.Second)
+	n.grow(2 * watcherCount)
 	n.contentBytes = contentBytes
 	leaves := slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.role != roleLeaf })
 	if len(leaves) < watcherCount {

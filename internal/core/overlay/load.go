@@ -31,8 +31,10 @@ const (
 
 	// maxGrowthRate, in promotions per router and second, is about the inverse of the time to build a table.
 	maxGrowthRate = 0.45
-	// driftRate applies to the changes that rest on the estimate of the router count, which may be wrong for a while.
+	// driftRate applies to the promotions that rest on the estimate of the router count, which may be wrong for a while.
 	driftRate = 1.0 / 90
+	// demotionRate is low, because each demotion costs the leaves and the neighbors about 40 dials.
+	demotionRate = 1.0 / 600
 	// minPromotionLinkCount free links hold a table and a few leaves.
 	minPromotionLinkCount = 26
 )
@@ -82,10 +84,13 @@ func (s *Sample) Add(l Load) {
 	s.count, s.leafCount, s.freeLinkCount = s.count+1, s.leafCount+l.LeafCount, s.freeLinkCount+l.FreeLinkCount
 }
 
-// AddWaitingTabs adds future leaves, countPerRouter for each router. They count as one link each, because a tracker also counts recent arrivals.
+// AddWaitingTabs adds future leaves, countPerRouter for each router. They count as fewer than AttachmentCount links, because a tracker also counts recent arrivals.
 func (s *Sample) AddWaitingTabs(countPerRouter float64) {
-	s.leafCount += int(min(countPerRouter, LinkScale) * float64(s.count))
+	s.leafCount += int(min(0.8*AttachmentCount*countPerRouter, LinkScale) * float64(s.count))
 }
+
+// AddInvitations lets count future routers per router share the leaves. Without that, a table's building time makes growth overshoot twofold.
+func (s *Sample) AddInvitations(count int) { s.leafCount /= 1 + count }
 
 func (s Sample) getMeans() (leafCount, freeLinkCount float64) {
 	count := float64(max(s.count, 1))
@@ -122,7 +127,7 @@ func (s Sample) GetDemotionRate(routerCount float64) float64 {
 	if leafCount, freeLinkCount := s.getMeans(); routerCount < 2*MinRouterCount || leafCount > targetLeafCount/2 || freeLinkCount < targetFreeLinkCount+loadStep {
 		return 0
 	}
-	return driftRate / 3
+	return demotionRate
 }
 
 // Ticket ranks a leaf for promotion: the highest is invited first.

@@ -1,0 +1,91 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+)
+
+func (n *testNetwork) listLeaves() []*testTab {
+	return slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab.peer.role != roleLeaf })
+}
+
+func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testing.T) {
+	n := newTestNetwork(t, 1200)
+	n.run(20 * time.Second)
+	leaves := n.listLeaves()
+	if routerCount := len(n.tabs) - len(leaves); routerCount < overlay.MinRouterCount || routerCount > len(n.tabs)/2 {
+		t.Fatalf("%d of %d tabs are routers, expected %d to half", routerCount, len(n.tabs), overlay.MinRouterCount)
+	}
+	for _, tab := range leaves {
+		if count := len(tab.peer.table.ListRouters()); count != overlay.AttachmentCount {
+			t.Errorf("idle leaf %d has %d routers, expected %d", tab.index, count, overlay.AttachmentCount)
+		}
+	}
+	descriptor := newTestDescriptor("eth")
+	for _, tab := range leaves[:200] {
+		tab.subscribe(descriptor, SubscribeOptions{})
+	}
+	n.run(20 * time.Second)
+	index := slices.IndexFunc(leaves, func(tab *testTab) bool { return tab.peer.selectRandomBridge() != nil })
+	if index < 0 {
+		t.Fatal("no leaf has a link to another leaf")
+	}
+	leaf := leaves[index]
+	n.stopTracker()
+	for _, r := range leaf.peer.table.ListRouters() {
+		n.findTab(r.Peer).isStopped = true
+	}
+	other := newTestDescriptor("btc")
+	leaf.subscribe(other, SubscribeOptions{})
+	n.run(15 * time.Second)
+	n.requireLive([]*testTab{leaf}, descriptor)
+	n.requireLive([]*testTab{leaf}, other)
+	if count := len(leaf.peer.table.ListRouters()); count < overlay.AttachmentCount {
+		t.Errorf("the leaf has %d routers without the tracker, expected at least %d", count, overlay.AttachmentCount)
+	}
+}
+
+func TestMembersOfTheTrackerWithoutRoomPassOffersOn(t *testing.T) {
+	n := newTestNetwork(t, 80)
+	n.run(3 * time.Minute)
+	var members []PeerID
+	for _, tab := range n.tabs {
+		if tab.isOnTracker {
+			tab.peer.roles.admissionDebtUntil, members = tab.peer.now+time.Hour, append(members, tab.peer.id)
+		}
+	}
+	n.loss = 0
+	phone := n.addTab(Options{IsMobile: true})
+	n.run(3 * time.Second)
+	routers := phone.peer.table.ListRouters()
+	if len(routers) == 0 || slices.ContainsFunc(routers, func(r router) bool { return slices.Contains(members, r.Peer) }) {
+		t.Errorf("the newcomer has routers %v, expected at least one and none of the tracker's %v", routers, members)
+	}
+}
+
+func TestALeafThatIsAskedToMoveClosesItsLinkOnlyOnceItHasAnother(t *testing.T) {
+	n := newTestNetwork(t, 40)
+	phone := n.addTab(Options{IsMobile: true})
+	n.run(10 * time.Second)
+	former := n.findTab(phone.peer.table.ListRouters()[0].Peer)
+	former.call(func(now Time) {
+		p := former.peer
+		p.beginCall(now)
+		l := p.links.getByPeer(phone.peer.id)
+		l.isEvicting = true
+		p.sendHello(l)
+		p.finishCall()
+	})
+	for range 100 {
+		n.run(100 * time.Millisecond)
+		if count := len(phone.peer.table.ListRouters()); count < overlay.AttachmentCount {
+			t.Fatalf("the leaf has %d routers at %v, expected at least %d", count, n.now, overlay.AttachmentCount)
+		}
+	}
+	if phone.peer.links.getByPeer(former.peer.id) != nil {
+		t.Error("the leaf still has its link after 10s")
+	}
+}
