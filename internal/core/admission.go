@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -16,8 +17,6 @@ const (
 	// values and placements of its feeds load all routers on their routes.
 	admissionInterval = 800 * time.Millisecond
 	admissionBurst    = 6
-	// backlogRefusalCount urgent offers that a router passes on in quick succession show that tabs wait for routers.
-	backlogRefusalCount = 3
 	// Each hop of a walk takes the neighbor with the most room among walkChoiceCount.
 	walkChoiceCount = 4
 	// A walk ends at any router with room after choosyHopCount hops, and fails after maxWalkHopCount.
@@ -28,11 +27,57 @@ const (
 // acceptsLeaf reports whether this peer takes one more leaf. isUrgent means that the leaf has no router and no better choice.
 func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 	return p.role == roleRouter && !p.isCongested() && !p.transport.IsSlow() &&
-		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent)
+		p.roles.admissionDebtUntil-p.now < admissionBurst*admissionInterval && p.getLoad().AcceptsLeaf(isUrgent && !p.isMeshGrowing())
+}
+
+// countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
+func (p *Peer) countWaitingTabs() int {
+	if t := &p.join.tracker; p.now-t.GetCountTime() < lingerInterval+joinInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimatePeerCount()) {
+		return t.GetMemberCount()
+	}
+	return 0
+}
+
+// needsDeferral reports whether this router's neighborhood grows fast, or is about to.
+func (p *Peer) needsDeferral() bool {
+	return p.isMeshGrowing() || (p.now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
+}
+
+// reviewDeferral holds back a newcomer's subscriptions while its routers are letting many others build tables. Congested
+// routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
+func (p *Peer) reviewDeferral() {
+	if p.role == roleRouter && p.roles.wasGrowing != p.needsDeferral() {
+		p.roles.wasGrowing = !p.roles.wasGrowing
+		for _, l := range p.links.all {
+			if l.state == linkReady && l.declaredRole != roleRouter && l.isNewcomer {
+				p.sendHello(l)
+			}
+		}
+	}
+	if !p.join.isDeferring {
+		return
+	}
+	growingCount, routers := 0, p.table.ListRouters()
+	for _, r := range routers {
+		growingCount += compareBools(r.Link.isGrowing, false)
+	}
+	if 2*growingCount < len(routers) || p.now-p.join.joinedAt > maxDeferral {
+		p.join.isDeferring, p.table.hasChanged = false, true
+	}
+}
+
+func (p *Peer) noteWaitingTabs(count int) {
+	if count > 0 {
+		p.roles.waitingCount, p.roles.backlogUntil = count, p.now+2*p.getFindTimeout()
+	}
 }
 
 func (p *Peer) noteAdmission() {
-	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + admissionInterval
+	cost := admissionInterval
+	if p.needsDeferral() {
+		cost /= 2
+	}
+	p.roles.admissionDebtUntil = max(p.roles.admissionDebtUntil, p.now) + cost
 }
 
 // countLinksKeptForLeaves returns the links that a router's trees must leave free for its part of the leaves.
@@ -45,14 +90,14 @@ func (p *Peer) countLinksKeptForLeaves() int {
 
 // selectRoomyRouter returns the neighbor with the most room among a few random ones that are not in path, or nil.
 func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
-	routers, count := p.table.routers, 0
+	routers, count := p.table.ListRouters(), 0
 	if len(routers) == 0 {
 		return nil
 	}
 	for offset, index := p.drawIndex(len(routers)), 0; index < len(routers) && count < walkChoiceCount; index++ {
-		if r := routers[(offset+index)%len(routers)]; !r.isAvoided && !slices.Contains(path, r.peer) {
-			if count++; best == nil || r.link.load.GetRoom() > best.load.GetRoom() {
-				best = r.link
+		if r := routers[(offset+index)%len(routers)]; !r.IsAvoided && !slices.Contains(path, r.Peer) {
+			if count++; best == nil || r.Link.load.GetRoom() > best.load.GetRoom() {
+				best = r.Link
 			}
 		}
 	}
@@ -61,6 +106,7 @@ func (p *Peer) selectRoomyRouter(path []PeerID) (best *link) {
 
 // routeAttachment answers a leaf's offer or passes it on.
 func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
+	p.noteWaitingTabs(terms.waitingCount)
 	next := p.selectRoomyRouter(m.path)
 	isLast := next == nil || m.hopCount >= maxWalkHopCount
 	existing := p.links.getByPeer(terms.getOfferer(m))
@@ -69,14 +115,10 @@ func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
 	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.state == linkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.hopCount >= choosyHopCount)):
 		p.noteAdmission()
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
-		return
 	case !isLast:
 		p.sendRoutedOver(next, m)
 	default:
 		p.forwardRouted(p.newAnswer(m, terms))
-	}
-	if terms.isUrgent && m.hopCount > 1 {
-		p.roles.refusalCount = min(p.roles.refusalCount+1, 2*backlogRefusalCount)
 	}
 }
 

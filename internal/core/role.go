@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
@@ -12,6 +13,9 @@ import (
 
 const (
 	// maxInvitationCount bounds the leaves that build their tables through one router.
+	maxInvitationCount = 3
+	// growthLag is about the factor by which routers and joining tabs outnumber the estimate while the mesh grows fast.
+	growthLag         = 4
 	invitationTimeout = 8 * time.Second
 	newcomerAge       = 20 * time.Second
 	// minDesktopRouters keep a mesh above the size at which a phone that has stepped down would be invited again.
@@ -20,24 +24,19 @@ const (
 	mobilePressure = 0.7
 )
 
-var maxInvitationCount = tune("INV", 3)
-
-var leadFactor = tune("LEAD", 4)
-
-var backRate = tune("BACK", 60)
-
-var gate = tune("GATE", 12)
-
 // roleState is what a peer knows of the routers' load and of its own fitness.
 type roleState struct {
 	// changedAt is when the peer took its role.
-	changedAt    Time
+	changedAt Time
+	// wasGrowing is what a router last told its leaves.
+	wasGrowing   bool
 	reportedLoad overlay.Load
 	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	tabsPerRouter float64
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
-	// refusalCount counts the recent offers of tabs without a router that other routers and this one had no room for.
-	refusalCount                 int
+	// waitingCount tabs are taken to wait at the tracker until backlogUntil.
+	waitingCount                 int
+	backlogUntil                 Time
 	admissionDebtUntil           Time
 	missingLeafCount             int
 	setupCount, failedSetupCount int
@@ -97,20 +96,20 @@ func (p *Peer) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.now-p.startedAt < newcomerAge)
+	w.PutFlags(p.now-p.startedAt < newcomerAge, p.needsDeferral())
 	w.PutByte(byte(min(4*p.roles.tabsPerRouter, 255)))
 }
 
 type loadReport struct {
-	load          overlay.Load
-	ticket        overlay.Ticket
-	isNewcomer    bool
-	tabsPerRouter float64
+	load                  overlay.Load
+	ticket                overlay.Ticket
+	isNewcomer, isGrowing bool
+	tabsPerRouter         float64
 }
 
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer)
+	r.GetFlags(&report.isNewcomer, &report.isGrowing)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }
@@ -125,6 +124,7 @@ func (p *Peer) mergeLoad(l *link, report loadReport) {
 // tickRole runs once per tick.
 func (p *Peer) tickRole() {
 	p.advertiseRouter()
+	p.reviewDeferral()
 	if p.role != roleRouter {
 		return
 	}
@@ -134,10 +134,12 @@ func (p *Peer) tickRole() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
-	hasBacklog := p.roles.refusalCount >= backlogRefusalCount && !p.lacksWholeShare() && sample.GetTabsPerRouter() >= float64(gate)/2+1
-	p.roles.refusalCount = max(p.roles.refusalCount-1, 0) * 2 / 3
-	isTiny := len(p.table.routers) < nearCount && !p.lacksWholeShare()
-	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) || (hasBacklog && draw*100 < float64(backRate)) {
+	if p.now < p.roles.backlogUntil && p.getShare() > 0.5 {
+		sample.AddWaitingTabs(float64(p.roles.waitingCount) / p.estimateFutureRouterCount())
+	}
+	sample.AddInvitations(p.countInvitations())
+	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
+	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) {
 		p.inviteLeaf(func(l *link) bool {
 			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
 		})
@@ -151,19 +153,37 @@ func (p *Peer) estimateRouterCountForRoles() float64 {
 	return max(p.estimatePeerCount(), p.distortEstimate(1/p.getLocalSpacing())*2/3)
 }
 
+// estimateFutureRouterCount counts the joining neighbors too. It is noisy, but lags behind growth by only a handshake.
+func (p *Peer) estimateFutureRouterCount() float64 {
+	var distances []uint64
+	for _, l := range p.links.all {
+		if l.isUsable() && l.declaredRole != roleLeaf {
+			distances = append(distances, p.distanceTo(l.peer))
+		}
+	}
+	count := float64(len(distances) + 1)
+	if slices.Sort(distances); len(distances) >= overlay.NearCount {
+		count = nearSpacingCount * overlay.MaxDistance / float64(distances[overlay.NearCount-1])
+	}
+	return max(p.distortEstimate(count), p.estimatePeerCount())
+}
+
 func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 	desktopCount := 0
-	for _, r := range p.table.routers {
-		if !r.link.isMobile {
+	for _, r := range p.table.ListRouters() {
+		if !r.Link.isMobile {
 			desktopCount++
 		}
 	}
 	switch estimate := p.estimatePeerCount(); {
-	case p.lacksWholeShare() || len(p.table.routers) <= nearCount:
+	case p.lacksWholeShare() || len(p.table.ListRouters()) <= overlay.NearCount:
 		return 0
 	case p.options.IsMobile && sample.GetPressure() < 0 && ((desktopCount >= minDesktopRouters && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
 		return 0.1
-	case desktopCount < 2*minDesktopRouters:
+	case desktopCount < 2*minDesktopRouters || slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return entry.feed.holding != nil && p.isCurrentHolder(entry.feed.holding) || entry.feed.root != nil
+	}):
+		// A holder would have to hand over its versions and its ledger.
 		return 0
 	}
 	return sample.GetDemotionRate(p.estimatePeerCount())
@@ -171,7 +191,7 @@ func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 
 // inviteNewcomers makes every arrival a router while the routers are few.
 func (p *Peer) inviteNewcomers() {
-	if p.estimateRouterCountForRoles()*float64(leadFactor) < overlay.MinRouterCount || (p.estimateRouterCountForRoles() < overlay.MinRouterCount && !p.isMeshGrowing()) {
+	if count := p.estimateRouterCountForRoles(); count*growthLag < overlay.MinRouterCount || (count < overlay.MinRouterCount && !p.isMeshGrowing()) {
 		for p.inviteLeaf(func(l *link) bool {
 			return l.isNewcomer && l.ticket > overlay.TicketMobile
 		}) {
@@ -179,20 +199,26 @@ func (p *Peer) inviteNewcomers() {
 	}
 }
 
+// countInvitations counts the invited neighbors that are not routers yet.
+func (p *Peer) countInvitations() (count int) {
+	for _, l := range p.links.all {
+		if l.isUsable() && l.declaredRole != roleRouter && p.now < l.invitedUntil {
+			count++
+		}
+	}
+	return count
+}
+
 // inviteLeaf invites the eligible leaf with the highest ticket, and reports whether there was one.
 func (p *Peer) inviteLeaf(isEligible func(*link) bool) bool {
 	var best *link
-	openCount := 0
 	for _, l := range p.links.all {
-		switch {
-		case !l.isUsable() || l.declaredRole == roleRouter:
-		case p.now < l.invitedUntil:
-			openCount++
-		case l.declaredRole == roleLeaf && l.ticket != overlay.TicketNone && !l.isAvoided(p.now) && isEligible(l) && (best == nil || l.ticket > best.ticket):
+		isCandidate := l.isUsable() && l.declaredRole == roleLeaf && p.now >= l.invitedUntil && l.ticket != overlay.TicketNone && !l.isAvoided(p.now)
+		if isCandidate && isEligible(l) && (best == nil || l.ticket > best.ticket) {
 			best = l
 		}
 	}
-	if best == nil || openCount >= maxInvitationCount {
+	if best == nil || p.countInvitations() >= maxInvitationCount {
 		return false
 	}
 	best.invitedUntil = p.now + invitationTimeout
@@ -232,7 +258,7 @@ func (p *Peer) setRole(value role) {
 		p.roles.reportedLoad = p.getLoad()
 	} else {
 		t.discovery = discovery{startedAt: p.now, unreachable: t.unreachable}
-		p.join.bootstrapUntil = 0
+		p.join.term.End()
 	}
 	p.invalidateTable()
 	for _, l := range p.links.all {

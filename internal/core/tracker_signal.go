@@ -12,6 +12,8 @@ import (
 // signalHeader precedes the description in the payload of a tracker signal.
 type signalHeader struct {
 	isFromRouter, isFromReceiveOnly bool
+	// hasSeenOutage is the sender's bootstrap.Tracker.IsRecovering.
+	hasSeenOutage bool
 	// component is present in the signals of routers.
 	component share.Advertisement
 	// answerer is the router that made an answer, if the sender only passed it on.
@@ -29,7 +31,7 @@ type trackerOffer struct {
 func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 	w := newWriter()
 	w.PutUvarint(uint64(answerer))
-	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly); p.role == roleRouter {
+	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly, p.join.tracker.IsRecovering(p.now)); p.role == roleRouter {
 		p.share.account.Advertise(p.getComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -40,18 +42,22 @@ func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
 	header.answerer = PeerID(r.GetUvarint())
-	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
-	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
+	if !p.join.tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
 		return signalHeader{}, nil
 	}
 	return header, r.Bytes
 }
 
-func (p *Peer) observeComponent(component share.Advertisement) {
+func (p *Peer) observeComponent(header signalHeader) {
+	if header.hasSeenOutage {
+		// A founder that opened after the outage cannot know by itself that an older mesh may return.
+		p.share.account.NoteDisruption(p.now)
+	}
 	previous := p.share.account.GetState()
-	if p.share.account.Observe(p.now, component, p.getComponentSize()); p.share.account.GetState() != previous {
+	if p.share.account.Observe(p.now, header.component, p.getComponentSize()); p.share.account.GetState() != previous {
 		p.spreadShare()
 	}
 }
@@ -59,7 +65,7 @@ func (p *Peer) observeComponent(component share.Advertisement) {
 func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(0, description)}
 	switch {
-	case p.join.tracker == trackerDisconnected:
+	case p.join.tracker.IsDisconnected():
 		p.closeLink(l)
 	case l.isOfferer:
 		l.setup.expiresAt = p.now + heldOfferTimeout + 2*time.Second
@@ -73,7 +79,7 @@ func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 // flushOffers announces the finished offers together, so that the tracker gives them to different peers.
 func (p *Peer) flushOffers(isOverdue bool) {
 	j := &p.join
-	if len(j.offers) == 0 || j.tracker != trackerConnected {
+	if len(j.offers) == 0 || !j.tracker.IsConnected() {
 		return
 	}
 	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isFromTracker && l.peer == 0 && l.state == linkDescribing }) {
@@ -82,13 +88,18 @@ func (p *Peer) flushOffers(isOverdue bool) {
 	}
 }
 
+func (p *Peer) sendAnnounce(offers []Signal) {
+	p.join.tracker.NoteAnnounce(p.now)
+	p.host.AnnounceToTracker(offers)
+}
+
 // HandleTrackerOffer passes in another peer's offer.
 func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 	if !p.beginCall(now) {
 		return
 	}
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
-		p.observeComponent(header.component)
+		p.observeComponent(header)
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
 	}
 	p.finishCall()
@@ -97,9 +108,9 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 // acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
 func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 	if !offer.isFromReceiveOnly {
-		p.join.attempts.candidateOfferCount++
+		p.join.attempts.NoteCandidateOffer()
 	}
-	if p.role == roleRouter || len(p.table.routers) > 0 || offer.isFromRouter {
+	if p.role == roleRouter || len(p.table.ListRouters()) > 0 || offer.isFromRouter {
 		p.answerTrackerOffer(offer)
 		return
 	}
@@ -108,10 +119,11 @@ func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 }
 
 func (p *Peer) answerTrackerOffer(offer trackerOffer) {
+	p.noteWaitingTabs(p.countWaitingTabs())
 	existing := p.links.getByPeer(offer.peer)
 	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
 	next := p.selectRoomyRouter([]PeerID{offer.peer})
-	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.routers) == 0 && p.hasLinkCapacity(reserveTracker))
+	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.ListRouters()) == 0 && p.hasLinkCapacity(reserveTracker))
 	switch {
 	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
 		p.noteAdmission()
@@ -135,7 +147,7 @@ func (p *Peer) forwardTrackerOffer(next *link, offer trackerOffer) {
 		return
 	}
 	m := p.newOpenOffer()
-	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true}.encode(), offer.description...)
+	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true, waitingCount: p.countWaitingTabs()}.encode(), offer.description...)
 	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.now})
 	p.sendRoutedOver(next, m)
 }
@@ -148,7 +160,7 @@ func (p *Peer) expireForwardedOffers() {
 func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer PeerID, description []byte) {
 	j := &p.join
 	index := slices.IndexFunc(j.forwardedOffers, func(o trackerOffer) bool { return o.peer == newcomer && o.id == offerID })
-	if index < 0 || j.tracker != trackerConnected {
+	if index < 0 || !j.tracker.IsConnected() {
 		return
 	}
 	if j.forwardedOffers = slices.Delete(j.forwardedOffers, index, index+1); len(description) > 0 {
@@ -157,7 +169,7 @@ func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer Pee
 }
 
 func (p *Peer) answerHeldOffers() {
-	if p.role != roleRouter && len(p.table.routers) == 0 {
+	if p.role != roleRouter && len(p.table.ListRouters()) == 0 {
 		return
 	}
 	for _, held := range p.join.heldOffers {
@@ -175,11 +187,11 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	}
 	l := p.links.getByID(LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
-	p.observeComponent(header.component)
+	p.observeComponent(header)
 	switch {
 	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
 	case len(description) > 0:
-		if p.join.attempts.answerCount++; p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		if p.join.attempts.NoteAnswer(); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:
