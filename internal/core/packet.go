@@ -145,6 +145,7 @@ func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transp
 		p.noteSilentLink(l)
 	case transport.EventDegraded, transport.EventRecovered:
 		p.handleHealthChange(l, event == transport.EventDegraded)
+		p.reviewChild(l)
 	case transport.EventSpeedChanged:
 		p.handleSpeedChange(l)
 	case transport.EventTimedOut:

@@ -314,6 +314,16 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	}
 }
 
+// reviewChild takes the subtrees behind l out of the reports while it is unresponsive.
+func (p *Peer) reviewChild(l *link) {
+	for _, entry := range p.feeds.entries {
+		if f := entry.feed; f.node.SuspendChild(l, !l.isUsable()) {
+			p.scheduleReview(f, p.now+reportDelay)
+			p.scheduleFeed(f)
+		}
+	}
+}
+
 // removeChild ends all subscriptions of a closed link.
 func (p *Peer) removeChild(l *link) {
 	for _, entry := range p.feeds.entries {

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -66,6 +67,8 @@ type Child[L comparable] struct {
 	IsPlaced bool
 	// IsDirect means that the fetchers send to the child too, and IsTop that they do so although it is not a holder.
 	IsDirect, IsTop bool
+	// isSuspended marks a child whose link fails. It keeps its subscription, but its subtree is not counted or searched.
+	isSuspended bool
 }
 
 // Costs is what a further child costs at one peer.
@@ -120,6 +123,25 @@ func (n *Node[L]) SetChild(child Child[L]) {
 	}
 }
 
+// SuspendChild sets whether the link of the child, if there is one, fails. It reports whether there is one.
+func (n *Node[L]) SuspendChild(link L, isSuspended bool) bool {
+	child := n.FindChild(link)
+	if child != nil {
+		child.isSuspended = isSuspended
+	}
+	return child != nil
+}
+
+func (n *Node[L]) iterateActive() iter.Seq[*Child[L]] {
+	return func(yield func(*Child[L]) bool) {
+		for index := range n.children {
+			if !n.children[index].isSuspended && !yield(&n.children[index]) {
+				return
+			}
+		}
+	}
+}
+
 // RemoveChild reports whether there was a child on link.
 func (n *Node[L]) RemoveChild(link L) bool {
 	count := len(n.children)
@@ -136,8 +158,8 @@ func (n *Node[L]) countChildrenBefore(weight uint32) int {
 
 // SumWeights returns the number of watchers below this peer.
 func (n *Node[L]) SumWeights() (weight uint32) {
-	for index := range n.children {
-		weight = min(weight+n.children[index].Weight, MaxWeight)
+	for c := range n.iterateActive() {
+		weight = min(weight+c.Weight, MaxWeight)
 	}
 	return weight
 }
@@ -166,8 +188,8 @@ func (n *Node[L]) CountReservations(weight uint32, now wire.Time) (count int) {
 // CountPlaced returns the number of placed children and reservations.
 func (n *Node[L]) CountPlaced(now wire.Time) int {
 	count := n.CountReservations(0, now)
-	for index := range n.children {
-		if n.children[index].IsPlaced {
+	for c := range n.iterateActive() {
+		if c.IsPlaced {
 			count++
 		}
 	}
@@ -181,8 +203,8 @@ func (n *Node[L]) CountTops(now wire.Time) (count int) {
 			count++
 		}
 	}
-	for index := range n.children {
-		if n.children[index].IsTop {
+	for c := range n.iterateActive() {
+		if c.IsTop {
 			count++
 		}
 	}
@@ -240,9 +262,9 @@ func (n *Node[L]) BuildReport(isWatched bool, ownSlot time.Duration) Report {
 	if isWatched {
 		add(1, report.Arrival)
 	}
-	for index := range n.children {
-		add(n.children[index].Weight, n.children[index].MeanArrival)
-		report.BestSlot = min(report.BestSlot, n.children[index].BestSlot)
+	for c := range n.iterateActive() {
+		add(c.Weight, c.MeanArrival)
+		report.BestSlot = min(report.BestSlot, c.BestSlot)
 	}
 	if report.MeanArrival = report.Arrival; measuredCount > 0 {
 		report.MeanArrival = sum / time.Duration(measuredCount)
@@ -254,7 +276,7 @@ func (n *Node[L]) BuildReport(isWatched bool, ownSlot time.Duration) Report {
 // whole tree would be too early, because the next search takes it. So this is the mean over the subtrees.
 func (n *Node[L]) ComputeFrontier(ownSlot time.Duration) time.Duration {
 	var sum, weight time.Duration
-	for _, c := range n.children {
+	for c := range n.iterateActive() {
 		if c.BestSlot < NoSlot {
 			sum, weight = sum+time.Duration(c.Weight)*c.BestSlot, weight+time.Duration(c.Weight)
 		}

@@ -144,7 +144,7 @@ func (s *Search) mayEnter(origin, peer wire.PeerID, weight uint32) bool {
 // selectChild returns a random child among those with about the earliest slot, and that slot.
 func (n *Node[L]) selectChild(search *Search, at *Situation, tolerance time.Duration) (*Child[L], time.Duration) {
 	best := NoSlot
-	for _, c := range n.children {
+	for c := range n.iterateActive() {
 		if search.mayEnter(at.Origin, c.Peer, c.Weight) {
 			best = min(best, c.BestSlot)
 		}
@@ -165,9 +165,9 @@ func (n *Node[L]) selectEarlyChild(search *Search, at *Situation) *Child[L] {
 func (n *Node[L]) drawChild(fraction float64, isCandidate func(*Child[L]) bool) *Child[L] {
 	var buffer [32]*Child[L]
 	candidates := buffer[:0]
-	for index := range n.children {
-		if isCandidate(&n.children[index]) {
-			candidates = append(candidates, &n.children[index])
+	for c := range n.iterateActive() {
+		if isCandidate(c) {
+			candidates = append(candidates, c)
 		}
 	}
 	if len(candidates) == 0 {
