@@ -143,8 +143,13 @@ func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
 func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 	list := &f.election.shortlist
 	for _, m := range slices.Clone(list.ListMembers()) {
-		if l := p.links.getByPeer(m.Peer); l != nil && l.state == linkReady && !l.isUsable() && f.membership == nil {
+		switch l := p.links.getByPeer(m.Peer); {
+		case l == nil || l.state != linkReady || f.membership != nil:
+		case !l.isUsable():
 			list.Remove(m.Peer, p.now, p.now)
+		case f.root != nil && p.now-l.GetHeardTime() > election.RenewalInterval/3:
+			// Between rare updates nothing else would show that a member has crashed.
+			p.probeLink(l)
 		}
 	}
 	if f.membership == nil && list.Contains(p.id) {
