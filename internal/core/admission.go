@@ -43,11 +43,11 @@ func (p *Peer) needsDeferral() bool {
 	return p.isMeshGrowing() || (p.now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
 }
 
-// reviewDeferral holds back a newcomer's subscriptions while its routers are letting many others build tables. Congested
+// reviewDeferral holds back a newcomer's subscriptions while its routers let many others build tables. Congested
 // routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
 func (p *Peer) reviewDeferral() {
-	if p.role == roleRouter && p.roles.wasGrowing != p.needsDeferral() {
-		p.roles.wasGrowing = !p.roles.wasGrowing
+	if p.role == roleRouter && p.roles.neededDeferral != p.needsDeferral() {
+		p.roles.neededDeferral = !p.roles.neededDeferral
 		for _, l := range p.links.all {
 			if l.state == linkReady && l.declaredRole != roleRouter && l.isNewcomer {
 				p.sendHello(l)
@@ -57,11 +57,11 @@ func (p *Peer) reviewDeferral() {
 	if !p.join.isDeferring {
 		return
 	}
-	growingCount, routers := 0, p.table.ListRouters()
+	deferringCount, routers := 0, p.table.ListRouters()
 	for _, r := range routers {
-		growingCount += compareBools(r.Link.isGrowing, false)
+		deferringCount += compareBools(r.Link.needsDeferral, false)
 	}
-	if 2*growingCount < len(routers) || p.now-p.join.joinedAt > maxDeferral {
+	if 2*deferringCount < len(routers) || p.now-p.join.joinedAt > maxDeferral {
 		p.join.isDeferring, p.table.hasChanged = false, true
 	}
 }

@@ -28,9 +28,9 @@ const (
 type roleState struct {
 	// changedAt is when the peer took its role.
 	changedAt Time
-	// wasGrowing is what a router last told its leaves.
-	wasGrowing   bool
-	reportedLoad overlay.Load
+	// neededDeferral is the needsDeferral that a router last told its leaves.
+	neededDeferral bool
+	reportedLoad   overlay.Load
 	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	tabsPerRouter float64
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
@@ -101,15 +101,15 @@ func (p *Peer) encodeLoad(w *wire.Writer) {
 }
 
 type loadReport struct {
-	load                  overlay.Load
-	ticket                overlay.Ticket
-	isNewcomer, isGrowing bool
-	tabsPerRouter         float64
+	load                      overlay.Load
+	ticket                    overlay.Ticket
+	isNewcomer, needsDeferral bool
+	tabsPerRouter             float64
 }
 
 func decodeLoadReport(r *wire.Reader) (report loadReport) {
 	report.load, report.ticket = overlay.DecodeLoad(r), overlay.Ticket(r.GetByte())
-	r.GetFlags(&report.isNewcomer, &report.isGrowing)
+	r.GetFlags(&report.isNewcomer, &report.needsDeferral)
 	report.tabsPerRouter = float64(r.GetByte()) / 4
 	return report
 }

@@ -93,7 +93,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 	p.scheduleFeed(f)
 }
 
-// getRootProbeInterval is short in a join burst, when a closer router appears every few seconds.
+// getRootProbeInterval is short in a fast-growing mesh, when a closer router appears every few seconds.
 func (p *Peer) getRootProbeInterval() time.Duration {
 	if p.isMeshGrowing() {
 		return burstProbeInterval
