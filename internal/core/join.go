@@ -27,8 +27,6 @@ const (
 	fallbackDelay = 10 * time.Second
 )
 
-var firstOffers = tune("OFFERS", 2)
-
 // joinState is the state of first contact through the tracker.
 type joinState struct {
 	joinedAt   Time // Zero while the peer is isolated.
@@ -83,7 +81,7 @@ func (p *Peer) runJoin() {
 		p.host.ConnectTracker()
 		if j.attempts = (bootstrap.Attempts{}); j.joinedAt == 0 && !j.tracker.HasFailed() {
 			// Gathering candidates takes a round trip, which the connection hides.
-			p.createTrackerOffers(firstOffers)
+			p.createTrackerOffers(bootstrap.FirstOfferCount)
 		}
 	case j.tracker.HasTimedOut(p.now):
 		p.noteTrackerFailure()

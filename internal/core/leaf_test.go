@@ -19,10 +19,12 @@ func TestMostTabsOfALargeMeshAreLeavesThatSurviveTheLossOfTheirRouters(t *testin
 	if routerCount := len(n.tabs) - len(leaves); routerCount < overlay.MinRouterCount || routerCount > len(n.tabs)/2 {
 		t.Fatalf("%d of %d tabs are routers, expected %d to half", routerCount, len(n.tabs), overlay.MinRouterCount)
 	}
-	for _, tab := range leaves {
-		if count := len(tab.peer.table.ListRouters()); count != overlay.AttachmentCount {
-			t.Errorf("idle leaf %d has %d routers, expected %d", tab.index, count, overlay.AttachmentCount)
-		}
+	// A router may just have stepped down.
+	hasTwoRouters := func(tab *testTab) bool { return len(tab.peer.table.ListRouters()) == overlay.AttachmentCount }
+	unsettled := slices.DeleteFunc(slices.Clone(leaves), hasTwoRouters)
+	n.run(5 * time.Second)
+	if unsettled = slices.DeleteFunc(unsettled, hasTwoRouters); len(unsettled) > 0 {
+		t.Errorf("%d idle leaves have gone 5s without exactly %d routers", len(unsettled), overlay.AttachmentCount)
 	}
 	descriptor := newTestDescriptor("eth")
 	for _, tab := range leaves[:200] {

@@ -50,10 +50,8 @@ func getClass(kind messageType) transport.Class {
 
 // mayDuplicate reports whether m is one packet, and the uplink so idle that a second copy delays nothing.
 func (p *Peer) mayDuplicate(m message) bool {
-	return dupFirst != 0 && m.size() <= maxBodyBytes && p.transport.GetUsage().InFlightBytes < 3*MaxPacketBytes && !p.isCongested()
+	return m.size() <= maxBodyBytes && p.transport.GetUsage().InFlightBytes < 3*MaxPacketBytes && !p.isCongested()
 }
-
-var dupFirst = tune("DUPFIRST", 1)
 
 func (p *Peer) probeLink(l *link) { p.transport.Probe(&l.Link) }
 

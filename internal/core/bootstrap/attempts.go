@@ -3,6 +3,8 @@ package bootstrap
 import "time"
 
 const (
+	// FirstOfferCount is one more than the links that a leaf keeps. The fastest delivers the first values.
+	FirstOfferCount = 3
 	// RetryOfferCount is the usual number of offers in an attempt after the first.
 	RetryOfferCount = 4
 	// MaxOfferCount applies where few members of the tracker answer, because the others sleep.

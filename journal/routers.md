@@ -1,0 +1,82 @@
+# Few routers
+
+## Problem
+
+In 0.1.0 every desktop tab was a router with 48 links, and 33 of its 75 kbps were keepalives. Trees of watchers need those links for themselves.
+All figures are simulated, with a STUN round trip on each side of connection setup, and are single runs unless a seed count is given.
+
+## Design
+
+- **Load decides, not a count.** A router averages its neighbors' leaves and free links, which needs no estimate and has no gossip lag. Only the floor of 300 rests on the estimate, and it acts slowly on old tabs.
+- **Routers invite; leaves rank themselves.** A lottery among the leaves needs a threshold that reaches them, and they gossip every 12 s while a mesh can double in 3 s. An invitation goes to the best self-computed ticket, and bounds the tables that are built through one router.
+- **Routers with room are the ones on the tracker,** so a newcomer keeps its first links. Handing every newcomer on from 24 bootstrap peers was not built: it costs two more dials per arrival, and waiting tabs would outnumber those peers five to one.
+- **Offers are passed on, not answered by leaves.** A chain of leaves would serve first values sooner, but its top link would carry the union of all their feeds.
+
+A mesh with few tabs per feed keeps more routers, because holders fill their links with trees and shortlists: about 930 of 3,000 tabs for 2,000 feeds. That is the rule working; at 150,000 tabs most routers hold nothing.
+
+## Time from page open to first value
+
+| step | ms |
+| --- | --- |
+| tracker connection; the offers are gathered meanwhile | 480 |
+| offer to a router, its STUN round trip, answer | 490 |
+| handshake and hello | 720 |
+| subscription, median | 330 |
+| sum without loss | 2,020 |
+
+| change, 4,000 tabs and 200 feeds | first value p50, ms | subscribe p99 / p99.9, ms |
+| --- | --- | --- |
+| two offers | 2,253 | 887 / 1,246 |
+| a first subscription and its value are sent twice while the uplink is idle | 2,231 | 824 / 953 |
+| and three offers, of which the leaf keeps two | 2,161 | 800 / 929 |
+
+The third offer also brings the third report of the provider's clock, which lowered the stale fraction from 0.0011 to 0.0002.
+
+At 20,000 tabs and 2,300 routers, a second link per bucket gave a subscribe p99 of 1,070 ms against 1,156, for 6 more links per router. With 40% of the routers full it also made 90 dials per tab-hour against 6,
+because full routers dropped those links and their neighbors replaced them. It is now sought only above 20 free links.
+
+## Growth
+
+`peak.yaml`, whose tabs arrive by 54 s. A table takes about 6 s to build, so at full speed there are more joining tabs than routers, and any rule that sees only the present overshoots.
+
+| rule | tabs | all joined at | routers | congested at the worst |
+| --- | --- | --- | --- | --- |
+| mean load alone (270 feeds) | 20,000 | 80 s | 12% | 63% |
+| invite while offers are refused (270 feeds, arrival by 36 s) | 15,000 | 48 s | 50% | 36% |
+| the same, only above 12 leaves per router, and 1.25 admissions a second | 60,000 | 82 s | 22% | 53% |
+| invite while the tracker counts 12, 30 or 50 times the estimate | 40,000 | 68, 73, 78 s | 86, 57, 24% | 30, 41, 50% |
+| waiting tabs count as load, over a local density that includes joining tabs | 40,000 | 78 s | 20% | 45% |
+| and newcomers defer their subscriptions | 40,000 | 68 s | 21% | 10% |
+| and open invitations count as routers (chosen) | 40,000 | 68 s | 19% | 6% |
+
+The gossiped estimate is three times too low during growth, which made every threshold on it unstable. Demotion is slow on purpose: one costs about 40 dials, and a holder would have to hand over its ledger, so holders stay.
+
+## Cold start, and why the deferral is back
+
+`cold-start.yaml` with 100 tabs, first 45 to 50 s. We removed the deferral first, expecting leaves to make it unnecessary.
+
+| attempt | most requests for a version | first value p99 in that time |
+| --- | --- | --- |
+| all tabs routers, with the earlier deferral | 6 | 22 s |
+| leaves, no deferral | 11 | 32 s |
+| every newcomer invited | 33 | 29 s |
+| congested routers invite more | 14 | 30 s |
+| congested routers open no new feed and drop searches (kept) | 8, and 12 to 14 with faster growth | 30 s |
+| a congested root calls no volunteers | 14 | 30 s |
+| deferral while the neighborhood grows (kept) | 7 | 28 s |
+
+The target of 8 s is missed. Joining is not the cause: tabs wait about 3 s for a link. The median feed has its first request 17 s after its first subscription. The founder's claim takes until 9 s,
+and routers then double every 4 s from 20, while the elections and subscriptions of 2,000 feeds fill the uplinks of the old routers, at about 300 messages a second, until there are about 1,000.
+Only building the tables among the waiting tabs in parallel could have that many within a few seconds.
+
+## Failures
+
+| symptom | cause | change |
+| --- | --- | --- |
+| after 90% of 3,000 tabs crashed, leaves stayed without a router for 15 s | probes and subscriptions take one repair token each, so the 12 of a dial never accumulated; and a tab whose links are all silent blames itself for 13 s | a tab without a router dials without tokens, and asks the tracker at once. With lookups through leaves, late `Get` calls fell from 4 and 3 to 0 and 1, and a third seed had 2 |
+| 1,500 of 2,000 tabs were routers after a twelve-way split | each side was under the floor, and tabs that rejoined through the tracker counted as newcomers | the floor needs a whole share or a tab under 20 s old: 620 |
+| a founder bought 5 versions again as it met the older mesh | a hello gave it the share 80 ms before the link could carry a lookup, and a router without links is a confirmed root | such a router is no longer alone |
+
+## Limits
+
+A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.
