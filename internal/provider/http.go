@@ -225,8 +225,8 @@ func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, co
 	}
 	parameter := feeds[0].Source.batch.parameter
 	if err := f.checkFailure(response, document, feeds[0].parameters); err != nil && !f.hasErrorPerItem(parameter) {
-		// No value of a batch causes a rate limit.
-		if !containsAny(err.Error(), "limit many 429") {
+		// Bisection must not multiply the requests of an outage, a rate limit or a bad credential.
+		if containsAny(err.Error(), "unknown invalid found support exist") && !containsAny(err.Error(), "limit key auth") {
 			err = divisibleError{err}
 		}
 		return nil, core.OutcomeFailed, err

@@ -1,0 +1,35 @@
+# Declaring batches, and batching within a tab
+
+## Problem
+
+Five watchlists cost one request per distinct feed and period, and in `direct` mode one per tab, feed and period: more than an application that polls a list by hand.
+
+## The declaration
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| the list in a URL | the parameter's placeholder and a `separator`; `&ids[]=` gives Hermes' repeated key | a `style` of comma or repeat: two mechanisms, and none for a list in the path |
+| the list in a body | the innermost array element with the placeholder is repeated | a path to the array: it cannot express `[{"symbol": "{id}"}]` |
+| an item in an array | `items` and `itemKey` reduce the array to one element, so `response` is as without `batch` | a selector in the path syntax changes existing paths; the index in the request is wrong as soon as the provider omits an unknown id |
+| allowed values | a list, or a sequence of classes with quantifiers, matched in time proportional to pattern times value | the package `regexp` (not measured; the download has little room); backtracking, because peers choose the values |
+| a value with the separator | refused | escaping: a server decodes `%2C` before it splits |
+| the allow list and identity | part of the feed id, so all members of a group accept the same items | outside it: a feed that only a new release allows would be stale whenever an old tab wins |
+| gas | one limit for the `eth_call` | a limit per call: Multicall3 has none |
+
+## Within a tab
+
+Each feed keeps its own poller. The one that is due also requests the siblings that fit, earliest due time first, and all restart their intervals together.
+Requests are then always full and no group has to be repacked when feeds leave. Fixed groups would have needed that.
+
+| five Chromium processes in `direct` mode, 29 feeds each, real sockets, one run | requests per 3 s period |
+| --- | --- |
+| one request per feed (computed) | 145 |
+| CoinGecko-shaped server | 4.95 |
+| anvil with Multicall3, one reverting call per tab | 5.00 |
+
+A provider can refuse a whole request for one value. Halving finds it among 32 feeds in at most 11 requests (fake clock), and it is then retried alone.
+
+## Wrong guesses
+
+- Every `response.error` but a rate limit first started a bisection. An outage or an expired key would then double the requests of one poll per feed. Now only an error that names something unknown or invalid does.
+- The caps first granted all free tokens and then started the polls. A batch would have used one token per feed, so each poll now starts, and cancels its siblings' waits, before the next token is granted.
