@@ -19,8 +19,6 @@ const MAX_REQUESTS_PER_BLOCK = 1.3;
 /** What a newly watched feed may cost beyond the mean. A run of a whole window gets no such allowance. */
 const NEW_FEED_REQUEST_COUNT = DURATION_MS < BILL_WINDOW_MS ? 8 : 0;
 const BEHIND_FRACTION = 0.1;
-/** A tab that polls alone relies on each answer until it has seen one lag, which can cost it the freshness of one poll interval. */
-const POLL_INTERVAL_MS = 4000;
 const METHODS = { 'chain/block': 'eth_getBlockByNumber', 'chain/balance': 'eth_call' };
 
 /** Returns a number in [0, 1) that depends only on SEED and `label`. */
@@ -37,7 +35,7 @@ function buildSources(url: string): SourceDocument[] {
 }
 
 /** Asserts that a peer showed only blocks of `chain`, and none as live over 5 s after the next. Returns its figures for the measured time. */
-async function checkPeer(peer: Peer, chain: Chain, key: string, startTime: number, endTime: number, maxExcessMs: number): Promise<{ liveFraction: number; delaysMs: number[] }> {
+async function checkPeer(peer: Peer, chain: Chain, key: string, startTime: number, endTime: number): Promise<{ liveFraction: number; delaysMs: number[] }> {
   const states = (await peer.listStates()).filter((state) => state.key === key && state.time < endTime);
   assertMonotonicVersions(peer.name, states);
   assert.deepEqual(await peer.listEventsOfType('uncaught'), []);
@@ -51,7 +49,7 @@ async function checkPeer(peer: Peer, chain: Chain, key: string, startTime: numbe
     if (status !== 'live') continue;
     const untilTime = states[index + 1]?.time ?? endTime;
     const excessMs = untilTime - (chain.blocks.find(({ number }) => number > version)?.visibleAt ?? Infinity) - FRESHNESS_BOUND_MS;
-    assert.ok(excessMs <= maxExcessMs, `${peer.name} showed block ${version} of ${key} as live ${excessMs} ms beyond the freshness bound`);
+    assert.ok(excessMs <= 0, `${peer.name} showed block ${version} of ${key} as live ${excessMs} ms beyond the freshness bound`);
     liveMs += Math.max(untilTime - Math.max(time, startTime), 0);
   }
   const dueBlocks = chain.blocks.filter(({ visibleAt }) => visibleAt >= startTime && visibleAt < endTime - SLOT_MS);
@@ -95,7 +93,7 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
     context.diagnostic(`answers for ${key} by second: ${requests.map(({ time, blockNumber }) => `${formatTime(time)}:${blockNumber}`).join(' ')}`);
     await context.test(`no peer shows a wrong value of ${key}, or an outdated one as live`, async (subtest) => {
       for (const [name, peers, watched] of [['mesh', members, chain], ['direct mode', [pollingTab], chain], ['other chain', [otherTab], otherChain]] as const) {
-        const results = await Promise.all(peers.map((peer) => checkPeer(peer, watched, key, startTime, endTime, peer === pollingTab ? POLL_INTERVAL_MS : 0)));
+        const results = await Promise.all(peers.map((peer) => checkPeer(peer, watched, key, startTime, endTime)));
         const delaysMs = results.flatMap((result) => result.delaysMs).sort((a, b) => a - b);
         const livePercent = (100 * Math.min(...results.map(({ liveFraction }) => liveFraction))).toFixed(1);
         subtest.diagnostic(`${name}: live at least ${livePercent}%, delay ${delaysMs[delaysMs.length >> 1]} ms at the median and ${delaysMs.at(-1)} ms at most`);

@@ -64,11 +64,41 @@ Only a request that came too early bounds the publish time from below, and a lag
 
 We first assumed that two responses make a false bound negligible. They do for one trial, not for a schedule that repeats the trial every slot.
 
-A tab that polls for itself at a fixed interval cannot repeat a request, and two responses 4 s apart leave it live for a quarter of the time. It keeps the first rule.
-
 The price is stale time while a feed learns its phase. The contract allows a block anywhere in 4 s, so a miss at 3 s into the slot proves only that the next slot starts no earlier than 1 s before its true time.
 One late answer may extend that lease by a quarter of the jitter, which is the wait for the retry. That is wrong only if this answer and the next both lag and the version was earlier than any seen before.
 
 Stale time in `mainnet` was 0.100 at 2,000 tabs while each feed learned alone, and 0.058 with shared phases and requests fitted to the lease; the empty slots cause 0.043 of that.
-A single chain feed is live for 64 to 78% of its first 2 minutes and always after that (simulated, 4 tabs). If every second response is from a stuck node, it stays stale most of the time: the ledger has no surplus to find the phase.
+If every second response is from a stuck node, it stays stale most of the time: each block costs two requests, and the stuck version may be fetched only 8 times in 10 minutes.
 Repeating those requests sooner raised its live time only from 5% to between 9 and 34%, and was not kept.
+
+## Misses among hits prove nothing
+
+With 10% of the answers one block behind, two misses per bound still left 9 of 100 lone feeds unsafe, by up to 5.7 s (simulated, 10 minutes each, as in `lagging_chain_test.go`).
+Any two misses counted, however many hits lay between them, and each moved the next request 0.5 s later while the hits moved it back by 0.3 s. The lease followed the schedule to the end of the slot.
+
+A real phase differs from lag in one way: before some time, every request misses. So a miss now counts only near three misses that no hit has preceded, and the schedule is tied to the
+earliest hit, which no replica can move later. The calendar guides the first requests and caps the bound, but never gives a lease by itself.
+
+| 100 runs each, 10% behind | unsafe runs | requests per block, median | runs over 1.3 | live, median |
+| --- | --- | --- | --- | --- |
+| before | 9 | 1.27 | 22 | 90.9% |
+| correct calendars | 0 | 1.27 | 25 | 93% |
+| calendars 6 s fast | 0 | 1.33 | 68 | 87% |
+| calendars 40 s fast | 1 | 1.29 | 43 | 90% |
+| calendars 5 s slow | 4 | 1.29 | 48 | 85% |
+
+The last three rows are from shortly before the final constants. Without any usable clock the bound is statistical: three lagging answers in a row look exactly like a later phase.
+At 2% no run is unsafe and, with correct calendars, none costs over 1.3. A lone feed without lag is live for 82% of its first 2 minutes; the rest is the two slots that its first two misses take.
+
+What did not work:
+
+- **The calendar in place of all three misses.** With calendars 5 s slow, 22 of 200 runs were unsafe.
+- **Counting only a version's last miss.** After two misses in one slot the useful, earlier one was lost, and the search repeated in every slot: 1.42 per block without any lag.
+- **Fitting requests to the lease only from a surplus.** Runs over 1.3 fell from 34 to between 23 and 27, but `mainnet` rose from 0.054 to 0.060 stale. Steps of 1/48 of the jitter in place of 1/32 gain about as much.
+- **Three misses for every feed.** `mainnet` was 0.003 staler, all of it in its first 3 minutes. With three siblings, their arrivals now locate the phase.
+
+The bill at 10% has little room. Of the 14 spare requests in 49 blocks, lagging answers take 5.5 (standard deviation 2.4), the empty slot 3, and the misses that a lease needs 4 to 6.
+Only dropping the retry after a lagging answer would hold 1.3 in every run, and each drop loses a block. The ledger does that at 1.5.
+
+A polling tab cannot repeat requests, and two answers 4 s apart leave it live for a quarter of the time. It takes the calendar for the second answer: an unchanged answer counts until the next version is due.
+That alone would leave it stale from 5 s into the slot until its next poll, so that poll moves ahead once, and the later ones keep the new phase.

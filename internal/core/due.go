@@ -89,6 +89,8 @@ func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, cu
 	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
+	} else if current != nil && current.PublishedAt != 0 {
+		observed.Phase = o.evidence.GetPhase()
 	}
 	pooled := next.Observe(&f.descriptor.Contract, ledger, o.requestID, &observed)
 	return next, pooled

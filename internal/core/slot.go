@@ -12,6 +12,16 @@ func (f *feed) hasSlotEvidence() bool {
 	return f.proof != nil && f.notice.leaseAt > f.notice.checkedAt+leaseMargin
 }
 
+// countSiblings returns the number of other watched feeds that have a version, and f's endpoint and contract.
+func (p *Peer) countSiblings(f *feed) (count int) {
+	for _, entry := range p.feeds.entries {
+		if other := entry.feed; other != f && other.isWatched && other.clock == f.clock && other.proof != nil && other.descriptor.Contract == f.descriptor.Contract {
+			count++
+		}
+	}
+	return count
+}
+
 // getLeaseTime returns the earliest time at which a version after f.proof can exist.
 func (p *Peer) getLeaseTime(f *feed) Time {
 	bound, maxExcess := p.getSlotBound(f, f.proof), f.descriptor.Contract.Jitter

@@ -91,7 +91,7 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 	}
 	context := lease.Observation{
 		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !f.isPrivate,
-		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(),
+		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(), SiblingCount: p.countSiblings(f),
 	}
 	if e.shortlist.CountAvailable(p.now) > 1 {
 		context.Fetcher = p.id

@@ -58,7 +58,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.display = new FeedDisplay(
       feed,
       context.store,
-      new PollJudge(feed, context.providers),
+      new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease)),
       context.options.namespace,
       () => this.publishState(),
       (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),

@@ -38,10 +38,12 @@ type Observation struct {
 	// HasLaggingSibling means that another feed of the provider met a lagging replica within LagMemory.
 	HasLaggingSibling bool
 	// IsShared means that many tabs rely on the lease, and that a schedule repeats a request which gave none.
-	// A timed feed then allows for lagging replicas before it has seen one.
+	// No bound of a timed feed then rests on a single response.
 	IsShared bool
 	// ExistedAt is Arrivals.GetExistenceTime of the response's publish time, or zero.
 	ExistedAt wire.Time
+	// SiblingCount is the number of other feeds of the endpoint that have a version and the same contract.
+	SiblingCount int
 }
 
 // Evidence is what a feed's responses have shown. It passes from each fetcher to the next. Its zero value is no evidence.
@@ -62,6 +64,7 @@ type Evidence struct {
 	// around another version and carried forward by the publish intervals, at which it did not exist yet.
 	publishedBefore wire.Time
 	publishedAfter  [2]wire.Time
+	location
 	// Its PublishedAt lies between minDelay and maxDelay after its nominal time.
 	minDelay, maxDelay time.Duration
 	// earliness is the most that the provider has published ahead of its contract, last seen at earlySeenAt.
@@ -155,6 +158,7 @@ func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
 	unknown := o.ReceivedAt - unknownAge
 	e.LeaseAt, e.confirmedAt, e.publishedAfter, e.publishedBefore = unknown, unknown, [2]wire.Time{unknown, unknown}, o.ReceivedAt
 	e.minDelay, e.maxDelay, e.hasAdvanced = 0, contract.Jitter, false
+	e.location = location{misses: [...]wire.Time{unknown, unknown, unknown}, nextMiss: unknown, locatedAt: unknown}
 }
 
 // observePublication shifts the bounds by the interval from known to fetched, and adds the requests on either side.
@@ -178,6 +182,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 	_, isTimed := getMaxInterval(contract, fetched)
 	shift := interval - interval/driftDivisor
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
+	e.carry(shift, limit-e.getWindow(), limit, unknown)
 	e.LeaseAt, e.publishedBefore, e.publishedAfter = unknown, before, [2]wire.Time{unknown, unknown}
 	for _, after := range candidates {
 		switch best := &e.publishedAfter; {
@@ -233,6 +238,7 @@ func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known,
 
 // extendByRequest bounds the next publication by the times of requests, for a response without AsOf.
 func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Record, o *Observation) {
+	e.observeWitnesses(contract, fetched, o)
 	maxInterval, isTimed := getMaxInterval(contract, fetched)
 	if maxInterval != 0 && e.CheckedAt > e.getLatestPublication(fetched, o)+maxInterval {
 		// A newer version must exist, so the response may be from a replica that lacks it.
@@ -244,9 +250,15 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
 	// Either the response lags or the device's clock is fast.
 	seemsOverdue := isTimed && !e.hasAdvanced && fetched.PublishedAt != 0 && toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) > maxInterval
-	if seemsOverdue || o.HasLaggingSibling || (o.IsShared && isTimed) || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory) {
-		// Any one response may lag, so a bound needs two.
-		after, confirmedAt = min(e.publishedAfter[1], limit-resolution/2), min(e.confirmedAt, e.CheckedAt)
+	mayLag := seemsOverdue || o.HasLaggingSibling || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory)
+	hasPhase, secondAfter := isTimed && fetched.PublishedAt != 0, min(e.publishedAfter[1], limit-resolution/2)
+	if hasPhase {
+		secondAfter = min(secondAfter, e.getMissLimit())
+	}
+	isCovered := isTimed && contract.Jitter+e.earliness <= maxCoveredWindow
+	if (o.IsShared && isTimed) || (mayLag && (!isCovered || e.calendarAt == 0)) {
+		// Any one response may lag, so a bound needs two. A private feed takes the calendar for the second.
+		after, confirmedAt = secondAfter, min(e.confirmedAt, e.CheckedAt)
 	}
 	e.confirmedAt = max(e.confirmedAt, e.CheckedAt)
 	interval := getMinInterval(contract, e.maxDelay)
@@ -257,15 +269,19 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	switch {
 	case contract.Timing == record.TimingSampled:
 		earliest = confirmedAt + contract.Period
-	case !isTimed || contract.Jitter+e.earliness > maxCoveredWindow:
+	case !isCovered:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)
+	case !o.IsShared && hasPhase:
+		earliest = max(secondAfter+interval-e.earliness, min(max(earliest, confirmedAt), e.getNextDueTime(contract, interval)))
+	case e.publishedBefore-after > maxCoveredWindow && !o.IsShared:
+		earliest = max(earliest, confirmedAt)
 	case e.publishedBefore-after > maxCoveredWindow:
-		// The phase is still unknown. A shared lease uses only an answer from before the next version may have existed.
-		if !o.IsShared || confirmedAt <= min(e.publishedBefore, before+interval) {
-			// Lagging replicas look like this for one period after the next version was due by the calendar.
-			if overdue := toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) - contract.Period; o.IsShared && !e.hasAdvanced && overdue > 0 && overdue <= maxInterval {
-				confirmedAt = min(confirmedAt, o.ReceivedAt-overdue)
+		// The phase is still unknown, so only an answer from before the next version may have existed counts.
+		// The first two can both lag, unless the calendar shows that they are current.
+		if confirmedAt <= min(e.publishedBefore, before+interval) && (!hasPhase || e.hasAdvanced || e.calendarAt != 0) {
+			if e.calendarAt != 0 {
+				confirmedAt = min(confirmedAt, e.getNextDueTime(contract, interval))
 			}
 			earliest = max(earliest, confirmedAt)
 		}

@@ -403,7 +403,8 @@ func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float6
 	current, older := l.listExpiries(contract, limit)
 	for _, e := range [...]*expiries{&current, &older} {
 		if first, _ := slices.BinarySearch(e.times[:e.count], now); limit-(e.count-first) < q.remainingCount {
-			q.remainingCount, q.renewedAt = limit-(e.count-first), e.times[first]
+			// The expiry of an unanswered request renews only itself, so the others must last for the whole window.
+			q.remainingCount, q.renewedAt = limit-(e.count-first), max(e.times[first], l.foundAt+entryLifetime)
 		}
 	}
 	return q

@@ -17,6 +17,8 @@ const (
 	// After settledHitCount requests in a row have found their version, each probe is half as large again as the last.
 	settledHitCount = 8
 	minProbe        = 4 * time.Millisecond
+	// maxCalendarTestCount allows for one answer from a lagging replica.
+	maxCalendarTestCount = 2
 	// shiftDecay is the number of requests over which a delay that early requests caused is forgotten.
 	shiftDecay = 48
 )
@@ -27,6 +29,10 @@ type phase struct {
 	isKnown bool
 	// isConfirmed means that a request at the estimated time has come too early. The one that led to it may have met a lagging replica.
 	isConfirmed bool
+	// isSearching means that no lease covers the phase yet.
+	isSearching bool
+	// calendarTestCount is the number of requests that were made where only a calendar expects the version.
+	calendarTestCount uint8
 	// expectedAt is a time at which the next version is likely to exist. The first request is made probe earlier.
 	expectedAt wire.Time
 	probe      time.Duration
@@ -55,7 +61,7 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 		if hasClock && next.slack <= minProbeGain {
 			correction = p.correctPunctual(expectedAt, checkedAt-next.lateness, o.ServedAt, next)
 		} else {
-			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next)
+			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next, o.Phase.IsLocated)
 		}
 		p.expectedAt, p.shift = expectedAt+correction+next.step, p.shift+correction
 	case hasClock:
@@ -90,8 +96,36 @@ func (p *phase) fitLease(o *Observation, jitter time.Duration) {
 		// The other feeds have found an earlier phase.
 		p.probe += excess - o.ServedAt - o.SlotDelay - jitter/4
 	} else if excess -= max(o.LeaseAt, o.ServedAt+o.SlotDelay); excess > 0 && excess < jitter {
-		p.probe += min(excess, jitter/32)
+		p.probe += min(excess, jitter/48)
 	}
+}
+
+// followHits ties the estimate to the earliest time at which a version was found, which no lagging replica can move later.
+// Until the lease relies on misses near that time, every request is made before it.
+func (p *phase) followHits(o *Observation, next prediction) {
+	shift, window := next.untilNext-next.slack, next.slack
+	foundAt, slotAt := o.Phase.FoundAt+shift, o.Phase.CalendarAt+shift
+	agreesWithCalendar, wasSearching := o.agreesWithCalendar(window), p.isSearching
+	p.isSearching = o.SlotDelay == 0 && next.step > o.FreshGap && o.Phase.FoundAt-o.Phase.TrustedMissAt > max(window*9/16, time.Second)
+	switch {
+	case p.isSearching:
+		dueAt := foundAt - max(min(o.Phase.FoundAt-o.Phase.MissedAt, next.step)/2, window/4, minRetryDelay)
+		if agreesWithCalendar {
+			dueAt = min(slotAt+window/2, foundAt-max(window*3/16, minRetryDelay))
+		} else if o.Phase.CalendarAt != 0 && p.calendarTestCount < maxCalendarTestCount {
+			dueAt = slotAt + window + clockMargin
+			p.calendarTestCount++
+		}
+		p.expectedAt = max(foundAt, dueAt+window/2)
+		p.probe = p.expectedAt - dueAt
+	case wasSearching && o.SlotDelay == 0:
+		p.expectedAt, p.probe, p.hitCount, p.isConfirmed = max(foundAt-window/4, o.Phase.TrustedMissAt+shift+max(window*7/16, minRetryDelay)), 0, 0, true
+	case agreesWithCalendar:
+		p.expectedAt = min(p.expectedAt, max(slotAt+window, foundAt+window/4))
+	default:
+		p.expectedAt = min(p.expectedAt, foundAt+window/2+clockMargin)
+	}
+	p.probe = max(min(p.probe, p.expectedAt-o.ServedAt-minRetryDelay), 0)
 }
 
 // correctPunctual returns the correction where the provider's clock gives the time, and only delays on the way remain.
@@ -104,7 +138,7 @@ func (p *phase) correctPunctual(expectedAt, missedAt, foundAt wire.Time, next pr
 }
 
 // correctByProbing returns the correction after a version that was expected at expectedAt, and chooses the next probe.
-func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next prediction) (correction time.Duration) {
+func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next prediction, isLocated bool) (correction time.Duration) {
 	retryDelay, dueAt := p.getRetryDelay(next.jitter), expectedAt-p.probe
 	switch {
 	case missedAt >= dueAt-onTimeTolerance:
@@ -129,6 +163,9 @@ func (p *phase) correctByProbing(expectedAt, missedAt, foundAt wire.Time, next p
 			if retryDelay > minRetryDelay && p.hitCount < 3*settledHitCount {
 				// Within a wide jitter, a run of hits is no sign that the estimate is far off.
 				p.probe = min(p.probe, retryDelay/16)
+				if isLocated {
+					p.probe = 0
+				}
 			}
 		case p.probe > retryDelay:
 			p.probe /= 2

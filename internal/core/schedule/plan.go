@@ -33,6 +33,8 @@ type Observation struct {
 	ServedAt wire.Time
 	// LeaseAt is the earliest time at which a version after Current can exist.
 	LeaseAt wire.Time
+	// Phase is set if Current has a publish time and no AsOf.
+	Phase lease.Phase
 	// SlotDelay is the time from ServedAt to the next slot by the evidence of other feeds with the same slots, or zero.
 	SlotDelay time.Duration
 	// ClockOffset estimates the provider's clock minus the fetcher's, if HasClock.
@@ -51,6 +53,11 @@ type Observation struct {
 }
 
 func (o *Observation) isNew() bool { return o.Verdict.IsAccepted() && o.Verdict != record.VerdictSame }
+
+// agreesWithCalendar reports whether a version has been found within window of its publish time by the calendar.
+func (o *Observation) agreesWithCalendar(window time.Duration) bool {
+	return o.Phase.CalendarAt != 0 && o.Phase.FoundAt <= o.Phase.CalendarAt+window+time.Second/2
+}
 
 // toLocal converts Unix milliseconds on the provider's clock. It requires HasClock.
 func (o *Observation) toLocal(providerTime int64) wire.Time {
@@ -176,6 +183,9 @@ func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	case next.isDeclared && p.phase.isKnown:
 		if !o.HasClock && next.jitter <= o.FreshGap+time.Second {
 			p.phase.fitLease(o, next.jitter)
+			if contract.Timing == record.TimingDeclared && o.Phase.FoundAt != 0 {
+				p.phase.followHits(o, next)
+			}
 		}
 		p.overdueAt = p.phase.getDueTime()
 	case next.isDeclared:
@@ -241,6 +251,13 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 	isDeclared := contract.Timing == record.TimingDeclared || (contract.Timing == record.TimingHint && p.phase.isKnown)
 	switch {
 	case isDeclared && !p.phase.isKnown:
+		if slotAt := o.Phase.CalendarAt + contract.Period; contract.Timing == record.TimingDeclared && o.Phase.CalendarAt != 0 {
+			for _, at := range [...]wire.Time{slotAt + contract.Jitter/2, slotAt + contract.Jitter + clockMargin} {
+				if at > o.ServedAt+minRetryDelay {
+					return min(end, at)
+				}
+			}
+		}
 		return min(end, o.ServedAt+max(contract.Period/4, min(contract.Period/2, o.FreshGap), (end-o.ServedAt)/time.Duration(max(requestCount, 1))))
 	case isDeclared && q.remainingCount <= 1:
 		// A request that came too early would be the version's last.
@@ -296,7 +313,7 @@ func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 		presence[index] = *t != 0 && *t != wire.Never
 	}
 	w.PutFlags(presence[:]...)
-	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed)
+	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching)
 	for index, t := range times {
 		if presence[index] {
 			w.PutDuration(*t - stamp)
@@ -316,7 +333,7 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
 	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4])
-	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed)
+	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching)
 	for index, t := range times {
 		if presence[index] {
 			*t = cmp.Or(stamp+r.GetDuration(), 1)
@@ -330,9 +347,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [6]*uint8) {
+func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [7]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
-		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.pace.sampleCount}
+		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount}
 }

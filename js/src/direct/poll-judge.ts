@@ -53,8 +53,11 @@ export class PollJudge {
   private contradiction: Contradiction | undefined;
   private readonly feed: FeedDefinition;
   private readonly providers: ProviderStates;
+  private readonly onDoubt: ((lease: Deadline) => void) | undefined;
 
-  constructor(feed: FeedDefinition, providers: ProviderStates) {
+  /** `onDoubt` is called with a lease that is short because a newer version is due. */
+  constructor(feed: FeedDefinition, providers: ProviderStates, onDoubt?: (lease: Deadline) => void) {
+    this.onDoubt = onDoubt;
     this.feed = feed;
     this.providers = providers;
   }
@@ -92,7 +95,9 @@ export class PollJudge {
     // The known sample of a version is the one with the latest `asOf`.
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
     this.contradiction = undefined;
-    return { sample: fetched, lease: response.sendTime.extend(evidence.leaseAt + FRESHNESS_BOUND_MS - observation.sentAt) };
+    const lease = response.sendTime.extend(evidence.leaseAt + FRESHNESS_BOUND_MS - observation.sentAt);
+    if (evidence.isInDoubt) this.onDoubt?.(lease);
+    return { sample: fetched, lease };
   }
 
   /** Reports whether `fetched` seems to be older than a shown value for which there is no history. */

@@ -1,3 +1,5 @@
+import type { Deadline } from '../deadline.ts';
+import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
@@ -9,6 +11,8 @@ const MAX_BACKOFF_MS = 60_000;
 const DIVISION_LIFETIME_MS = 600_000;
 /** Absorbs the rounding errors in a sum of `BatchFormat.weight`. */
 const WEIGHT_TOLERANCE = 1e-9;
+/** How long before the end of a lease the poll that renews it should be answered, and the least wait for that poll. */
+const RENEWAL_MARGIN_MS = 500;
 
 export interface PollListener<T> {
   onResult(outcome: DirectResult<T> | ProviderError): void;
@@ -38,6 +42,7 @@ export class Poller<T> {
   private request: { abortController: AbortController; members: Poller<unknown>[] } | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private dueAt = 0;
+  private lastDurationMs = 0;
   private failure: ProviderError | undefined;
   private failureCount = 0;
   /** Set after a request has failed that one of its feeds may have caused to fail. */
@@ -62,6 +67,13 @@ export class Poller<T> {
     if (this.timer === undefined || this.failure?.kind !== 'failed' || this.failure.retryAfterMs > 0) return;
     this.failureCount = 0;
     this.schedule(Math.random() * 1000);
+  }
+
+  /** Moves the next poll, and so all later ones, ahead of the end of `lease`, unless the interval is too long to stay live anyway. */
+  pollBefore(lease: Deadline): void {
+    const delayMs = lease.getRemainingMs() - this.lastDurationMs - RENEWAL_MARGIN_MS;
+    if (this.timer === undefined || this.failure || this.feed.pollIntervalMs >= FRESHNESS_BOUND_MS) return;
+    if (delayMs >= RENEWAL_MARGIN_MS && performance.now() + delayMs < this.dueAt) this.schedule(delayMs);
   }
 
   stop(): void {
@@ -168,6 +180,7 @@ export class Poller<T> {
       const backoffMs = Math.min(pollIntervalMs * 2 ** (this.failureCount - 1), MAX_BACKOFF_MS);
       this.schedule(Math.max(backoffMs, pollIntervalMs, this.failure.retryAfterMs) * backoffFactor);
     } else {
+      this.lastDurationMs = performance.now() - startedAt;
       this.schedule(startedAt + pollIntervalMs - performance.now());
     }
     this.isCapped = false;

@@ -33,6 +33,8 @@ export interface Observation {
 export class Evidence {
   /** The earliest time at which a newer version can exist; it is long past if nothing bounds that time. */
   leaseAt = 0;
+  /** Set if the last answer came after a newer version was due, and so extended the lease only until then. */
+  isInDoubt = false;
   /** When a response without a time last proved to be outdated. */
   lagSeenAt = 0;
   /** The earliest time at which the last accepted response can have been generated. */
@@ -44,6 +46,12 @@ export class Evidence {
   private publishedBefore = 0;
   /** The two latest times, each from the requests around another version, at which it did not exist yet. */
   private publishedAfter: [number, number] = [0, 0];
+  /** lease.location: the latest misses of three versions that no hit has preceded, the one for the next version, and the latest time that all three have reached. */
+  private misses: [number, number, number] = [0, 0, 0];
+  private nextMiss = 0;
+  private locatedAt = 0;
+  /** When the calendar read its `publishedAt`, or zero if the responses refute that. */
+  private calendarAt = 0;
   /** Its `publishedAt` lies between `minDelay` and `maxDelay` after its nominal time. */
   private minDelay = 0;
   private maxDelay = 0;
@@ -71,6 +79,7 @@ export class Evidence {
     this.roundTrip = receivedAt - sentAt;
     if (!isAccepted(verdict)) return verdict;
     this.checkedAt = response.generatedAfter;
+    this.isInDoubt = false;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
     if (!known || this.confirmedAt === 0 || verdict === 'new_epoch' || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
     else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, receivedAt);
@@ -97,6 +106,7 @@ export class Evidence {
     const unknown = receivedAt - UNKNOWN_AGE;
     [this.leaseAt, this.confirmedAt, this.publishedAfter, this.publishedBefore] = [unknown, unknown, [unknown, unknown], receivedAt];
     [this.minDelay, this.maxDelay, this.hasAdvanced] = [0, this.contract.jitter, false];
+    [this.misses, this.nextMiss, this.locatedAt] = [[unknown, unknown, unknown], unknown, unknown];
   }
 
   /** Carries the bounds on the publication of `known` over to that of `fetched`. */
@@ -125,6 +135,9 @@ export class Evidence {
     const unknown = receivedAt - UNKNOWN_AGE;
     const [first = unknown, second = unknown] = candidates.filter((after) => after > unknown && after <= limit).sort((a, b) => b - a);
     [this.leaseAt, this.publishedBefore, this.publishedAfter] = [unknown, before, [first, second]];
+    const misses = [...this.misses.map((at) => at + shift), this.nextMiss].filter((at) => at < before).sort((a, b) => b - a);
+    [this.misses, this.nextMiss] = [[misses[0] ?? unknown, misses[1] ?? unknown, misses[2] ?? unknown], unknown];
+    this.locatedAt = Math.max(this.locatedAt + shift > limit ? unknown : this.locatedAt + shift, this.misses[2]);
   }
 
   private noteEarliness(earliness: number, receivedAt: number): void {
@@ -162,26 +175,48 @@ export class Evidence {
   private extendByRequest(fetched: Sample, observation: Observation): void {
     const { contract } = this;
     const [maxInterval, isTimed] = getMaxInterval(contract, fetched);
+    const age = (observation.date || observation.wallClock) - fetched.publishedAt;
+    const hasPhase = isTimed && fetched.publishedAt !== 0;
+    const window = this.maxDelay - this.minDelay;
+    if (this.checkedAt < this.publishedBefore + maxInterval - contract.jitter) this.nextMiss = this.checkedAt;
+    const calendarAt = observation.receivedAt - age;
+    const minCalendarAt = Math.max(this.publishedBefore - 2 * maxInterval + contract.jitter, this.locatedAt - window);
+    this.calendarAt = hasPhase && calendarAt >= minCalendarAt && calendarAt <= this.publishedBefore + RESOLUTION ? calendarAt : 0;
     // A newer version must exist, so the response may be from a replica that lacks it.
     if (maxInterval !== 0 && this.checkedAt > this.getLatestPublication(fetched, observation) + maxInterval) return;
     // Either the response lags or the device's clock is fast.
-    const seemsOverdue = isTimed && !this.hasAdvanced && fetched.publishedAt !== 0 && (observation.date || observation.wallClock) - fetched.publishedAt > maxInterval;
-    // If any one response may lag, a bound needs two.
+    const seemsOverdue = hasPhase && !this.hasAdvanced && age > maxInterval;
     const mayLag = seemsOverdue || observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
+    const isCovered = isTimed && contract.jitter + this.earliness <= MAX_COVERED_WINDOW;
+    // If any one response may lag, a bound needs a second one or the calendar.
+    const needsTwo = mayLag && (!isCovered || this.calendarAt === 0);
     // An unchanged answer from as late as a request that found its version is not evidence of the phase.
-    const limit = this.publishedBefore + this.maxDelay - this.minDelay - this.roundTrip;
-    const after = mayLag ? Math.min(this.publishedAfter[1], limit - RESOLUTION / 2) : Math.min(this.publishedAfter[0], limit);
-    const confirmedAt = mayLag ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
+    const limit = this.publishedBefore + window - this.roundTrip;
+    const secondAfter = Math.min(this.publishedAfter[1], limit - RESOLUTION / 2, hasPhase ? this.getMissLimit(window) : Infinity);
+    const after = needsTwo ? secondAfter : Math.min(this.publishedAfter[0], limit);
+    const confirmedAt = needsTwo ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
     this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
-    const interval = fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay);
-    let earliest = after + interval - this.earliness;
+    const interval = (fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay)) - this.earliness;
+    let earliest = after + interval;
     if (contract.timing === 'sampled') {
       earliest = confirmedAt + contract.period;
-    } else if (!isTimed || Math.max(this.publishedBefore - after, contract.jitter + this.earliness) > MAX_COVERED_WINDOW) {
+    } else if (isCovered && hasPhase) {
+      // From when the next version is due, a lagging replica can lack it. Without a calendar, the earliest hit is taken for a late one.
+      const nextDueAt = (this.calendarAt || this.publishedBefore - window) + interval + (contract.timing === 'declared' ? window : 0);
+      earliest = Math.max(secondAfter + interval, Math.min(Math.max(earliest, confirmedAt), nextDueAt));
+      this.isInDoubt = confirmedAt > earliest;
+    } else if (!isCovered || this.publishedBefore - after > MAX_COVERED_WINDOW) {
       // One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
       earliest = Math.max(earliest, confirmedAt);
     }
     this.leaseAt = Math.max(this.leaseAt, earliest);
+  }
+
+  /** Returns the latest time at which a miss counts: near a located phase, or within the calendar's window. */
+  private getMissLimit(window: number): number {
+    const reach = Math.max((window * 3) / 4, RESOLUTION);
+    const limit = Math.min(this.locatedAt + reach, this.publishedBefore + (window * 5) / 8);
+    return this.calendarAt === 0 ? limit : Math.max(limit, Math.min(this.calendarAt + window, this.misses[1] + reach));
   }
 
   /** Returns a time at which `fetched` existed, which a calendar can show to be long before its first receipt. */
