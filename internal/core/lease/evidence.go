@@ -97,6 +97,10 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	} else {
 		e.extendByClock(contract, clock, known, fetched, o)
 	}
+	if _, isTimed := getMaxInterval(contract, fetched); !isTimed || fetched.AsOf != 0 || fetched.PublishedAt == 0 {
+		// No lease needs it, so it does not travel.
+		e.location = location{}
+	}
 	return verdict
 }
 
