@@ -79,7 +79,7 @@ func decodeHermesUpdate(encoded []byte) (update hermesUpdate, isValid bool) {
 		update.signatures = append(update.signatures, signed.GetRaw(65))
 	}
 	update.body = signed.Bytes
-	update.signedAt = int64(signed.GetUint32())*1000
+	update.signedAt = int64(signed.GetUint32()) * 1000
 	signed.GetUint32() // The nonce.
 	isValid = string(signed.GetRaw(len(hermesEmitter))) == hermesEmitter && isValid
 	signed.GetRaw(9) // The sequence number and the consistency level.

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// Exponent and Confidence are the same for every price.
-	Exponent   = -8
+	// Exponent is the same for every price.
+	Exponent = -8
+	// Confidence is the same for every price.
 	Confidence = 5000
 	// HermesEmitter is the emitter's address in Pyth's production updates.
 	HermesEmitter = "PythnetPythnetPythnetPythnetPyth"

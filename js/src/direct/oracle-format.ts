@@ -37,7 +37,8 @@ class OracleModule {
     };
     const url = getModuleUrl();
     try {
-      await peer.instantiate(await compileModule(url), new Proxy(imports as WasmImports, { get: (target, name: keyof WasmImports) => target[name] ?? (() => undefined) }));
+      // Only a peer calls the other imports.
+      await peer.instantiate(await compileModule(url), new Proxy(imports as WasmImports, { get: (target, name): unknown => Reflect.get(target, name) ?? (() => undefined) }));
       return this;
     } catch (cause) {
       instance = undefined;
