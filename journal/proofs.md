@@ -8,7 +8,7 @@ No real provider signs fetchmesh's own statement, so every real deployment of 0.
 ## The record
 
 The proof takes the place of the record's signature, and the other fields must equal what the proof gives. So there is no new record format,
-and an announcement without content still verifies. The content is sent although the proof implies it, which costs about 95 bytes; leaving it out would
+and an announcement without content still verifies. The content is sent although the proof implies it, which costs about 90 bytes; leaving it out would
 have needed a second encoding in the store, the stream and the pull.
 
 The version is Hermes' slot, or Pyth Pro's timestamp in microseconds. Hermes' `publish_time` has whole seconds, so several contents would share a version.
