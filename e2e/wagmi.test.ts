@@ -223,6 +223,8 @@ test('a wagmi app moves its public reads to the mesh', { timeout: 600_000 + 2 * 
     };
     await waitForWallet(0);
     await clickButton(tabs.mesh2[0], 'Mint');
+    const supplyAfterMint = await waitUntil('the receipt has arrived', async () => (await readDisplay(tabs.mesh2[0])).supplyAfterMint, TIMEOUT_MS);
+    assert.ok(Number(supplyAfterMint) > WALLET_MINT_AMOUNT, `the supply after the receipt is ${supplyAfterMint}`);
     await waitForWallet(WALLET_MINT_AMOUNT);
     await waitForAll([...tabs.plain, ...tabs.direct, ...tabs.mesh2], await getHead(), WALLET_MINT_AMOUNT);
     // Every request of a feed has the selector of Multicall3's getChainId.

@@ -1,6 +1,6 @@
 import { useQueryClient } from '@tanstack/react-query';
 import { useReadStatus } from 'fetchmesh/react';
-import { useEffect, type ReactNode } from 'react';
+import { useEffect, useState, type ReactNode } from 'react';
 import { useBalance, useBlockNumber, useConfig, useConnections, useReadContract, useReadContracts } from 'wagmi';
 import { connect, waitForTransactionReceipt, writeContract } from 'wagmi/actions';
 import { reads } from './config.ts';
@@ -13,6 +13,7 @@ export function App(): ReactNode {
   const config = useConfig();
   const queryClient = useQueryClient();
   const wallet = useConnections()[0]?.accounts[0];
+  const [supplyAfterMint, setSupplyAfterMint] = useState<bigint>();
 
   const blockNumber = useBlockNumber({ watch: true });
   const supply = useReadContract({ ...token, functionName: 'totalSupply' });
@@ -35,7 +36,7 @@ export function App(): ReactNode {
   async function mint(account: `0x${string}`): Promise<void> {
     const hash = await writeContract(config, { ...token, functionName: 'mint', args: [account, 1000n] });
     await waitForTransactionReceipt(config, { hash });
-    await supply.refetch();
+    setSupplyAfterMint((await supply.refetch()).data);
   }
 
   const [symbol, treasuryTokens, price] = details.data ?? [];
@@ -49,6 +50,7 @@ export function App(): ReactNode {
     price: price?.error?.message ?? price?.result,
     walletTokens: walletTokens.data,
     walletWei: walletEther.data?.value,
+    supplyAfterMint,
   };
   const [connector] = config.connectors;
   return (

@@ -1,7 +1,7 @@
 // Run by run.sh, which installs the package into the apps in APPS_DIRECTORY.
 import assert from 'node:assert/strict';
 import { execFile } from 'node:child_process';
-import { cpSync, mkdirSync, readFileSync, writeFileSync } from 'node:fs';
+import { cpSync, existsSync, mkdirSync, readdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import test from 'node:test';
 import { promisify, stripVTControlCharacters } from 'node:util';
@@ -175,4 +175,19 @@ test('an app with only the README code shows a verified price in direct and in m
   setMode('mesh');
   await waitForPrice('peer');
   for (const page of pages) assert.deepEqual(await page.evaluate(() => loggedEvents.filter(({ message }) => message)), []);
+});
+
+test('a tarball and a git URL install fetchmesh/viem, but neither viem nor wagmi', () => {
+  for (const app of ['tarball', 'git']) {
+    const isInstalled = (path: string): boolean => existsSync(join(appsDirectory, app, 'node_modules', path));
+    const paths = ['fetchmesh/dist/viem.js', 'fetchmesh/dist/viem/index.d.ts', 'viem', 'wagmi'];
+    assert.deepEqual(paths.filter(isInstalled), paths.slice(0, 2), `the ${app} app`);
+  }
+});
+
+test('the wagmi example builds in a Vite app with the installed package', async () => {
+  const directory = join(appsDirectory, 'wagmi');
+  for (const name of ['index.html', 'src', 'public']) cpSync(join(REPOSITORY_ROOT, 'examples/wagmi', name), join(directory, name), { recursive: true });
+  await buildApp('wagmi', new Map(), {});
+  assert.match(readdirSync(join(directory, 'dist/assets')).join(' '), /fetchmesh\S*\.wasm .*worker\S*\.js/);
 });

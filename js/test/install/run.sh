@@ -1,6 +1,6 @@
 #!/bin/sh
-# Installs the package into two fresh Vite React apps outside the checkout, one from `npm pack` and one
-# from a git URL, and runs install.test.ts on them. The installation needs the npm registry; the test
+# Installs the package into fresh Vite React apps outside the checkout, from `npm pack`, from a git URL
+# and beside wagmi, and runs install.test.ts on them. The installation needs the npm registry; the test
 # then runs in a network namespace. It expects bin/fetchmesh and e2e/node_modules, as `make test-e2e` leaves them.
 set -eu
 root=$(cd "$(dirname "$0")/../../.." && pwd)
@@ -17,11 +17,13 @@ git -C "$repository" -c user.name=test -c user.email=test@localhost commit --qui
 (cd "$root" && npm pack --pack-destination "$APPS_DIRECTORY" >/dev/null)
 
 cd "$APPS_DIRECTORY"
-for app in tarball git; do
+for app in tarball git wagmi; do
   npm exec --yes -- create-vite@9.4.2 "$app" --template react-ts --no-interactive >/dev/null
 done
 (cd tarball && npm install "$APPS_DIRECTORY"/fetchmesh-*.tgz)
 (cd git && npm install "git+file://$repository")
+wagmi_packages=$(cd "$root" && node -p "['viem', 'wagmi', '@tanstack/react-query'].map((name) => name + '@' + require(name + '/package.json').version).join(' ')")
+(cd wagmi && npm install "$APPS_DIRECTORY"/fetchmesh-*.tgz $wagmi_packages)
 
 cd "$root/e2e"
 ./isolate.sh node --import tsx --test --test-reporter=spec ../js/test/install/install.test.ts
