@@ -22,6 +22,7 @@ const TIMEOUT_MS = 60_000 + 5 * BLOCK_TIME_MS;
 /** The mean that the mesh promises for one feed, and what a newly watched feed may cost beyond it. */
 const MAX_REQUESTS_PER_BLOCK = 1.3;
 const NEW_FEED_REQUEST_COUNT = 8;
+const MARK_SAMPLE_INTERVAL_MS = 100;
 const EXAMPLE_DIRECTORY = join(REPOSITORY_ROOT, 'examples/wagmi');
 const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
 const WALLET = '0x70997970c51812dc3a010c7d01b50e0d17dc79c8';
@@ -141,6 +142,12 @@ function readDisplay(page: Page): Promise<Display> {
   }));
 }
 
+async function measureMarkedPercent(page: Page, durationMs: number): Promise<string> {
+  const marks = [];
+  for (const endTime = Date.now() + durationMs; Date.now() < endTime; await sleep(MARK_SAMPLE_INTERVAL_MS)) marks.push((await readDisplay(page)).mark);
+  return ((100 * marks.filter(Boolean).length) / marks.length).toFixed(1);
+}
+
 function clickButton(page: Page, label: string): Promise<void> {
   return page.evaluate((text) => [...document.querySelectorAll('button')].find((button) => button.textContent === text)?.click(), label);
 }
@@ -195,8 +202,12 @@ test('a wagmi app moves its public reads to the mesh', { timeout: 600_000 + 2 * 
   await context.test('neither mode makes more calls than plain wagmi, and shared calls do not grow from 2 to 8 tabs', async (subtest) => {
     const [startTime, firstBlockNumber] = [Date.now(), await getHead()];
     // The counts compare like with like only if every tab follows the chain throughout.
-    for (let offset = 1; offset < MEASURED_BLOCK_COUNT; offset++) await waitForAll(allTabs, firstBlockNumber + offset);
-    await sleep(Math.max(startTime + MEASURED_BLOCK_COUNT * BLOCK_TIME_MS - Date.now(), 0));
+    const followChain = async (): Promise<void> => {
+      for (let offset = 1; offset < MEASURED_BLOCK_COUNT; offset++) await waitForAll(allTabs, firstBlockNumber + offset);
+    };
+    const durationMs = MEASURED_BLOCK_COUNT * BLOCK_TIME_MS;
+    const [, ...markedPercents] = await Promise.all([followChain(), ...[tabs.direct, tabs.mesh2, tabs.mesh8].map(([page]) => measureMarkedPercent(page, durationMs))]);
+    subtest.diagnostic(`percent of the time with a mark in direct, mesh2 and mesh8: ${markedPercents.join(', ')}`);
     const blockCount = (Date.now() - startTime) / BLOCK_TIME_MS;
     const countCalls = (name: SiteName): number => proxy.calls.filter(({ site, time }) => site === name && time >= startTime).length;
     const [plain, direct, mesh2, mesh8] = [countCalls('plain'), countCalls('direct'), countCalls('mesh2'), countCalls('mesh8')];

@@ -27,6 +27,7 @@ const token = { address: TOKEN, abi } as const;
 const supply = { ...token, functionName: 'totalSupply' } as const;
 const decimals = { ...token, functionName: 'decimals' } as const;
 const BLOCK_TIME_MS = 12_000;
+const READ_TIMEOUT_MS = BLOCK_TIME_MS + 10_000;
 /** What the application's own transport returns for every read. A feed returns its block number. */
 const PROVIDER_VALUE = 999_999n;
 const REVERTS: Record<string, Hex> = {
@@ -151,7 +152,7 @@ test('a stale value fails its reads and sets the mark, while the wallet is read 
   expect(onError).toHaveBeenCalledExactlyOnceWith(expect.any(StaleReadError));
   expect(await settle(client.getBalance({ address: WALLET }))).toBe(PROVIDER_VALUE);
   const attempts = [client.readContract(supply), client.getBlockNumber(), client.multicall({ contracts: [supply], allowFailure: false })];
-  const errors = await act(() => settle(Promise.all(attempts.map((attempt) => attempt.catch(findStaleError))), 10_000));
+  const errors = await act(() => settle(Promise.all(attempts.map((attempt) => attempt.catch(findStaleError))), READ_TIMEOUT_MS));
   expect(errors).toMatchObject(Array(3).fill({ name: 'StaleReadError', staleReason: 'provider_failed' }));
   expect(node.providerMethods).toEqual(['eth_getBalance']);
 
@@ -161,12 +162,22 @@ test('a stale value fails its reads and sets the mark, while the wallet is read 
   expect(await settle(client.readContract(supply))).toBeGreaterThanOrEqual(getHead() - 1n);
 });
 
+test('a read waits for the next block if the lease of the last one has ended', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(8, encodeResults(8, 1), { leaseMs: 0 });
+  const read = client.readContract(supply);
+  expect(await settle(read, BLOCK_TIME_MS + 2000)).toBe('pending');
+  await getWorker().display(9, encodeResults(9, 1));
+  expect(await settle(read)).toBe(9n);
+});
+
 test('a value from storage does not answer a read', async () => {
   const first = openReads();
   await settle(first.client.readContract(supply));
   first.mesh.close();
   node.status = 503;
-  expect(findStaleError(await settle(openReads().client.readContract(supply), 10_000))).toBeInstanceOf(StaleReadError);
+  expect(findStaleError(await settle(openReads().client.readContract(supply), READ_TIMEOUT_MS))).toBeInstanceOf(StaleReadError);
 });
 
 test('a rejected request and a closed mesh fail a read at once, with the cause', async () => {
@@ -196,7 +207,7 @@ test.for([null, encodeResults(8, 2), encodeResults(9, 1)])('content of another s
   const read = openReads({ mesh: openMesh() }).client.readContract(supply);
   await settle(read);
   await getWorker().display(8, content);
-  expect(findStaleError(await settle(read, 10_000))).toBeInstanceOf(StaleReadError);
+  expect(findStaleError(await settle(read, READ_TIMEOUT_MS))).toBeInstanceOf(StaleReadError);
 });
 
 test('a watcher gets each block, also a lower one in a new epoch, and none after it stops', async () => {

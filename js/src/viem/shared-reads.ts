@@ -9,8 +9,8 @@ import { CallSet } from './call-set.ts';
 import type { ReadStatusStore } from './read-status.ts';
 import { ReceiptBarrier } from './receipt-barrier.ts';
 
-/** The default of viem's HTTP transport. */
-const DEFAULT_TIMEOUT_MS = 10_000;
+/** The default of viem's HTTP transport. A read waits a block longer, because a feed whose lease ends early is live again with the next block. */
+const REQUEST_TIMEOUT_MS = 10_000;
 
 const OPTION_KEYS =
   'mesh chain url trust contracts addresses functionsWithPublicArguments timeoutMs ' +
@@ -23,7 +23,7 @@ export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembe
   chain: Chain;
   /** Nodes do not sign their answers, so any peer can forge a shared read. */
   trust: 'trustPeers';
-  /** How long a read waits for a live value. Default 10,000. */
+  /** How long a read waits for a live value. Default: the block time plus 10,000. */
   timeoutMs?: number;
 }
 
@@ -42,17 +42,19 @@ export interface SharedReads extends ReadStatusStore {
 /** Shares the listed reads of one chain. It requests nothing until the application reads. */
 export function createSharedReads(options: SharedReadsOptions): SharedReads {
   checkKeys('the argument of createSharedReads', options, OPTION_KEYS.split(' '));
-  const { mesh, chain, contracts, addresses, functionsWithPublicArguments, timeoutMs = DEFAULT_TIMEOUT_MS, ...sourceOptions } = options;
+  const { mesh, chain, contracts, addresses, functionsWithPublicArguments, timeoutMs: declaredTimeoutMs, ...sourceOptions } = options;
   if (typeof mesh?.subscribe !== 'function') throw new TypeError('mesh is missing or invalid, expected a result of createMesh()');
   if (typeof chain?.id !== 'number') throw new TypeError('chain is missing or invalid, expected a viem chain such as mainnet');
-  checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
+  const blockTimeMs = sourceOptions.blockTimeMs ?? chain.blockTime;
   const source = ethereum({
     ...sourceOptions,
-    blockTimeMs: sourceOptions.blockTimeMs ?? chain.blockTime,
+    blockTimeMs,
     multicall: sourceOptions.multicall ?? chain.contracts?.multicall3?.address ?? 'deployless',
     chainId: chain.id,
     scope: 'public',
   });
+  const timeoutMs = declaredTimeoutMs ?? REQUEST_TIMEOUT_MS + (blockTimeMs ?? 0);
+  checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
   const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier() };
   // wagmi compares clients by identity.
