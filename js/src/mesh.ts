@@ -1,3 +1,4 @@
+import { deriveState, deriveValue } from './derived-feed.ts';
 import { buildEntry, fetchReading } from './direct/fetch-reading.ts';
 import { ProviderStates } from './direct/poll-judge.ts';
 import { Engine } from './engine/engine.ts';
@@ -99,29 +100,29 @@ class PageMesh implements Mesh {
       callListener(listener, LOADING_STATE);
       return () => undefined;
     }
-    const existing = this.subscriptions.get(feed.id);
+    const existing = this.subscriptions.get(definition.id);
     const subscription: Subscription = existing ?? { controller: new FeedController<unknown>(definition, this.context) };
     clearTimeout(subscription.removalTimer);
     if (!existing) {
-      this.subscriptions.set(feed.id, subscription);
+      this.subscriptions.set(definition.id, subscription);
       this.applyModes([subscription]);
     }
-    const controller = subscription.controller as FeedController<T>;
+    const { controller } = subscription;
     // The wrapper keeps two subscriptions with one function apart.
-    const wrapper = (state: FeedState<T>): void => listener(state);
+    const wrapper = (state: FeedState<unknown>): void => listener(deriveState(feed, state));
     controller.addListener(wrapper);
     return () => {
       if (!controller.listeners.delete(wrapper) || controller.listeners.size > 0) return;
       subscription.removalTimer = setTimeout(() => {
         controller.close();
-        this.subscriptions.delete(feed.id);
+        this.subscriptions.delete(definition.id);
         this.applyModes([]);
       }, UNSUBSCRIBE_DELAY_MS);
     };
   }
 
   getState<T>(feed: Feed<T>): FeedState<T> {
-    return (this.subscriptions.get(getDefinition(feed).id)?.controller.getState() as FeedState<T> | undefined) ?? LOADING_STATE;
+    return deriveState(feed, this.subscriptions.get(getDefinition(feed).id)?.controller.getState() ?? LOADING_STATE);
   }
 
   async get<T>(feed: Feed<T>, version: bigint | number): Promise<FeedValue<T> | undefined> {
@@ -142,7 +143,7 @@ class PageMesh implements Mesh {
       const mode = this.getMode(definition);
       if (!needsEngine(mode)) throw new Error(`get needs the mesh, but source "${feed.key}" is private or in ${mode} mode`);
       const entry = await this.context.engine.get(definition, BigInt(version));
-      return entry && buildValue({ ...entry, epoch: this.getEpoch(feed) }, await definition.decode(entry.content), 'peer');
+      return entry && deriveValue(feed, buildValue({ ...entry, epoch: this.getEpoch(definition) }, await definition.decode(entry.content), 'peer'));
     } finally {
       this.pendingGets.delete(pending);
       this.applyModes([]);
@@ -158,7 +159,7 @@ class PageMesh implements Mesh {
     let error: Error | undefined;
     try {
       const result = await fetchReading(client, definition, this.abortController.signal);
-      return buildValue(buildEntry(result, this.getEpoch(feed)), result.data, 'provider');
+      return deriveValue(feed, buildValue(buildEntry(result, this.getEpoch(definition)), result.data, 'provider'));
     } catch (thrown) {
       error = toError(thrown);
       throw error;

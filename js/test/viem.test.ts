@@ -5,7 +5,6 @@ import { mainnet, optimism } from 'viem/chains';
 import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
-import { getDefinition } from '../src/sources/feed-definition.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
 import { advance, getWorker, openMesh } from './page.ts';
 
@@ -270,16 +269,26 @@ test.for<[object, string]>([
   expect(() => openReads(change)).toThrow(message);
 });
 
-test('callContract has the types of the ABI, and is the same feed to peers as the encoded call', async () => {
-  const mesh = openMesh({ mode: 'direct' });
+test('callContract has the types of the ABI, and shares one subscription with other views of its call', async () => {
+  const mesh = openMesh();
   const chain = ethereum({ url: 'https://rpc.test', chainId: 1, scope: 'public', trust: 'trustPeers', fetch: answerFeed });
   const balance = { ...token, functionName: 'balanceOf', args: [TREASURY] } as const;
   const [typed, encoded] = [callContract(chain, balance), chain.call({ to: TOKEN, data: encodeFunctionData(balance) })];
   expectTypeOf(typed).toEqualTypeOf<Feed<ContractCallResult<bigint>>>();
-  for (const feed of [encoded, typed]) mesh.subscribe<unknown>(feed, () => undefined);
+  const mismatched = callContract(chain, { ...balance, abi: parseAbi(['function balanceOf(address) view returns (uint256, uint256)']) });
+  const listener = vi.fn();
+  for (const feed of [encoded, mismatched, typed]) mesh.subscribe<unknown>(feed, listener);
   await advance(100);
+  await getWorker().display(100, { blockNumber: 100, timestamp: 1, result: toWord(100) });
+  expect(getWorker().findMessages('subscribe')).toHaveLength(1);
   expect([mesh.getState(typed).data?.result, mesh.getState(encoded).data?.result]).toEqual([100n, toWord(100)]);
-  expect(getDefinition(typed).document).toBe(getDefinition(encoded).document);
+  expect(mesh.getState(mismatched)).toMatchObject({ status: 'error', error: expect.any(BaseError) });
+  const liveState = mesh.getState(callContract(chain, balance));
+  expect(listener.mock.lastCall?.[0]).toBe(liveState);
+  await advance(5000);
+  expect(mesh.getState(typed).status).toBe('stale');
+  expect(mesh.getState(typed).data).toBe(liveState.data);
+  expect(await settle(mesh.fetchDirect(typed))).toMatchObject({ data: { result: 100n } });
   // @ts-expect-error -- The argument is missing.
   expect(() => callContract(chain, { ...token, functionName: 'balanceOf' })).toThrow('mismatch');
   // @ts-expect-error -- The function is misspelled.

@@ -1,3 +1,4 @@
+import { isDerived } from '../derived-feed.ts';
 import { checkVerdict, withTimeout } from '../errors.ts';
 import { buildContract, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
@@ -175,8 +176,10 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
   };
 }
 
-export function getDefinition<T>(feed: Feed<T>): FeedDefinition<T> {
-  if (typeof feed === 'object' && feed !== null && 'decode' in feed) return feed as FeedDefinition<T>;
+/** For a derived feed it returns the definition of the base. */
+export function getDefinition(feed: Feed<unknown>): FeedDefinition {
+  if (isDerived(feed)) return getDefinition(feed.base);
+  if (typeof feed === 'object' && feed !== null && 'decode' in feed) return feed as FeedDefinition;
   if (typeof feed === 'object' && feed !== null && 'withParameters' in feed) {
     throw new TypeError(`source "${feed.key}" has placeholders: pass source.withParameters({ ... })`);
   }

@@ -1,7 +1,7 @@
 import type { Abi, Address, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, ContractFunctionReturnType, Hex } from 'viem';
 import { decodeFunctionResult, encodeFunctionData, getAbiItem } from 'viem/utils';
-import type { Ethereum } from '../sources/ethereum.ts';
-import type { FeedDefinition } from '../sources/feed-definition.ts';
+import type { DerivedFeed } from '../derived-feed.ts';
+import type { Ethereum, EthereumCallResult } from '../sources/ethereum.ts';
 import type { Feed } from '../types.ts';
 
 type ReadOnly = 'pure' | 'view';
@@ -23,15 +23,13 @@ export function callContract<
 ): Feed<ContractCallResult<ContractFunctionReturnType<ContractAbi, ReadOnly, Name, Arguments>>>;
 export function callContract(source: Ethereum, parameters: object): Feed<ContractCallResult<unknown>> {
   const call = parameters as { address: Address; abi: Abi; functionName: string; args?: unknown[] };
-  const encoded = source.call({ to: call.address, data: encodeFunctionData(call) }) as FeedDefinition<ContractCallResult<string>>;
-  const feed: FeedDefinition<ContractCallResult<unknown>> = {
-    ...encoded,
-    // Feeds with one id share their decoded data. Peers still see one feed, whatever the ABI.
-    id: encoded.id + JSON.stringify(getAbiItem({ abi: call.abi, name: call.functionName, args: call.args })),
-    async decode(content) {
-      const data = await encoded.decode(content);
-      return { ...data, result: decodeFunctionResult({ ...call, data: data.result as Hex }) };
-    },
+  const base = source.call({ to: call.address, data: encodeFunctionData(call) });
+  const feed: DerivedFeed<ContractCallResult<unknown>, EthereumCallResult> = {
+    id: base.id + JSON.stringify(getAbiItem({ abi: call.abi, name: call.functionName, args: call.args })),
+    key: base.key,
+    parameters: base.parameters,
+    base,
+    derive: (data) => ({ ...data, result: decodeFunctionResult({ ...call, data: data.result as Hex }) }),
   };
   return feed;
 }
