@@ -31,8 +31,10 @@ func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 }
 
 // countWaitingTabs returns the tracker's count, if that is recent and far above the routers that stay there.
+// An estimate that is too low sends all routers there, so frequent offers must confirm that the members wait.
 func (p *Peer) countWaitingTabs() int {
-	if t := &p.join.tracker; p.now-t.GetCountTime() < lingerInterval+joinInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimatePeerCount()) {
+	t := &p.join.tracker
+	if p.now-t.GetCountTime() < lingerInterval+joinInterval && p.now-p.join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimatePeerCount()) {
 		return t.GetMemberCount()
 	}
 	return 0

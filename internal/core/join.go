@@ -43,8 +43,10 @@ type joinState struct {
 	forwardedOffers []trackerOffer
 	// isDeferring holds back a newcomer's own subscriptions; see reviewDeferral.
 	isDeferring bool
-	isCutOff    bool
-	isFallback  bool
+	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
+	newcomerOfferAt [2]Time
+	isCutOff        bool
+	isFallback      bool
 }
 
 func (p *Peer) runJoin() {
@@ -174,7 +176,7 @@ func (p *Peer) markJoined() {
 	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
 	// The other offers of the attempt may still give a link.
 	p.table.attachAt = p.now + p.getFindTimeout()/2
-	j.isDeferring = p.countWaitingTabs() > minBacklogCount
+	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimatePeerCount())
 	p.reviewDeferral()
 	p.answerHeldOffers()
 	if len(p.table.ListRouters()) > 0 {

@@ -62,7 +62,8 @@ func TestMembersOfTheTrackerWithoutRoomPassOffersOn(t *testing.T) {
 	n.loss = 0
 	phone := n.addTab(Options{IsMobile: true})
 	n.run(3 * time.Second)
-	routers := phone.peer.table.ListRouters()
+	// The newcomer may also have answered a bootstrap peer's offer.
+	routers := slices.DeleteFunc(slices.Clone(phone.peer.table.ListRouters()), func(r router) bool { return !r.Link.isOfferer })
 	if len(routers) == 0 || slices.ContainsFunc(routers, func(r router) bool { return slices.Contains(members, r.Peer) }) {
 		t.Errorf("the newcomer has routers %v, expected at least one and none of the tracker's %v", routers, members)
 	}

@@ -24,7 +24,7 @@ const (
 	// backupInterval is how long a backup is kept after it was first to deliver.
 	backupInterval    = 15 * time.Second
 	maxBackupWinCount = 2
-	// firstValueRepairCount timeouts pass before the subscription to a feed without a version is repeated.
+	// firstValueRepairCount timeouts pass before a fast-growing mesh repeats the subscription to a feed without a version.
 	firstValueRepairCount = 3
 	distrustInterval      = 60 * time.Second
 )
@@ -86,8 +86,8 @@ func (p *Peer) repairFeed(f *feed) {
 	case p.isCongested() || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
 		return
-	case f.record == nil && f.repairCount < firstValueRepairCount && !l.isAvoided(p.now):
-		// A feed without a version is probably waiting for its first fetcher, which more subscriptions would only delay.
+	case f.record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.now):
+		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.sendSubscribe(f, l)
 		f.starvedAt = p.now

@@ -107,6 +107,9 @@ func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 
 // acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
 func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
+	if j := &p.join; !offer.isFromRouter {
+		j.newcomerOfferAt = [2]Time{p.now, j.newcomerOfferAt[0]}
+	}
 	if !offer.isFromReceiveOnly {
 		p.join.attempts.NoteCandidateOffer()
 	}
