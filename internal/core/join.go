@@ -66,8 +66,8 @@ func (p *Peer) runJoin() {
 			j.announceAt = p.now
 		}
 	}
-	// A leaf with an uplink first tries an open dial.
-	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent())
+	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
+	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || len(p.gets) > 0)
 	isNeeded := lacksRouter || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
 	if p.lacksWholeShare() || p.isGetCutOff() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
@@ -248,7 +248,9 @@ func (p *Peer) announce() {
 		}
 		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
-		offerCount = a.CountRejoinOffers(memberCount)
+		if offerCount = a.CountRejoinOffers(memberCount); len(p.gets) > 0 {
+			offerCount = bootstrap.MaxOfferCount
+		}
 	case j.joinedAt != 0 && !j.term.IsActive(p.now):
 		return
 	case j.joinedAt != 0 && !j.term.IsBootstrapPeer(p.estimatePeerCount()) && memberCount > bootstrap.PeerCount:
