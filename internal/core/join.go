@@ -43,8 +43,10 @@ type joinState struct {
 	forwardedOffers []trackerOffer
 	// isDeferring holds back a newcomer's own subscriptions; see reviewDeferral.
 	isDeferring bool
-	isCutOff    bool
-	isFallback  bool
+	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
+	newcomerOfferAt [2]Time
+	isCutOff        bool
+	isFallback      bool
 }
 
 func (p *Peer) runJoin() {
@@ -64,8 +66,8 @@ func (p *Peer) runJoin() {
 			j.announceAt = p.now
 		}
 	}
-	// A leaf with an uplink first tries an open dial.
-	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent())
+	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
+	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || len(p.gets) > 0)
 	isNeeded := lacksRouter || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
 	if p.lacksWholeShare() || p.isGetCutOff() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
@@ -174,7 +176,7 @@ func (p *Peer) markJoined() {
 	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
 	// The other offers of the attempt may still give a link.
 	p.table.attachAt = p.now + p.getFindTimeout()/2
-	j.isDeferring = p.countWaitingTabs() > minBacklogCount
+	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimatePeerCount())
 	p.reviewDeferral()
 	p.answerHeldOffers()
 	if len(p.table.ListRouters()) > 0 {
@@ -246,7 +248,9 @@ func (p *Peer) announce() {
 		}
 		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
-		offerCount = a.CountRejoinOffers(memberCount)
+		if offerCount = a.CountRejoinOffers(memberCount); len(p.gets) > 0 {
+			offerCount = bootstrap.MaxOfferCount
+		}
 	case j.joinedAt != 0 && !j.term.IsActive(p.now):
 		return
 	case j.joinedAt != 0 && !j.term.IsBootstrapPeer(p.estimatePeerCount()) && memberCount > bootstrap.PeerCount:
