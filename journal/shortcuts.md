@@ -1,5 +1,7 @@
 # Shortcuts: links past idle relays
 
+This is the design of release 0.1.0. [trees.md](trees.md) replaced it.
+
 All figures are simulated, on `peak.yaml`, seed 1. Short runs measured 40 s, in which one late fetch of a hot feed moves the p99 by 50 ms or more, so only large differences mean anything.
 
 ## Problem
