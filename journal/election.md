@@ -1,5 +1,7 @@
 # Who fetches: open sortition, shortlist or claims
 
+This is the root-led election of release 0.1.0. [leader-free-election.md](leader-free-election.md) replaced it.
+
 ## Problem
 
 The [baseline](baseline.md) pays 4.9 requests per update, and no tuning gets it under 1.8. [sortition.md](sortition.md) explains why.

@@ -1,0 +1,43 @@
+# An election with no leader
+
+## Problem
+
+Up to commit 6051d33 (release 0.1.0) a feed's root admitted members, started each round and granted each fallback; [election.md](election.md) records that design.
+Replacing the hash by round-robin changed no figure. A root that was slow made its feed late, a modified one could make members pay without limit,
+and each side of a split had a root that paid.
+
+## Decision
+
+The state of a round (shortlist, plan, lease evidence, ledger) travels from each fetcher to the other members and the three holders.
+A member announces its request before it sends it, and computes the next round with pure functions, which every receiver repeats.
+No message gives a permission. A message can only add a name to a shortlist or a cost to a ledger, or make its own sender wait.
+
+| question | tried | chosen, and why |
+| --- | --- | --- |
+| how fallbacks know that a request is open | a fixed step that outlasts a slow response | an announcement. A lost TCP segment adds 360 ms to 4% of requests, so a fixed step is either late after a crash or pays twice |
+| length of a step | a constant | 2.5 link round trips, or the measured transit of announcements. A sample is capped at the current step, so one slow member does not lengthen it for all |
+| what the ticket hashes | with the attempt number | without it. A peer that could name the attempt could try values until its victim ranked first |
+| who lists a volunteer | the root | two holders, then the volunteer's own message to the members. See below |
+| whose failure stops a feed | the first | a second device's, or a third if the provider has served none of them. A count of plain failures let two tabs with a bad key stop a feed |
+
+## Both elections
+
+Simulated, 3,000 tabs, 3 minutes, seed 21. The departure crashes 90% of the tabs within a second.
+
+@TABLE@
+
+The cost of having no leader is traffic: a round sends an announcement and a result to seven peers, where the root needed about three messages.
+At 1,500 tabs and 2,000 feeds that was 6 packets per second and tab (80 to 110 kbps). It depends on the number of feeds, not of tabs, so its share falls as the mesh grows.
+
+## Failures
+
+- **A modified root made 191 requests for 120 updates.** We had assumed that a holder's list is harmless, because the ledger bounds the sum. The ledger's bound is 1.46 per update, and the target is 1.25.
+  The root told each volunteer that it was the only member, so several ranked first at once. Four rules brought that to between 128 and 141:
+  a name that only another peer has given is not ranked; an unranked member waits two steps and reads the holders first;
+  ranks come only from the result of a fetcher that was entitled to the round; and a volunteer tells the members itself, because relayed registrations had overflowed their lists.
+- **One version was bought 9 times** with winners that closed during their requests. The announcement had not reached the newest members, and a resignation could overtake it.
+  The first holder now relays announcements to unranked members, a resignation names the request that it abandons, and after two requests with no result the ledger keeps one in reserve.
+- **Two members had the same attempt time**, one unranked and one deferred. The property test over random shortlists found it; no scenario had.
+- **Feeds stalled for 9 minutes** under crashing winners. Merging ledgers took the least income of all peers, so each missed update was lost to all, and a debt stayed until it left the window.
+  [scheduling.md](scheduling.md) has the fix.
+- The count of unanswered calls grew in every round of a feed with under five watchers. Had such a feed become popular, every watcher would have volunteered at once.
