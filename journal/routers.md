@@ -77,6 +77,13 @@ Only building the tables among the waiting tabs in parallel could have that many
 | 1,500 of 2,000 tabs were routers after a twelve-way split | each side was under the floor, and tabs that rejoined through the tracker counted as newcomers | the floor needs a whole share or a tab under 20 s old: 620 |
 | a founder bought 5 versions again as it met the older mesh | a hello gave it the share 80 ms before the link could carry a lookup, and a router without links is a confirmed root | such a router is no longer alone |
 
+## Result
+
+`peak.yaml` at 40,000 tabs, in the 50 s after the warmup, while the trees were still settling: 7,100 to 7,400 routers with about 31 table links and 9 leaves each, which is 8.8 overlay links per tab.
+First value p50 was 2,307 ms and subscribe p99 1,100 ms. The overlay made about 43 dials per tab-hour in a similar run, whose demotion was twice as fast.
+
 ## Limits
 
-A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.
+- Fast growth leaves 19% of the tabs as routers, and demotion ends at about 17%. The mesh reaches a tenth only as routers leave.
+- An estimate 50 times too low for 40 s still took a mesh of 1,500 tabs from 500 routers to 1,200.
+- A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.

@@ -34,7 +34,7 @@ func (p *Peer) acceptsLeaf(isUrgent bool) bool {
 // An estimate that is too low sends all routers there, so frequent offers must confirm that the members wait.
 func (p *Peer) countWaitingTabs() int {
 	t := &p.join.tracker
-	if p.now-t.GetCountTime() < lingerInterval+joinInterval && p.now-p.join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimatePeerCount()) {
+	if p.now-t.GetCountTime() < lingerInterval+joinInterval && p.now-p.join.newcomerOfferAt[1] < lingerInterval && bootstrap.IsCrowded(t.GetMemberCount(), p.estimateTabCount()) {
 		return t.GetMemberCount()
 	}
 	return 0

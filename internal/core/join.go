@@ -59,7 +59,7 @@ func (p *Peer) runJoin() {
 	}
 	p.reviewBootstrapRole()
 	p.expireForwardedOffers()
-	isCrowded := bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimatePeerCount())
+	isCrowded := bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())
 	isLingering := len(j.forwardedOffers) > 0 || (p.now-j.joinedAt < lingerInterval && (isCrowded || p.role != roleLeaf))
 	if isCutOff := p.isCutOff(); isCutOff != j.isCutOff {
 		if j.isCutOff = isCutOff; isCutOff && j.joinedAt != 0 {
@@ -103,7 +103,7 @@ func (p *Peer) reviewBootstrapRole() {
 	load := p.getLoad()
 	if j.term.IsDrawDue(p.now) {
 		end, ticket, other := p.now+p.addJitter(bootstrap.TermDuration), p.drawFraction(), p.selectRandomRouter()
-		j.term.Draw(end, ticket, routerCount, other != nil && load.GetRoom() >= other.load.GetRoom())
+		j.term.Draw(end, ticket, routerCount, p.estimateTabCount(), other != nil && load.GetRoom() >= other.load.GetRoom())
 	}
 	j.term.Review(p.now, &j.tracker, bootstrap.Situation{RouterCount: routerCount, IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false)})
 }
@@ -176,7 +176,7 @@ func (p *Peer) markJoined() {
 	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
 	// The other offers of the attempt may still give a link.
 	p.table.attachAt = p.now + p.getFindTimeout()/2
-	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimatePeerCount())
+	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())
 	p.reviewDeferral()
 	p.answerHeldOffers()
 	if len(p.table.ListRouters()) > 0 {

@@ -96,7 +96,7 @@ func TestTheTrackerKeepsABoundedNumberOfRouters(t *testing.T) {
 		activeCount := 0
 		for index := range c.routerCount {
 			var term Term
-			term.Draw(start+TermDuration, float64(index)/float64(c.routerCount), float64(c.routerCount), index%2 == 0)
+			term.Draw(start+TermDuration, float64(index)/float64(c.routerCount), float64(c.routerCount), 10*float64(c.routerCount), index%2 == 0)
 			if term.IsActive(start) {
 				activeCount++
 			}
@@ -124,7 +124,7 @@ func TestReviewOfATerm(t *testing.T) {
 	} {
 		var term Term
 		c.at.RouterCount = routerCount
-		term.Draw(start+TermDuration, c.ticket, routerCount, true)
+		term.Draw(start+TermDuration, c.ticket, routerCount, 10*routerCount, true)
 		if term.Review(start, newConnectedTracker(c.memberCount), c.at); term.IsActive(start) != c.isActive {
 			t.Errorf("%s: IsActive is %t", name, !c.isActive)
 		}

@@ -13,19 +13,19 @@ const (
 	TermDuration = 60 * time.Second
 	// MergeOfferInterval is the time between a bootstrap peer's offers.
 	MergeOfferInterval = 10 * time.Second
-	// Up to one router in routersPerHost, and maxHostCount in all, stay there too while they have room for leaves.
+	// One router per tabsPerHost tabs, and maxHostCount at most, stay there too while they have room for leaves.
 	// They outnumber the waiting tabs, so most offers are answered at once and by a router that can keep the link.
-	routersPerHost = 12
-	maxHostCount   = 1200
+	tabsPerHost  = 120
+	maxHostCount = 1200
 	// termMargin keeps a router on the tracker until its next call of Term.Review.
 	termMargin = 2 * time.Second
 )
 
-func countHosts(routerCount float64) float64 { return min(routerCount/routersPerHost, maxHostCount) }
+func countHosts(tabCount float64) float64 { return min(tabCount/tabsPerHost, maxHostCount) }
 
 // IsCrowded reports whether memberCount is well above the number of routers that stay on the tracker.
-func IsCrowded(memberCount int, routerCount float64) bool {
-	return float64(memberCount) > 1.5*(PeerCount+countHosts(routerCount))
+func IsCrowded(memberCount int, tabCount float64) bool {
+	return float64(memberCount) > 2*(PeerCount+countHosts(tabCount))
 }
 
 // Term is a router's stay on the tracker. The zero value is due for a draw.
@@ -38,9 +38,9 @@ type Term struct {
 func (t *Term) IsDrawDue(now wire.Time) bool { return now >= t.drawAt }
 
 // Draw decides on the time until end. ticket is uniform in [0, 1), and hasMoreRoom is true for about half of the routers.
-func (t *Term) Draw(end wire.Time, ticket, routerCount float64, hasMoreRoom bool) {
+func (t *Term) Draw(end wire.Time, ticket, routerCount, tabCount float64, hasMoreRoom bool) {
 	t.drawAt, t.ticket = end, ticket
-	if t.IsBootstrapPeer(routerCount) || (hasMoreRoom && ticket*routerCount < 2*countHosts(routerCount)) {
+	if t.IsBootstrapPeer(routerCount) || (hasMoreRoom && ticket*routerCount < 2*countHosts(tabCount)) {
 		t.until = end + termMargin
 	}
 }
