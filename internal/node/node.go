@@ -155,9 +155,6 @@ func New(options Options) (*Node, error) {
 	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
 		return nil, err
 	}
-	if limit := options.MaxRequestsPerMinute; limit != nil {
-		n.peer.SetRequestCap(0, *limit)
-	}
 	if n.network, err = webrtc.NewNetwork(options.Network); err != nil {
 		return nil, err
 	}
@@ -167,6 +164,9 @@ func New(options Options) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if limit := options.MaxRequestsPerMinute; limit != nil {
+		n.peer.SetRequestCap(0, *limit)
+	}
 	if err := n.restoreHeld(); err != nil {
 		n.cancel()
 		return nil, errors.Join(err, n.store.close())
