@@ -95,7 +95,8 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
+	// A peer that reads may come from the other side of a split, with requests that this ledger lacks.
+	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil || c.kind == claimRead) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
 	switch c.kind {

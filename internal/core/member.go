@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
@@ -17,6 +18,8 @@ const (
 	firstResponseTime = time.Second
 	// reregistrationDelay keeps a member that failed or was too slow from volunteering for its own vacancy.
 	reregistrationDelay = time.Minute
+	// maxCongestedMembershipCount keeps the shortlists of large content filled, whose watchers can all be congested.
+	maxCongestedMembershipCount = 8
 	// popularWeight is the number of watchers from which a member also links to the replicas.
 	popularWeight  = 32
 	maxPinnedLinks = 12
@@ -38,8 +41,10 @@ type membership struct {
 	hasRead, wasLate bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil Time
-	request       *request
-	progressAt    Time
+	// missingShare is the most that its share lacked while its version was polled or refused, since it last read the holders.
+	missingShare float64
+	request      *request
+	progressAt   Time
 	// outbox is its last result, until a holder has confirmed it.
 	outbox *outgoingResult
 }
@@ -128,12 +133,29 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case list.IsSurplus(p.id):
 		return true
+	case p.isOverloaded() && !list.IsFirst(p.id) && list.CountAvailable(p.now) > 1:
+		f.volunteerAt = max(f.volunteerAt, p.now+reregistrationDelay)
+		return true
 	case int(f.countWatchers()) <= len(members):
 		return false
 	case p.now < f.volunteerAt:
 		return len(members) > 1
 	}
 	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
+}
+
+// isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
+func (p *Peer) isOverloaded() bool {
+	if !p.isCongested() {
+		return false
+	}
+	count := 0
+	for _, entry := range p.feeds.entries {
+		if own := entry.feed.membership; own != nil && !own.isAlone {
+			count++
+		}
+	}
+	return count > maxCongestedMembershipCount
 }
 
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
@@ -146,6 +168,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
+	missingShare := 1 - p.getElectionShare(f)
+	if p.now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
+		own.missingShare = max(own.missingShare, missingShare)
+	}
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.now < attemptAt && p.now < e.blockedUntil:
 		return min(attemptAt, e.blockedUntil)
@@ -165,8 +191,9 @@ func (p *Peer) runAttempt(f *feed) Time {
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.now+timing.Step
 		return own.notBefore
-	case p.isBehind(f) && !own.hasRead && !own.isAlone:
-		own.hasRead, own.notBefore = true, p.now+2*timing.Step
+	case (p.isBehind(f) && !own.hasRead && !own.isAlone) || own.missingShare > missingShare+share.Min:
+		// The share that has returned was another side's, whose requests may be missing from the ledger.
+		own.hasRead, own.missingShare, own.notBefore = true, 0, p.now+2*timing.Step
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
 	case f.record.Compare(e.record) > 0:

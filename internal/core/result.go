@@ -268,6 +268,9 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 			p.hearMember(f, m)
 			p.releaseRequest(f, m.origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
+			if order == 0 {
+				e.ledger.Merge(&received.ledger, p.now)
+			}
 		}
 		return
 	}

@@ -73,6 +73,9 @@ func (p *Peer) openElection(f *feed) *electionState {
 // startRound replaces f's round, and ranks the members by the tickets for its record.
 func (p *Peer) startRound(f *feed, next round) {
 	e := f.election
+	if f.membership != nil && next.record.Compare(e.record) > 0 {
+		f.membership.missingShare = 0
+	}
 	e.round, e.pending = next, nil
 	e.shortlist.StartRound(election.NewSeed(f.id, e.record), e.getDueTime(), p.now)
 	e.shortlist.RemoveSilent(p.id, p.now)

@@ -38,8 +38,8 @@ func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
 	if p.areTimersThrottled || p.options.IsMobile {
 		ticket *= ticketPenalty
 	}
-	// A tab that has failed or was refused stays out, unless nobody else volunteers.
-	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !f.isOverdue(p.now))
+	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
+	isWaiting := (p.now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !f.isOverdue(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}

@@ -353,6 +353,9 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 	return current, older
 }
 
+// HasRepeatedRequest reports whether a request has followed the one that found the current version.
+func (l *Ledger) HasRepeatedRequest() bool { return l.recentCount > 0 }
+
 func (l *Ledger) countUnsettled() (count int) {
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == unsettled {
