@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -38,6 +39,10 @@ type claim struct {
 	requestID  uint32
 	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
 	duration, elapsed time.Duration
+	// share is the sender's, which sets the cost of its request in all ledgers.
+	share float64
+	// listDigest identifies the ranked members to which the sender has sent the claim.
+	listDigest uint16
 }
 
 func (c claim) encode() []byte {
@@ -47,6 +52,8 @@ func (c claim) encode() []byte {
 	w.PutUvarint(uint64(c.requestID))
 	w.PutDuration(c.duration)
 	w.PutDuration(c.elapsed)
+	share.EncodeShare(&w, c.share)
+	w.PutUvarint(uint64(c.listDigest))
 	return w.Bytes
 }
 
@@ -54,10 +61,14 @@ func decodeClaim(r *wire.Reader) claim {
 	c := claim{kind: claimKind(r.GetByte())}
 	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
+	c.share, c.listDigest = share.DecodeShare(r), uint16(r.GetUvarint())
 	return c
 }
 
-func (p *Peer) broadcastClaim(f *feed, c claim) { p.broadcast(f, msgClaim, c.encode(), nil) }
+func (p *Peer) broadcastClaim(f *feed, c claim) {
+	c.share, c.listDigest = p.getElectionShare(f), f.election.shortlist.ComputeDigest()
+	p.broadcast(f, msgClaim, c.encode(), nil)
+}
 
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
 func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
@@ -138,8 +149,9 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		p.relayToHolders(f, m, body, nil)
 	default:
 		// The sender may not know the newest members. A tab that closes sends its resignation only once.
+		isListDifferent := c.kind == claimRequest && c.listDigest != e.shortlist.ComputeDigest()
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
-			return !e.shortlist.IsRanked(peer) || (c.kind >= claimDefer && p.links.getUsable(peer) != nil)
+			return isListDifferent || !e.shortlist.IsRanked(peer) || (c.kind >= claimDefer && p.links.getUsable(peer) != nil)
 		})
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 	}
@@ -183,7 +195,7 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 	e.shortlist.Announce(fetcher, p.id, announcedAt+min(c.duration, requestTimeout), p.now, p.getTiming(f))
 	if !e.announcedIDs.contains(c.requestID) {
 		e.announcedIDs.add(c.requestID)
-		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, p.getElectionShare(f))
+		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)
 		if fetcher != p.id {
 			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
 		}

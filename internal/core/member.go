@@ -246,7 +246,7 @@ func (p *Peer) announceRequest(f *feed) {
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
-	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f)}
 	p.noteRequest(f, p.id, &c, p.now)
 	p.broadcastClaim(f, c)
 }

@@ -256,14 +256,12 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
 	isAnnounced := e.announcedIDs.contains(o.requestID)
-	// A long poll is answered whenever the provider chooses.
-	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.
 		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.now)
 	}
-	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature || o.servedAt < e.answeredAt)) {
+	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || p.isPremature(f, o) || o.servedAt < e.answeredAt)) {
 		if isAnnounced {
 			p.hearMember(f, m)
 			p.releaseRequest(f, m.origin.Peer, received, current)
@@ -299,6 +297,14 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		}
 	}
 	p.overspend(f)
+}
+
+// isPremature reports whether a result came too early to end the round. A long poll is answered
+// whenever the provider chooses, and a provider that keeps failing may have renewed its Retry-After.
+func (p *Peer) isPremature(f *feed, o *observation) bool {
+	e := f.election
+	isExempt := f.descriptor.Contract.Timing == record.TimingLongPoll || (o.hasFailed() && e.failure != StatusLive)
+	return o.servedAt < e.getDueTime()-p.getStep() && (!isExempt || !e.announcedIDs.contains(o.requestID))
 }
 
 // checkDueTime replaces a received round with this peer's own computation if their due times differ too much.

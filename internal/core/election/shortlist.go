@@ -90,6 +90,16 @@ func (s *Shortlist) IsRanked(peer wire.PeerID) bool {
 	return index >= 0 && s.members[index].IsRanked
 }
 
+// ComputeDigest returns a value that is almost always different for different sets of ranked members.
+func (s *Shortlist) ComputeDigest() (digest uint16) {
+	for index := range s.members {
+		if s.members[index].IsRanked {
+			digest += uint16(s.members[index].Peer)
+		}
+	}
+	return digest
+}
+
 // IsFirst reports whether peer has the first attempt.
 func (s *Shortlist) IsFirst(peer wire.PeerID) bool { return s.find(peer) == 0 }
 

@@ -12,6 +12,8 @@ const (
 	minDamping, maxDamping = 2, 16
 	// maxCorrection bounds the requests that one version can add to the gap or take from it, so that a pause is soon forgotten.
 	maxCorrection = 4
+	// minOfferingSurplus is what a feed keeps for its own retries before it offers savings to other feeds.
+	minOfferingSurplus = MaxRequestsPerVersion
 )
 
 // pace is the gap between the polls of a feed with unknown publish times. It integrates
@@ -58,6 +60,9 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger,
 		transfer = min(pooled.Demanded*o.Terms.GrantFactor, updates*limit)
 	} else {
 		pooled.Offered = o.Budget*updates - requestCount
+		if surplus < minOfferingSurplus {
+			pooled.Offered = min(pooled.Offered, 0)
+		}
 		transfer = -o.Terms.TakenFraction * pooled.Offered
 	}
 	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.

@@ -1,0 +1,77 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+func TestQuietVersionIsBoughtAtMostEightTimesAcrossAShortSplit(t *testing.T) {
+	for seed := range uint64(12) {
+		n := newSeededTestNetwork(t, seed, 30)
+		descriptor := newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		period := descriptor.Contract.Period
+		n.partition(func(tab *testTab) int { return min(tab.index%4, 1) })
+		n.run(3*period - n.now%period)
+		version, publishedAt := n.getVersion(descriptor), n.now
+		n.respond = func(descriptor *Descriptor) FetchResult { return n.signResponse(descriptor, version, publishedAt) }
+		requestCount := n.countRequests(10 * time.Second)
+		n.isCut = nil
+		if requestCount += n.countRequests(6 * time.Minute); requestCount > 8 {
+			t.Errorf("seed %d: version %d was requested %d times, expected at most 8", seed, version, requestCount)
+		}
+	}
+}
+
+func TestFeedResumesWhenOnlyANoticeWithALateDueTimeSurvives(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20*time.Second + descriptor.Contract.Period/2 - n.now%descriptor.Contract.Period)
+	for _, tab := range n.tabs {
+		tab.call(func(Time) {
+			f := tab.peer.feeds.get(id)
+			f.election, f.membership, f.notice.dueAt = nil, nil, tab.peer.now+9*time.Minute
+		})
+	}
+	n.run(20 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}
+
+func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
+	const sharedCount = 3 * maxCongestedMembershipCount
+	n := newTestNetwork(t, 12)
+	slow, own := n.tabs[0], newTestDescriptor("own")
+	slow.subscribe(own, SubscribeOptions{})
+	for index := range sharedCount {
+		for _, tab := range n.tabs[:3] {
+			tab.subscribe(newTestDescriptor(fmt.Sprint("feed", index)), SubscribeOptions{})
+		}
+	}
+	countMemberships := func() (count int) {
+		for _, entry := range slow.peer.feeds.entries {
+			count += compareBools(entry.feed.isConfirmedMember(), false)
+		}
+		return count
+	}
+	if n.run(20 * time.Second); countMemberships() != sharedCount+1 {
+		t.Fatalf("the tab is on %d shortlists before the congestion, expected %d", countMemberships(), sharedCount+1)
+	}
+	for range 100 {
+		slow.call(func(Time) {
+			for index := 0; index < 200 && !slow.peer.isCongested(); index++ {
+				slow.peer.send(slow.peer.table.routers[index%len(slow.peer.table.routers)].link, message{kind: wire.MsgPing, head: make([]byte, 1000)})
+			}
+		})
+		n.run(100 * time.Millisecond)
+	}
+	if count := countMemberships(); count > maxCongestedMembershipCount+1 {
+		t.Errorf("the congested tab is on %d shortlists, expected at most %d", count, maxCongestedMembershipCount+1)
+	}
+	n.run(20 * time.Second)
+	n.requireLive(n.tabs[:1], own)
+}
