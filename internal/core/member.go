@@ -41,7 +41,7 @@ type membership struct {
 	hasRead, wasLate bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil Time
-	// missingShare is the most that its share lacked while its version was polled or refused, since it last read the holders.
+	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
 	missingShare float64
 	request      *request
 	progressAt   Time
@@ -115,12 +115,29 @@ func (p *Peer) runMember(f *feed) {
 		p.runRegistration(f)
 	case own.outbox == nil && p.shouldResign(f):
 		p.resign(f)
+	case own.missingShare > 1-p.getElectionShare(f)+share.Min:
+		// The share that has returned was another side's, which has its own members and requests.
+		own.missingShare = 0
+		p.askHolders(f, claimRead, 0)
+		p.suspendMembership(f)
 	default:
 		if p.now >= own.renewAt {
 			f.election.askedAt = p.now
 			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.election.hasRound(), needsReply: true})
 		}
 		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
+		p.noteMissingShare(f)
+	}
+}
+
+// noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
+func (p *Peer) noteMissingShare(f *feed) {
+	own, e := f.membership, f.election
+	if p.now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
+		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
+	}
+	if own.missingShare > share.Min {
+		own.actAt = min(own.actAt, p.now+tickInterval)
 	}
 }
 
@@ -168,10 +185,6 @@ func (p *Peer) runAttempt(f *feed) Time {
 	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
-	missingShare := 1 - p.getElectionShare(f)
-	if p.now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
-		own.missingShare = max(own.missingShare, missingShare)
-	}
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.now < attemptAt && p.now < e.blockedUntil:
 		return min(attemptAt, e.blockedUntil)
@@ -191,9 +204,8 @@ func (p *Peer) runAttempt(f *feed) Time {
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.now+timing.Step
 		return own.notBefore
-	case (p.isBehind(f) && !own.hasRead && !own.isAlone) || own.missingShare > missingShare+share.Min:
-		// The share that has returned was another side's, whose requests may be missing from the ledger.
-		own.hasRead, own.missingShare, own.notBefore = true, 0, p.now+2*timing.Step
+	case p.isBehind(f) && !own.hasRead && !own.isAlone:
+		own.hasRead, own.notBefore = true, p.now+2*timing.Step
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
 	case f.record.Compare(e.record) > 0:

@@ -372,9 +372,8 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	}
 	current, older := l.listExpiries(contract, limit)
 	unsettledCount := l.countUnsettled()
-	hadSplit := limit == MaxRequestsPerVersion && slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.cost > requestCost })
-	if (unsettledCount > 1 && limit > 2) || hadSplit {
-		// Members that have lost several fetchers, or come from two sides, can disagree on who is next. Two may then go at once.
+	if unsettledCount > 1 && limit > 2 {
+		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
 		limit--
 	}
 	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit))
