@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -11,6 +12,9 @@ import (
 
 // maxTransitSteps bounds the delay of a message that still gives its sender a place on the shortlist.
 const maxTransitSteps = 4
+
+// intentSteps is the time from a claimIntent to its request.
+const intentSteps = 2
 
 // claimKind is what a peer says about itself. No claim asks for or gives a permission.
 type claimKind uint8
@@ -27,6 +31,8 @@ const (
 	// claimDefer says that the member cannot pay for some time.
 	claimDefer
 	claimResign
+	// claimIntent precedes one of a version's last requests. Of two members that send it, the higher ticket waits.
+	claimIntent
 )
 
 type claim struct {
@@ -72,8 +78,15 @@ func (p *Peer) broadcastClaim(f *feed, c claim) {
 
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
 func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
-	f.election.askedAt = p.now
-	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: kind, hasRound: f.election.hasRound()}.encode()))
+	e := f.election
+	e.askedAt = p.now
+	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.hasRound()}.encode()}
+	if kind == claimRead && e.record != nil {
+		// The reader may come from the other side of a split, with requests that the holders have not heard of.
+		e.record.GetPosition().Encode(&w)
+		e.ledger.Encode(&w, p.now)
+	}
+	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
 	if closest := p.listClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
@@ -106,8 +119,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	// A peer that reads may come from the other side of a split, with requests that this ledger lacks.
-	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil || c.kind == claimRead) && sender != p.id {
+	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
 	switch c.kind {
@@ -120,6 +132,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			return
 		}
 	case claimRead:
+		p.mergeReaderLedger(f, m, r)
 		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
 			p.sendRound(f, m.origin, roundReply{hasState: true}, c.needsContent)
 		}
@@ -131,6 +144,11 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		if sender != p.id {
 			p.hearMember(f, m)
 			p.noteRequest(f, sender, &c, m.stamp)
+		}
+	case claimIntent:
+		if sender != p.id {
+			p.hearMember(f, m)
+			p.noteIntent(f, sender)
 		}
 	case claimDefer:
 		e.shortlist.Defer(sender, m.stamp+min(c.duration, schedule.MaxRetryAfter), p.now)
@@ -149,11 +167,23 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		p.relayToHolders(f, m, body, nil)
 	default:
 		// The sender may not know the newest members. A tab that closes sends its resignation only once.
-		isListDifferent := c.kind == claimRequest && c.listDigest != e.shortlist.ComputeDigest()
+		isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.shortlist.ComputeDigest()
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
 			return isListDifferent || !e.shortlist.IsRanked(peer) || (c.kind >= claimDefer && p.links.getUsable(peer) != nil)
 		})
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
+	}
+}
+
+// mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
+func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
+	e := f.election
+	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.id || record.DecodePosition(r).Compare(e.record.GetPosition()) != 0 {
+		return
+	}
+	var ledger schedule.Ledger
+	if ledger.Decode(r, m.getUnbiasedStamp()); !r.HasFailed {
+		e.ledger.Merge(&ledger, p.now)
 	}
 }
 
@@ -199,6 +229,14 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 		if fetcher != p.id {
 			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
 		}
+	}
+}
+
+// noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
+func (p *Peer) noteIntent(f *feed, sender PeerID) {
+	own, seed := f.membership, election.NewSeed(f.id, f.election.record)
+	if own != nil && own.request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.id)) {
+		own.intentAt, f.election.blockedUntil = 0, p.now+2*intentSteps*p.getStep()
 	}
 }
 

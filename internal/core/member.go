@@ -41,6 +41,8 @@ type membership struct {
 	hasRead, wasLate bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil Time
+	// intentAt is when it sent a claimIntent in this round, or zero.
+	intentAt Time
 	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
 	missingShare float64
 	request      *request
@@ -113,13 +115,13 @@ func (p *Peer) runMember(f *feed) {
 		own.actAt = min(own.actAt, own.progressAt)
 	case !own.isConfirmed:
 		p.runRegistration(f)
-	case own.outbox == nil && p.shouldResign(f):
-		p.resign(f)
 	case own.missingShare > 1-p.getElectionShare(f)+share.Min:
 		// The share that has returned was another side's, which has its own members and requests.
 		own.missingShare = 0
 		p.askHolders(f, claimRead, 0)
 		p.suspendMembership(f)
+	case own.outbox == nil && p.shouldResign(f):
+		p.resign(f)
 	default:
 		if p.now >= own.renewAt {
 			f.election.askedAt = p.now
@@ -211,7 +213,14 @@ func (p *Peer) runAttempt(f *feed) Time {
 	case f.record.Compare(e.record) > 0:
 		p.restartFromTree(f)
 		return p.now + time.Millisecond
+	case own.intentAt == 0 && !own.isAlone && e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract):
+		// Members with different lists, as after a split, can each rank first.
+		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
+		p.broadcastClaim(f, claim{kind: claimIntent})
+		p.askHolders(f, claimRead, 0)
+		return own.notBefore
 	}
+	own.intentAt = 0
 	p.takeRequestToken(f)
 	p.startFetch(f)
 	return own.progressAt

@@ -80,7 +80,7 @@ func (p *Peer) startRound(f *feed, next round) {
 	e.shortlist.StartRound(election.NewSeed(f.id, e.record), e.getDueTime(), p.now)
 	e.shortlist.RemoveSilent(p.id, p.now)
 	if own := f.membership; own != nil {
-		own.hasRead, own.wasLate = false, false
+		own.hasRead, own.wasLate, own.intentAt = false, false, 0
 	}
 }
 

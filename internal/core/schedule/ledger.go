@@ -291,6 +291,8 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 	switch {
 	case computeCost(share) > updateIncome:
 		return wire.Never
+	case hasStopped && longest == 0:
+		return lastAt + max(interval*3/2, maxCoveredDelay)
 	case hasStopped:
 		// Its surplus leaves the window while it is quiet, so it may never be out of debt.
 		return max(lastAt+interval*3/2, min(lastAt+maxCoveredDelay, lateAt+time.Duration(lateCount)*stoppedDelay))
@@ -355,6 +357,11 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 
 // HasRepeatedRequest reports whether a request has followed the one that found the current version.
 func (l *Ledger) HasRepeatedRequest() bool { return l.recentCount > 0 }
+
+// IsNearVersionLimit reports whether three requests at once would exceed the limit of the current version.
+func (l *Ledger) IsNearVersionLimit(now wire.Time, contract *record.Contract) bool {
+	return l.getQuota(now, contract, 1).remainingCount <= 2
+}
 
 func (l *Ledger) countUnsettled() (count int) {
 	for _, e := range l.entries[:l.entryCount] {
