@@ -347,7 +347,9 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	if !reply.hasRound {
 		return
 	}
-	if order > 0 || !e.hasRound() || (order == 0 && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
+	// Only the members know that another feed has woken this one.
+	isWoken := e.plan.WasWoken() && reply.round.answeredAt < e.answeredAt+p.getStep()
+	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
 		p.startRound(f, reply.round)
 	}
 	if content := reply.round.record; order >= 0 && f.root != nil {

@@ -305,6 +305,9 @@ func (p *Plan) Wake(pausedAt, resumedAt wire.Time) bool {
 	return true
 }
 
+// WasWoken reports whether Wake has made a request of the current version due.
+func (p *Plan) WasWoken() bool { return p.wasWoken }
+
 // Encode writes p with its times relative to stamp.
 func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 	times, durations, counts := p.listFields()
