@@ -68,3 +68,13 @@ A member of an overdue round must ask before it pays, and names the round. The r
 
 Any change to the core gives a different run, so a passing seed 1 would prove nothing. We replayed the failing run and enabled the change at 78 s: the feed was bought again at 80 s, not 123 s.
 We had seen the same expiry in overloaded meshes of 30 tabs, and had taken it for a mere symptom.
+
+## Stalls and duplicates after faults
+
+| symptom | cause | change |
+| --- | --- | --- |
+| After 12 winners had closed, live members never reached their attempts. | A volunteer joined and resigned every 1.3 s, and each resignation restarted the steps of all members. | It restarts only those of the members behind it. |
+| Tabs under a stand-in root were stale for 10 s after the old root had resumed. | The stand-in looked for a closer router only every 20 s. | It also looks when it calls for volunteers. |
+| A request came 0.4 s after a 429. | Two results for one round had different due times, and each peer kept the first. Half of them then ignored the next result as premature. | All take the later time, and an announced failure of a failing feed is never premature. |
+| A member missed another's announcement. | A resumed member had dropped it as overdue, and ignored lists that named it for 90 s. | A peer that has missed a round forgets its removals. The root relays an announcement to all if the sender's list differs. |
+| In `field.yaml` a phone was on over 40 shortlists. | Feeds with few watchers call everyone. | A congested tab resigns down to 8. At 1,000 tabs the highest upload of a 500 kbps phone fell from 379 to 204 kbps, and the worst feed rose from 87.6% to 96.4% on time. |

@@ -28,6 +28,20 @@ leaves a split with a balance of zero, and every bucket that expires stalls it a
 
 We first blamed the last two on the cost of probing. Printing every merge that lowered a balance by more than one request showed 2,632 of them in one run.
 
+## Debt after a split
+
+`outage.yaml` at 600 tabs, seed 1, each row adding to the one before. The targets are 9% stale and 93% on time.
+
+| change | stale | on time |
+| --- | --- | --- |
+| a feed that has stopped gets no request while it is in debt | 9.5% | 91.2% |
+| it gets one every 2 minutes | 8.6% | 92.2% |
+| it can save those up, one for each 90 s, so that another feed can wake it | 8.3% | 92.4% |
+| a feed offers savings only above a surplus of 8, and a request costs its fetcher's share in every ledger (not measured apart) | 6.9% | 94.1% |
+
+The surplus of a quiet feed leaves the window while the split's spending stays, so its balance fell to -24 without a single request, and it waited 4 minutes after it had resumed.
+One request per 60 s exceeded the quiet allowance in 1 of 1,500 random worlds. For a feed without a declared longest interval, saving up cost 1.6 per update in 2 of 1,000 steady worlds, so it cannot.
+
 ## Limits
 
 - The check is made at each request, on the 10 minutes before it. If a feed then stops, later windows hold its last spending and fewer updates.

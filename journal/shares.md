@@ -47,10 +47,27 @@ Old tabs link more to each other, so a split by age is not a random sample: two 
 
 We first blamed the overlay for the last row. Counting routers with an empty bucket showed that it was repaired after 8 s, and the duplicates went on for a minute.
 
+## The end of a split
+
+Links that answer again restore the share at once, while each side still has its own shortlist and its own count of a quiet version's requests. Two of 200 random
+schedules bought a version 9 times. The test for it splits 30 tabs 75/25 for 16 s, and the feed stops during the split. Each row replaces or adds to the one before:
+
+| change | seeds with over 8 requests |
+| --- | --- |
+| the root reads the ledger of a peer that reads | 4 of 12 |
+| a member whose share has risen reads the holders, and waits two steps | 2 of 12. The wait put it into the step of the third member. |
+| a version that was polled in a split keeps one request in reserve | 0 of 12, but a feed whose sides had used 7 then stopped for 9 minutes. Removed. |
+| the member registers again as soon as its share rises, in place of the wait | 4 of 60. In three, two members with different lists each ranked first. |
+| the last two requests are declared two steps ahead, and the higher ticket waits | 1 of 60 |
+| the read carries the ledger, in place of the root's read | 0 of 60, 1 of 100 |
+
+After the departure in `many-splits`, 3% of the tabs stayed stale to the end. Their feeds had lost all holders, and the new members rebuilt the round from the last notice,
+whose due time included a wait of 10 minutes for a share that had since returned. The rebuilt round is now due at most 5 s after the lease: 0.03 became 0.00.
+
 ## Limits
 
 - A share under a quarter allows one request per version, so such a side buys at most one new version of each feed in 10 minutes.
-- A side spends its ledger's surplus, and the mesh inherits that debt. A feed in deep debt whose next request finds no change can stay stale for minutes after the split has ended.
+- A side spends its ledger's surplus, and the mesh inherits that debt. A feed in debt that stops changing is then asked only every 90 to 120 s.
 - If only one side loses the tracker, the other claims the whole share while the first keeps its own.
-- Of 200 random split schedules, two (seeds 35 and 160) bought a version 9 times. In seed 35, two shortlists polled a quiet feed after a 15 s partition had healed: links that answer again restore the share at once, with no wait for a merge.
-- After the departure in `many-splits`, the share is back by 210 s, but on two seeds of three a few feeds stay stale. Their root had a round from before the partition, or a due time 9 minutes away.
+- If the ledger of one side reaches no holder when a split ends, a quiet version can be bought 9 times: 1 of 100 seeds in the test below.
+- A side with a limit of 3 stops a feed until the split ends if that version had had its 3 requests when the split began.

@@ -42,7 +42,7 @@ type outgoingResult struct {
 
 func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
-	sent.observation.encode(&w, stamp)
+	sent.encode(&w, stamp)
 	w.PutFlags(sent.isOvertaken)
 	w.PutDuration(sent.deferral)
 	w.PutUvarint(uint64(sent.contentBytes))
@@ -57,7 +57,7 @@ func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result
 	r.GetFlags(&received.isOvertaken)
 	received.deferral, received.contentBytes = min(r.GetDuration(), schedule.MaxRetryAfter), r.GetCount(1<<20)
 	received.round.decode(r, stamp, uncertainty)
-	received.observation.evidence = received.round.evidence
+	received.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
 	received.ledger.Decode(r, stamp)
 	return received
