@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
@@ -19,6 +20,8 @@ const (
 	firstResponseTime = time.Second
 	// reregistrationDelay keeps a member that failed or was too slow from volunteering for its own vacancy.
 	reregistrationDelay = time.Minute
+	// maxCongestedMembershipCount keeps the shortlists of large content filled, whose watchers can all be congested.
+	maxCongestedMembershipCount = 8
 	// popularWeight is the number of watchers from which a member also links to the replicas.
 	popularWeight  = 32
 	maxPinnedLinks = 24
@@ -42,8 +45,12 @@ type membership struct {
 	hasRead, wasLate bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil Time
-	request       *request
-	progressAt    Time
+	// intentAt is when it sent a claimIntent in this round, or zero.
+	intentAt Time
+	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
+	missingShare float64
+	request      *request
+	progressAt   Time
 	// outbox is its last result, until a holder has confirmed it.
 	outbox *outgoingResult
 }
@@ -115,6 +122,11 @@ func (p *Peer) runMember(f *feed) {
 		own.actAt = min(own.actAt, own.progressAt)
 	case !own.isConfirmed:
 		p.runRegistration(f)
+	case own.missingShare > 1-p.getElectionShare(f)+share.Min:
+		// The share that has returned was another side's, which has its own members and requests.
+		own.missingShare = 0
+		p.askHolders(f, claimRead, 0)
+		p.suspendMembership(f)
 	case own.outbox == nil && p.shouldResign(f):
 		p.resign(f)
 	default:
@@ -123,6 +135,18 @@ func (p *Peer) runMember(f *feed) {
 			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.election.hasRound(), needsReply: true})
 		}
 		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
+		p.noteMissingShare(f)
+	}
+}
+
+// noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
+func (p *Peer) noteMissingShare(f *feed) {
+	own, e := f.membership, f.election
+	if p.now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
+		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
+	}
+	if own.missingShare > share.Min {
+		own.actAt = min(own.actAt, p.now+tickInterval)
 	}
 }
 
@@ -135,6 +159,9 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case list.IsSurplus(p.id):
 		return true
+	case p.isOverloaded() && !list.IsFirst(p.id) && list.CountAvailable(p.now) > 1:
+		f.volunteerAt = max(f.volunteerAt, p.now+reregistrationDelay)
+		return true
 	case int(f.countWatchers()) <= len(members):
 		return false
 	case p.now < f.volunteerAt:
@@ -143,6 +170,20 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return p.now-own.confirmedAt > minMemberTerm
 	}
 	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
+}
+
+// isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
+func (p *Peer) isOverloaded() bool {
+	if !p.isCongested() {
+		return false
+	}
+	count := 0
+	for _, entry := range p.feeds.entries {
+		if own := entry.feed.membership; own != nil && !own.isAlone {
+			count++
+		}
+	}
+	return count > maxCongestedMembershipCount
 }
 
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
@@ -185,7 +226,14 @@ func (p *Peer) runAttempt(f *feed) Time {
 	case f.record.Compare(e.record) > 0:
 		p.restartFromTree(f)
 		return p.now + time.Millisecond
+	case own.intentAt == 0 && !own.isAlone && e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract):
+		// Members with different lists, as after a split, can each rank first.
+		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
+		p.broadcastClaim(f, claim{kind: claimIntent})
+		p.askHolders(f, claimRead, 0)
+		return own.notBefore
 	}
+	own.intentAt = 0
 	p.takeRequestToken(f)
 	p.startFetch(f)
 	return own.progressAt
@@ -232,7 +280,7 @@ func (p *Peer) announceRequest(f *feed) {
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
-	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f)}
 	p.noteRequest(f, p.id, &c, p.now)
 	p.broadcastClaim(f, c)
 }
