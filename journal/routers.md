@@ -79,11 +79,12 @@ Only building the tables among the waiting tabs in parallel could have that many
 
 ## Result
 
-`peak.yaml` at 40,000 tabs, in the 50 s after the warmup, while the trees were still settling: 7,100 to 7,400 routers with about 31 table links and 9 leaves each, which is 8.8 overlay links per tab.
-First value p50 was 2,307 ms and subscribe p99 1,100 ms. The overlay made about 43 dials per tab-hour in a similar run, whose demotion was twice as fast.
+`peak.yaml` at 40,000 tabs, in the 50 s after the warmup, while the trees were still settling: 7,100 to 7,500 routers with 30 table links and 9 leaves each, which is 8.6 overlay links per tab.
+First value p50 was 2,311 ms, subscribe p99 1,121 ms, and at most 814 tabs were on the tracker. In the last 5 s the overlay made 34 dials per tab-hour, half of them open dials between routers.
 
 ## Limits
 
 - Fast growth leaves 19% of the tabs as routers, and demotion ends at about 17%. The mesh reaches a tenth only as routers leave.
 - An estimate 50 times too low for 40 s still took a mesh of 1,500 tabs from 500 routers to 1,200.
+- After the twelve-way split of `many-splits.yaml` the share returned 20 to 40 s after the heal, which misses the limit of 35 s on one seed of three.
 - A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.
