@@ -68,8 +68,7 @@ The price is stale time while a feed learns its phase. The contract allows a blo
 One late answer may extend that lease by a quarter of the jitter, which is the wait for the retry. That is wrong only if this answer and the next both lag and the version was earlier than any seen before.
 
 Stale time in `mainnet` was 0.100 at 2,000 tabs while each feed learned alone, and 0.058 with shared phases and requests fitted to the lease; the empty slots cause 0.043 of that.
-If every second response is from a stuck node, it stays stale most of the time: each block costs two requests, and the stuck version may be fetched only 8 times in 10 minutes.
-Repeating those requests sooner raised its live time only from 5% to between 9 and 34%, and was not kept.
+If every second response is from a stuck node, each block costs two requests, so the ledger leaves the feed stale for over half of the time. Repeating a timed request at once after such an answer raised its live time from 12 to 45%.
 
 ## Misses among hits prove nothing
 

@@ -65,3 +65,8 @@ one version 10 times. It now takes three.
 The requests that a version has left must last until its first one leaves the window. A constant ratio between them (3.5) leaves 400 s between the last two. A power
 law, the time since the version was due growing as the 4.5th power of the request's index, gives 4, 18, 57, 145 and 310 s, and adapts to the smaller limit of a split.
 In a test of two feeds that resume together, one wakes the other within 5 s; without that they took 24 and 132 s.
+
+## One early version
+
+Without a provider clock, a version that came 7 s early in a 12 s period was taken for the new phase. The next one was then asked for 7 s too soon, and found by the backoff 5 s late: 43% live
+in `TestEarlyPublicationShortensLaterLeases`. The slots now move only if the following version is early too. With `as_of` that rule lowered the live time from 75 to 66%, because the early request extends the lease, so it does not apply there.

@@ -22,6 +22,8 @@ type chainCase struct {
 	// clockError is how far the devices' calendars are ahead of the chain's.
 	clockError time.Duration
 	isPrivate  bool
+	// hasStuckNode makes every second answer, and the first, a block of two hours ago.
+	hasStuckNode bool
 }
 
 type chainResult struct {
@@ -44,6 +46,9 @@ func (c chainCase) run(t *testing.T, seed uint64) (result chainResult) {
 	findHead := func() int { return slices.IndexFunc(blocks, func(b block) bool { return b.visibleAt > n.now }) - 1 }
 	n.respond = func(*Descriptor) FetchResult {
 		index := findHead()
+		if c.hasStuckNode && len(n.requestTimes)%2 == 1 {
+			return FetchResult{Version: 400, Content: []byte("old"), PublishedAt: testEpoch + (origin - 2*time.Hour).Milliseconds()}
+		}
 		if random.Float64() < c.behindFraction {
 			index--
 		}
@@ -63,7 +68,7 @@ func (c chainCase) run(t *testing.T, seed uint64) (result chainResult) {
 			n.run(50 * time.Millisecond)
 			for _, tab := range watchers {
 				if value := tab.values[id]; value.Record != nil && value.Status == StatusLive {
-					result.excess = max(result.excess, n.now-blocks[value.Record.Version-1000+1].visibleAt-FreshnessBound)
+					result.excess = max(result.excess, n.now-blocks[max(value.Record.Version, 999)-1000+1].visibleAt-FreshnessBound)
 					liveCount++
 				}
 				sampleCount++
@@ -85,6 +90,7 @@ func TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated(t *testing.T) {
 		maxMeanRequests, minMeanLive float64
 	}{
 		{chainCase{}, 1.25, 0.93},
+		{chainCase{hasStuckNode: true}, 1.55, 0.4},
 		{chainCase{behindFraction: 0.02}, 1.25, 0.93},
 		{chainCase{behindFraction: 0.1}, 1.3, 0.9},
 		{chainCase{behindFraction: 0.1, isPrivate: true}, 1.3, 0.9},

@@ -115,6 +115,9 @@ func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Recor
 	verdict := record.VerdictNew
 	if known != nil && adopted.Epoch != known.Epoch {
 		verdict = record.VerdictNewEpoch
+	} else if known != nil && contract.IsUnversioned && adopted.Hash == known.Hash {
+		// Two fetchers have numbered one publication.
+		verdict = record.VerdictSame
 	}
 	e.carryBounds(contract, known, adopted, verdict, &Observation{ReceivedAt: now})
 	e.History, e.CheckedAt, e.LeaseAt = record.History{}, checkedAt, cmp.Or(leaseAt, e.LeaseAt)

@@ -285,3 +285,25 @@ func TestArrivalsOfSiblingsRefuteAPhaseFromLaggingResponses(t *testing.T) {
 		}
 	}
 }
+
+func TestSameContentUnderTwoVersionsDoesNotExtendTheLease(t *testing.T) {
+	const period, firstAt = 4 * time.Second, localOrigin + time.Minute
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: period, IsUnversioned: true}
+	var tab testTab
+	request := func(sentAt wire.Time, content string) {
+		tab.observe(contract, &record.Record{Hash: sha256.Sum256([]byte(content))}, &Observation{
+			SentAt: sentAt, ReceivedAt: sentAt + 80*time.Millisecond, WallClock: providerOrigin + (sentAt - localOrigin).Milliseconds(),
+		})
+	}
+	request(firstAt-300*time.Millisecond, "old")
+	request(firstAt, "new")
+	// A second fetcher has numbered the same content by its own, later request.
+	duplicate := *tab.known
+	duplicate.Version += 15
+	tab.evidence.Adopt(contract, tab.known, &duplicate, firstAt+15*time.Millisecond, 0, firstAt+200*time.Millisecond)
+	tab.known = &duplicate
+	request(firstAt+time.Second, "new")
+	if excess := tab.evidence.LeaseAt - (firstAt - 300*time.Millisecond + period); excess != 0 {
+		t.Errorf("the lease starts %v after the earliest next version, expected 0s", excess)
+	}
+}

@@ -19,9 +19,12 @@ const (
 type cadence struct {
 	// The current version was published between minDelay and maxDelay into its slot.
 	minDelay, maxDelay time.Duration
+	// earliness is how long before its slot the current version was published, after one that was in its own.
+	earliness time.Duration
 	// learnedPeriod times requests, but is never evidence of freshness.
 	lastInterval, learnedPeriod time.Duration
-	steadyCount                 uint8
+	// steadyCount is the number of regular intervals in a row. A declared feed counts only the last.
+	steadyCount uint8
 }
 
 // prediction places the deadline of the next version: the provider time by which it should exist.
@@ -65,6 +68,13 @@ func (c *cadence) predict(contract *record.Contract, previous, current *record.R
 func (c *cadence) predictDeclared(contract *record.Contract, current *record.Record, interval, elapsed time.Duration, hasPrevious bool) prediction {
 	period, jitter := contract.Period, contract.Jitter
 	next := prediction{isValid: true, isDeclared: true, isChained: hasPrevious, reference: current.PublishedAt, step: period, jitter: jitter}
+	wasInSlot := c.steadyCount > 0 && c.earliness == 0
+	interval, c.earliness, c.steadyCount = max(interval-c.earliness, min(interval, time.Millisecond)), 0, 0
+	if wasInSlot && current.AsOf == 0 && interval > 0 && interval < period-jitter-periodTolerance {
+		// One early version does not move the slots. If the next one is early too, they have moved.
+		// With AsOf, a request after one period is no loss: its answer extends the lease.
+		interval, c.earliness = period, period-interval
+	}
 	if interval == 0 {
 		c.minDelay, c.maxDelay = 0, jitter
 		next.sincePrevious = max(elapsed+period/8, 0).Truncate(period)
@@ -75,11 +85,13 @@ func (c *cadence) predictDeclared(contract *record.Contract, current *record.Rec
 		if low > high {
 			// The version is outside the declared jitter, once or because the phase has moved.
 			next.lateness, low, high = max(low-jitter, 0), 0, jitter
+		} else {
+			c.steadyCount = 1
 		}
 		c.minDelay, c.maxDelay = low, high
 		next.sincePrevious = interval + previousDelay - c.minDelay - period
 	}
-	next.untilNext, next.slack = period+jitter-c.minDelay, c.maxDelay-c.minDelay
+	next.untilNext, next.slack = period+jitter-c.minDelay+c.earliness, c.maxDelay-c.minDelay
 	return next
 }
 

@@ -221,6 +221,10 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 		// One response could be from a lagging replica, so it is not live yet.
 		p.confirmationCount++
 		return o.ServedAt + minRetryDelay
+	case o.Verdict == record.VerdictLagging && !o.HasAge && o.Phase.FoundAt != 0 && p.phase.isKnown && p.lateCount == 0 && p.confirmationCount == 0:
+		// The request was timed to show the phase, which this answer does not.
+		p.confirmationCount++
+		return o.ServedAt + minRetryDelay
 	case !o.Verdict.IsAccepted() && !isSample(contract, o):
 		if p.overdueAt > o.ServedAt || (!p.hasVersion && p.lateCount == 0) {
 			// The response says nothing about the current version, so the request is repeated once.
@@ -350,9 +354,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [5]*wire.Time, durations [7]*time.Duration, counts [7]*uint8) {
+func (p *Plan) listFields() (times [5]*wire.Time, durations [8]*time.Duration, counts [7]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.phase.expectedAt},
-		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
+		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
 		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount}
 }
