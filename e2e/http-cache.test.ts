@@ -9,8 +9,10 @@ import { startHttpServer } from './harness/http.ts';
 import type { SourceDocument } from './page/types.ts';
 
 const REQUEST_COUNT = 12;
-/** A change of the bypass costs a preflight, and Firefox repeats one or two by itself. */
-const MAX_PREFLIGHT_COUNT = 6;
+/** The first request and each change of the bypass cost a preflight. */
+const PREFLIGHT_COUNTS = { post: 1, uncacheable: 2, cacheable: 2, restricted: Infinity, changing: 3 };
+/** Firefox repeats this many by itself. */
+const FIREFOX_EXTRA_COUNT = 2;
 const CACHEABLE = { 'cache-control': 'public, max-age=600' };
 const CASES = {
   post: { headers: CACHEABLE, allowedHeaders: 'content-type, x-api-key' },
@@ -48,7 +50,8 @@ for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', l
       context.diagnostic(JSON.stringify(counts));
       assert.deepEqual((await tab.listEventsOfType('request')).filter(({ message }) => message), []);
       for (const [name, { preflights }] of Object.entries(counts)) {
-        assert.ok(name === 'restricted' || preflights <= MAX_PREFLIGHT_COUNT, `${name} had ${preflights} preflights, expected at most ${MAX_PREFLIGHT_COUNT}`);
+        const maxCount = PREFLIGHT_COUNTS[name as keyof typeof CASES] + (browserName === 'Firefox' ? FIREFOX_EXTRA_COUNT : 0);
+        assert.ok(preflights <= maxCount, `${name} had ${preflights} preflights, expected at most ${maxCount}`);
       }
     });
   }

@@ -207,7 +207,7 @@ func TestOverspendingPeerInAnyRoleDoesNotRaiseTheBill(t *testing.T) {
 			if delay := n.measureWorstDelay(watchers, descriptor, 4*time.Minute); delay >= FreshnessBound {
 				t.Errorf("a version took %v, expected under %v", delay, FreshnessBound)
 			}
-			if count := len(n.requestTimes) - before; count > 150 {
+			if count := len(n.requestTimes) - before; count > 130 {
 				t.Errorf("120 updates cost %d requests", count)
 			}
 		})

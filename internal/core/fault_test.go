@@ -261,8 +261,10 @@ func TestTrustPeersAbandonsAForgedVersionFarAhead(t *testing.T) {
 	publishForgery(n.tabs[3], id, n.getVersion(descriptor)+1000)
 	n.run(6 * time.Second)
 	n.requireLive(n.tabs, descriptor)
-	if version := n.tabs[0].values[id].Record.Version; version > n.getVersion(descriptor) {
-		t.Errorf("the mesh shows forged version %d", version)
+	for _, tab := range n.tabs {
+		if version := tab.values[id].Record.Version; version > n.getVersion(descriptor) {
+			t.Errorf("tab %d shows forged version %d", tab.index, version)
+		}
 	}
 }
 

@@ -112,15 +112,20 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 			n.respond = func(descriptor *Descriptor) FetchResult { return buildResult(n, descriptor) }
 			id := n.subscribeAll(descriptor)
 			n.run(time.Minute)
-			if live := n.requireNoOutdatedLiveValue(id, 10*time.Minute, getPeriodEnd(descriptor)); live < 0.6 {
-				t.Errorf("the feed was live for %.0f%% of the time, expected at least 60%%", 100*live)
+			expectedLive := 0.75
+			if name == "cache with Age" {
+				// A miss is dated back by its Age and 1 s, so a lease ends before the next version has left the cache.
+				expectedLive = 0.6
+			}
+			if live := n.requireNoOutdatedLiveValue(id, 10*time.Minute, getPeriodEnd(descriptor)); live < expectedLive {
+				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
 			}
 		})
 	}
 }
 
 func TestEarlyPublicationShortensLaterLeases(t *testing.T) {
-	for hasAsOf, expectedLive := range map[bool]float64{true: 0.6, false: 0.45} {
+	for hasAsOf, expectedLive := range map[bool]float64{true: 0.75, false: 0.45} {
 		t.Run(fmt.Sprint("as_of ", hasAsOf), func(t *testing.T) {
 			t.Parallel()
 			n := newTestNetwork(t, 12)

@@ -13,6 +13,21 @@ import (
 // maxOwnFailureCount failures in a row can each be taken for the problem of one device, and be followed by a request at once.
 const maxOwnFailureCount = 2
 
+// requireOwnRetryAfter fails the test if a tab requests a feed within the Retry-After that it got for that feed itself.
+// getName returns the feed of the request that the provider is answering.
+func (n *testNetwork) requireOwnRetryAfter(getName func() string) {
+	for _, tab := range n.tabs {
+		retryAt := map[string]Time{}
+		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			if n.now < retryAt[getName()] {
+				n.t.Errorf("tab %d requested %s %v before the end of its own Retry-After", tab.index, getName(), retryAt[getName()]-n.now)
+			}
+			retryAt[getName()] = n.now + result.RetryAfter
+			return result, 0
+		}
+	}
+}
+
 // pauseTabs stops tabs for duration. They then receive what was sent to them meanwhile, as from a socket's buffer.
 func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
 	var deliveries []func()
@@ -77,7 +92,10 @@ func TestRetryAfterHoldsWhileFormerRootsResume(t *testing.T) {
 		n.isTrackerDown = true
 		n.pauseTabs(10*time.Second, n.tabs[:3]...)
 		throttledAt, requestCounts := map[string]Time{}, map[string]int{}
+		var lastName string
+		n.requireOwnRetryAfter(func() string { return lastName })
 		n.respond = func(descriptor *Descriptor) FetchResult {
+			lastName = descriptor.Name
 			// A request sent before the response could have been shared is not early.
 			requestCounts[descriptor.Name]++
 			if delay := n.now - throttledAt[descriptor.Name]; requestCounts[descriptor.Name] > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {
@@ -128,6 +146,7 @@ func TestRetryAfterHoldsWhileTwoRootsCannotLink(t *testing.T) {
 		n.isCut = func(from, to *testTab) bool { return slices.Contains(roots, from) && slices.Contains(roots, to) }
 		var throttledAt Time
 		requestCount := 0
+		n.requireOwnRetryAfter(func() string { return "eth" })
 		n.respond = func(*Descriptor) FetchResult {
 			requestCount++
 			if delay := n.now - throttledAt; requestCount > maxOwnFailureCount+1 && delay > 4*testLatency && delay < retryAfter {

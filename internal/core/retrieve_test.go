@@ -161,6 +161,24 @@ func TestGetDoesNotWaitForLinksThatHaveAllFallenSilent(t *testing.T) {
 	n.requireGet(requester, descriptor, n.getVersion(descriptor)-3, 10*time.Second)
 }
 
+func TestGetIsOnTimeWhileMostTabsArePaused(t *testing.T) {
+	for seed := range uint64(4) {
+		n := newSeededTestNetwork(t, seed, 60)
+		descriptor := newTestDescriptor("eth")
+		id := n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		version, holder := n.getVersion(descriptor)-3, n.listClosestTabs(id)[1]
+		for _, tab := range n.tabs {
+			tab.isStopped = tab != holder && tab.index%5 != 0
+		}
+		requester := n.listRunning()[0]
+		if requester == holder {
+			requester = n.listRunning()[1]
+		}
+		n.requireGet(requester, descriptor, version, 10*time.Second)
+	}
+}
+
 func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
 	for getCount, minAttemptCount := range map[uint64]uint8{1: 8, 10: 4} {
 		n := newTestNetwork(t, 20)

@@ -101,7 +101,7 @@ func (s *scriptedProvider) addChain(missedSlot int) FeedID {
 		result.AsOf, result.Signature = 0, nil
 		result.PublishedAt -= (result.PublishedAt - testEpoch) % period.Milliseconds()
 	}
-	descriptor := &Descriptor{Source: "chain", Name: "block", Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: 4 * time.Second}}
+	descriptor := &Descriptor{Source: "chain", Name: "block", Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: 4 * time.Second, HasReorgs: true}}
 	return s.addFeed(descriptor, func(slot int) Time {
 		if slot == missedSlot {
 			return 0
@@ -126,6 +126,46 @@ func TestBlockAfterAMissedSlotIsOnTime(t *testing.T) {
 		s.network.run(missedAt - s.network.now)
 		if delay := s.measureDelay("block", id, missedAt); delay > FreshnessBound {
 			t.Errorf("the block after slot %d took %v, expected at most %v", missedSlot, delay, FreshnessBound)
+		}
+	}
+}
+
+func TestBlockAfterAReorgIsOnTime(t *testing.T) {
+	for _, reorgSlot := range []uint64{6, 30} {
+		s := newScriptedProvider(newTestNetwork(t, 6))
+		n, id := s.network, s.addChain(0)
+		editBlock := s.editResult
+		s.editResult = func(result *FetchResult) {
+			// The block of reorgSlot replaces the one before it.
+			if editBlock(result); result.Version > reorgSlot {
+				result.Version--
+			}
+		}
+		for version := reorgSlot + 1; version <= reorgSlot+3; version++ {
+			n.run(s.publishTimes["block"][version-1] + FreshnessBound - n.now)
+			for _, tab := range n.tabs {
+				if slot := (tab.values[id].Record.PublishedAt - testEpoch) / 12_000; slot != int64(version-1) {
+					t.Fatalf("reorg in slot %d: tab %d shows slot %d after %v, expected %d", reorgSlot, tab.index, slot, FreshnessBound, version-1)
+				}
+			}
+		}
+	}
+}
+
+func TestVersionThatIsLateJustAfterTheStartIsShownSoon(t *testing.T) {
+	const period = 2 * time.Second
+	for position := range 4 {
+		s := newScriptedProvider(newTestNetwork(t, 6))
+		lateIndex := int(s.network.now/period) + 2 + position
+		id := s.addFeed(newTestDescriptor("eth"), func(index int) Time {
+			if index == lateIndex {
+				return Time(index)*period + 1500*time.Millisecond
+			}
+			return Time(index) * period
+		})
+		s.network.run(Time(lateIndex)*period - s.network.now)
+		if delay := s.measureDelay("eth", id, s.network.now); delay > FreshnessBound {
+			t.Errorf("late version %d after the start took %v, expected at most %v", position+1, delay, FreshnessBound)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 		if n.run(10 * time.Second); isTrackerDown {
 			n.stopTracker()
 		}
-		group := []*testTab{n.tabs[19], n.tabs[59], n.tabs[99]}
+		group := []*testTab{n.tabs[19], n.tabs[39], n.tabs[59], n.tabs[79], n.tabs[99]}
 		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
 		countGroupRequests := func() (count uint64) {
 			for _, tab := range group {
@@ -89,8 +89,7 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 			return count
 		}
 		previousCount := countGroupRequests()
-		// A watcher notices the split only when its next update is overdue.
-		n.run(6 * time.Second)
+		n.run(4 * time.Second)
 		for range 60 {
 			n.requireShare(group, 0, 0)
 			n.run(time.Second)

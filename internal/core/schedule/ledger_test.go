@@ -151,3 +151,13 @@ func TestDuplicateRequestDoesNotStopAFeedOnASmallSide(t *testing.T) {
 		t.Errorf("a stalled feed may be requested again after %v, expected %v", at-foundAt, costWindow)
 	}
 }
+
+func TestUnansweredRequestDoesNotShortenTheBackoff(t *testing.T) {
+	var f punctualFeed
+	f.run(time.Hour, 1)
+	f.ledger.AddRequest(1e6, f.ledger.foundAt+500*time.Millisecond, 1)
+	now := f.ledger.foundAt + time.Second
+	if remaining := f.ledger.getQuota(now, &declaredContract, 1).renewedAt - now; remaining < costWindow {
+		t.Errorf("the version's requests must last for %v, expected at least %v", remaining, costWindow)
+	}
+}

@@ -27,6 +27,19 @@ var (
 
 func TestRandomFaults(t *testing.T) { runSeeds(t, drawScenario) }
 
+// These schedules have left a mesh stale, or a Get late, after their faults had ended.
+func TestRandomFaultsOfRegressionSeeds(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{61, 105} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			report := runScenarioText(t, drawScenario(seed), newJoinCheck(t))
+			checkPromises(t, report)
+			checkConvergence(t, report)
+		})
+	}
+}
+
 func TestRandomSplits(t *testing.T) { runSeeds(t, drawSplitScenario) }
 
 // runSeeds checks that the scenario of each seed holds every promise over the whole run, and converges after its faults.
