@@ -44,11 +44,14 @@ func (w *world) draw(low, high time.Duration) time.Duration {
 
 func (w *world) toss() bool { return w.random.IntN(2) == 0 }
 
+// isDrawnUsually is true three times in four.
+func (w *world) isDrawnUsually() bool { return w.toss() || w.random.IntN(2) == 0 }
+
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 1))}
 	c := &w.contract
 	c.Timing = []record.Timing{record.TimingNone, record.TimingDeclared, record.TimingHint}[w.random.IntN(3)]
-	w.hasPublishedAt, w.hasAsOf, w.maxServerTime = w.toss() || w.toss(), w.toss(), w.draw(0, 2*time.Second)
+	w.hasPublishedAt, w.hasAsOf, w.maxServerTime = w.isDrawnUsually(), w.toss(), w.draw(0, 2*time.Second)
 	if c.Timing == record.TimingDeclared {
 		c.Period = w.draw(2*time.Second, 12*time.Second)
 		c.Jitter = w.draw(0, c.Period/3)
@@ -202,7 +205,7 @@ func TestEarlyPublicationIsUnsafeOnlyOnce(t *testing.T) {
 func TestNoWrongVersionIsPermanent(t *testing.T) {
 	faults := map[string]func(w *world, r *record.Record){
 		"huge version": func(_ *world, r *record.Record) { r.Version = 9e12 },
-		"time ahead": func(w *world, r *record.Record) {
+		"time ahead": func(_ *world, r *record.Record) {
 			r.Version += 3_600_000
 			for _, field := range []*int64{&r.PublishedAt, &r.AsOf, &r.NextAt} {
 				if *field != 0 {
