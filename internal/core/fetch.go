@@ -73,7 +73,8 @@ func (p *Peer) preconnect(f *feed) {
 }
 
 // startFetch announces a request and then sends it, so that it is counted even if this peer crashes.
-func (p *Peer) startFetch(f *feed) {
+// rankedAt is the earliest time for it by the ranking.
+func (p *Peer) startFetch(f *feed, rankedAt Time) {
 	e, c := f.election, p.getConnection(f)
 	p.useConnection(c)
 	p.lastRequestID++
@@ -82,7 +83,7 @@ func (p *Peer) startFetch(f *feed) {
 		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll,
 	}
-	q.permittedAt = max(e.shortlist.GetEarliestAttemptTime(p.id, p.getStep())-p.getLead(f), e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
+	q.permittedAt = max(rankedAt-p.getLead(f), e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
 	f.membership.request = q
 	p.fetcher.requests = append(p.fetcher.requests, q)
 	p.stats.PaidRequestCount++

@@ -200,6 +200,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 	}
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
+	rankedAt := e.shortlist.GetEarliestAttemptTime(p.id, timing.Step)
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.now < attemptAt && p.now < e.blockedUntil:
 		return min(attemptAt, e.blockedUntil)
@@ -224,8 +225,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
 	case f.record.Compare(e.record) > 0:
-		p.restartFromTree(f)
-		return p.now + time.Millisecond
+		// The other members rank by the round that they have, so this one keeps its attempt if the next request is already due.
+		if p.restartFromTree(f); p.getTiming(f).StartAt > p.now || e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) {
+			return p.now + time.Millisecond
+		}
 	case own.intentAt == 0 && !own.isAlone && e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract):
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
@@ -235,7 +238,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 	}
 	own.intentAt = 0
 	p.takeRequestToken(f)
-	p.startFetch(f)
+	p.startFetch(f, rankedAt)
 	return own.progressAt
 }
 
