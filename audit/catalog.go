@@ -6,8 +6,10 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 const (
@@ -17,6 +19,9 @@ const (
 	privateKey          = "private"
 	reorgKey            = "reorg"
 	versionlessKey      = "versionless"
+	resetKey            = "reset"
+	signedResetKey      = "signed-reset"
+	jumpKey             = "jump"
 	feedsPerSource      = 5
 	jitterMs            = 50
 	minIntervalMs       = 2000
@@ -40,6 +45,11 @@ var publicSources = []source{
 
 // orderingSources have versions that do not count their publications. See feed.getProviderVersion.
 var orderingSources = []source{{reorgKey, false, "declared", 3000}, {versionlessKey, false, "declared", 4000}}
+
+// epochSources restart their numbering, or give one publication a wrong version, at every epochLength-th publication.
+var epochSources = []source{{resetKey, false, "declared", 3000}, {signedResetKey, true, "declared", 3000}, {jumpKey, false, "declared", 3000}}
+
+const epochLength = 25
 
 var privateSource = source{privateKey, false, "declared", 4000}
 
@@ -94,15 +104,27 @@ func isPrivate(path string) bool { return strings.Contains(path, "/"+privateKey+
 
 func isVersionless(path string) bool { return strings.Contains(path, "/"+versionlessKey+"/") }
 
+func isEpochFeed(path string) bool {
+	return slices.ContainsFunc(epochSources, func(s source) bool { return strings.Contains(path, "/"+s.key+"/") })
+}
+
+// isOrderingFeed reports whether the feed's versions do not count its publications.
 func isOrderingFeed(path string) bool {
-	return isVersionless(path) || strings.Contains(path, "/"+reorgKey+"/")
+	return isVersionless(path) || isEpochFeed(path) || strings.Contains(path, "/"+reorgKey+"/")
 }
 
 // getProviderVersion returns the version field of the publication with the given number.
 // Every fourth publication of a reorg feed repeats the previous version with other content.
 func (f *feed) getProviderVersion(number uint64) uint64 {
-	if f.key == reorgKey {
+	switch {
+	case f.key == reorgKey:
 		return number - number/4
+	case f.key == jumpKey && number%epochLength == 0:
+		return number + 1e9
+	case (f.key == resetKey || f.key == signedResetKey) && number < epochLength:
+		return number + 5000
+	case f.key == resetKey || f.key == signedResetKey:
+		return number%epochLength + 1
 	}
 	return number
 }
@@ -121,12 +143,12 @@ func hashContent(content []byte) string {
 }
 
 // drawFeed draws the size of a feed, and its publish times from before the run until after the last possible lease.
-func drawFeed(random *rand.Rand, namespace string, s source, index int) *feed {
+func drawFeed(random *rand.Rand, namespace string, s source, index int, duration time.Duration) *feed {
 	f := &feed{source: s, namespace: namespace, name: strconv.Itoa(index), size: 200 + random.IntN(1200)}
 	if random.IntN(8) == 0 {
 		f.size = 4000 + random.IntN(60000)
 	}
-	for due := -1000 - random.Int64N(maxIntervalMs); due < runDuration.Milliseconds()+60000; {
+	for due := -1000 - random.Int64N(maxIntervalMs); due < duration.Milliseconds()+60000; {
 		if s.mode == "declared" {
 			f.publishTimes = append(f.publishTimes, due+random.Int64N(jitterMs))
 			due += s.periodMs
@@ -142,16 +164,17 @@ func drawFeed(random *rand.Rand, namespace string, s source, index int) *feed {
 type catalog struct {
 	production, staging []*feed
 	// ordering has the production feeds of orderingSources, and lone those of the only client of loneNamespace.
-	ordering, lone []*feed
-	private        *feed
-	byPath         map[string]*feed
+	// epochs has the production feeds of epochSources.
+	ordering, lone, epochs []*feed
+	private                *feed
+	byPath                 map[string]*feed
 }
 
-// drawCatalog draws ordering and lone from extraRandom, so that they do not affect the other draws of a seed.
-func drawCatalog(random, extraRandom *rand.Rand) *catalog {
+// drawCatalog draws ordering, lone and epochs from extraRandom, so that they do not affect the other draws of a seed.
+func drawCatalog(random, extraRandom *rand.Rand, duration time.Duration) *catalog {
 	c := &catalog{byPath: map[string]*feed{}}
 	addFeed := func(namespace string, s source, index int) *feed {
-		f := drawFeed(random, namespace, s, index)
+		f := drawFeed(random, namespace, s, index, duration)
 		c.byPath[f.getPath()] = f
 		return f
 	}
@@ -171,6 +194,9 @@ func drawCatalog(random, extraRandom *rand.Rand) *catalog {
 	}
 	for _, s := range publicSources[3:7] {
 		c.lone = append(c.lone, addFeed(loneNamespace, s, 0))
+	}
+	for _, s := range epochSources {
+		c.epochs = append(c.epochs, addFeed(productionNamespace, s, 0))
 	}
 	return c
 }

@@ -2,10 +2,11 @@ package main
 
 import "fmt"
 
-// The limits of docs/promises.md, and the time that docs/scenarios.md allows a retrieval.
+// The limits of docs/promises.md.
 const (
 	freshnessMs           = 5000
 	retrievalMs           = 10000
+	partitionRetrievalMs  = 30000
 	savedHolderCount      = 3
 	maxRequestsPerUpdate  = 1.5
 	maxRequestsPerVersion = 8
@@ -26,18 +27,25 @@ func (r *result) checkCondition(isMet bool, format string, arguments ...any) {
 	}
 }
 
+// checks lists each check with the scenario that has its cases. It runs in every scenario if that name is empty.
 var checks = []struct {
-	name string
-	run  func(*history, *result)
+	name     string
+	run      func(*history, *result)
+	scenario string
 }{
-	{"content", checkContent}, {"version_order", checkVersionOrder}, {"version_rule", checkVersionRule}, {"restore", checkRestore},
-	{"saved", checkSaved}, {"holder_kind", checkHolderKind}, {"retrieval", checkRetrieval},
-	{"stale_mark", checkStaleMark}, {"lease", checkLease}, {"stale_reason", checkStaleReason}, {"recovery", checkRecovery},
-	{"cost_per_update", checkCostPerUpdate}, {"cost_per_version", checkCostPerVersion}, {"request_owner", checkRequestOwner},
-	{"retry_after", checkRetryAfter}, {"unreachable", checkUnreachable}, {"declaration", checkDeclaration}, {"scope", checkScope}, {"no_exit", checkNoExit},
+	{"content", checkContent, ""}, {"version_order", checkVersionOrder, ""}, {"version_rule", checkVersionRule, ""},
+	{"epoch", checkEpoch, ""}, {"wrong_version", checkWrongVersion, restartScenario}, {"restore", checkRestore, ""},
+	{"saved", checkSaved, ""}, {"holder_kind", checkHolderKind, ""}, {"retrieval", checkRetrieval, ""}, {"no_loss", checkNoLoss, restartScenario},
+	{"stale_mark", checkStaleMark, ""}, {"lease", checkLease, ""}, {"stale_reason", checkStaleReason, ""}, {"recovery", checkRecovery, ""},
+	{"no_leader", checkNoLeader, restartScenario}, {"refused_client", checkRefusedClient, restartScenario},
+	{"cost_per_update", checkCostPerUpdate, ""}, {"cost_per_version", checkCostPerVersion, ""}, {"request_owner", checkRequestOwner, ""},
+	{"request_cap", checkRequestCap, restartScenario}, {"small_side", checkSmallSide, splitScenario},
+	{"retry_after", checkRetryAfter, churnScenario}, {"unreachable", checkUnreachable, churnScenario},
+	{"declaration", checkDeclaration, ""}, {"scope", checkScope, ""}, {"no_exit", checkNoExit, ""},
 }
 
-// checkRecord runs every check. A check that finds no case to test fails, so an empty record does not pass.
+// checkRecord runs every check. One that finds no case to test fails, so an empty record does not pass, unless the record
+// names a scenario and the check belongs to another.
 func checkRecord(entries []entry) []*result {
 	h := buildHistory(entries)
 	var results []*result
@@ -45,11 +53,14 @@ func checkRecord(entries []entry) []*result {
 		r := &result{name: check.name}
 		check.run(h, r)
 		if r.checkedCount == 0 {
+			if h.scenario != "" && check.scenario != "" && check.scenario != h.scenario {
+				continue
+			}
 			r.violations = []string{"the record has no case for this check"}
 		}
 		results = append(results, r)
 	}
-	return results
+	return append(results, &result{name: "host", note: describeHost(h)})
 }
 
 func checkNoExit(h *history, r *result) {

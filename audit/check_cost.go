@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// checkCostPerUpdate applies the limit to the whole run of each namespace, which is shorter than the promised 10 minutes.
+// checkCostPerUpdate applies the limit to the whole run of each namespace, with all sides of a partition together.
 func checkCostPerUpdate(h *history, r *result) {
 	requestCounts, updateCounts := map[string]int{}, map[string]int{}
 	for _, e := range h.byEvent["request"] {
@@ -55,19 +55,79 @@ func checkRequestOwner(h *history, r *result) {
 	}
 }
 
-// checkRetryAfter requires that a 429 stops all requests for a public feed, and that client's for a private one, for retryAfterMs.
-// A request within eventDelayMs of it may already have been sent.
+// checkRetryAfter requires that a 429 stops that client's requests for the feed for retryAfterMs, and all requests for a
+// public feed if isSharedFailure. A request within eventDelayMs of it may already have been sent.
 func checkRetryAfter(h *history, r *result) {
 	requests := h.byEvent["request"]
 	for index, throttled := range requests {
 		if throttled.Status != "429" {
 			continue
 		}
+		isShared := !isPrivate(throttled.Feed) && isSharedFailure(requests[:index+1])
 		early := slices.DeleteFunc(slices.Clone(requests[index+1:]), func(e entry) bool {
 			delay := e.Time - throttled.Time
-			return e.Feed != throttled.Feed || isPrivate(e.Feed) && e.Client != throttled.Client || delay <= eventDelayMs || delay >= retryAfterMs
+			return e.Feed != throttled.Feed || !isShared && e.Client != throttled.Client || delay <= eventDelayMs || delay >= retryAfterMs
 		})
-		r.checkCondition(len(early) == 0, "%v is followed by %v", throttled, early)
+		r.checkCondition(len(early) == 0, "%v is followed by %v; %s", throttled, early, describeLateness(h, throttled.Time, throttled.Time+retryAfterMs))
+	}
+}
+
+// isSharedFailure reports whether the feed of the last request has failed alike for two clients in a row, or for three
+// if the provider has served none of them.
+func isSharedFailure(requests []entry) bool {
+	last, failedClients := requests[len(requests)-1], map[int]bool{}
+	for _, e := range slices.Backward(requests) {
+		if e.Feed != last.Feed {
+			continue
+		}
+		if e.Status != last.Status {
+			break
+		}
+		failedClients[e.Client] = true
+	}
+	wasServed := slices.ContainsFunc(requests, func(e entry) bool { return e.Feed == last.Feed && e.Status == "200" && failedClients[e.Client] })
+	return len(failedClients) > 2 || len(failedClients) == 2 && wasServed
+}
+
+// checkRequestCap requires that a process with a whole MaxRequestsPerMinute sends at most that many public requests in any minute.
+// The provider sees a request up to eventDelayMs after the client has counted it.
+func checkRequestCap(h *history, r *result) {
+	for _, start := range h.byEvent["start"] {
+		if start.RequestCap == nil {
+			continue
+		}
+		requests := slices.DeleteFunc(slices.Clone(h.byEvent["request"]), func(e entry) bool { return e.Client != start.Client || isPrivate(e.Feed) })
+		limit, isMet := int(*start.RequestCap), true
+		for index := limit; index < len(requests); index++ {
+			isMet = isMet && requests[index].Time-requests[index-limit].Time >= 60000-eventDelayMs
+		}
+		r.checkCondition(isMet, "client %d has a cap of %d and sent %v", start.Client, limit, requests)
+	}
+}
+
+// smallSideDelayMs is the audit's reading of the time in which a side learns its share: failure detection, 1.3 s, and the averaging.
+const smallSideDelayMs = 10000
+
+// checkSmallSide requires that, while smallSide is cut off, its clients do not pay for public feeds and end with the reason isolated.
+func checkSmallSide(h *history, r *result) {
+	partitions := h.byEvent["partition"]
+	for index, partition := range partitions {
+		if !slices.Contains(partition.Sides, smallSide) || index+1 == len(partitions) {
+			continue
+		}
+		from, to := partition.Time+smallSideDelayMs, partitions[index+1].Time
+		for _, c := range h.listClients() {
+			if c.start.Side != smallSide || !c.isRunning(partition.Time, to) {
+				continue
+			}
+			for _, feed := range slices.DeleteFunc(slices.Clone(c.start.Feeds), isPrivate) {
+				hasPaid := slices.ContainsFunc(h.byEvent["request"], func(e entry) bool {
+					return e.Client == c.start.Client && e.Feed == feed && from <= e.Time && e.Time < to
+				})
+				last := c.findLastState(feed, to)
+				r.checkCondition(!hasPaid && last.Reason == "isolated", "client %d, %s: paid %t, last state %v", c.start.Client, feed, hasPaid, last)
+			}
+		}
 	}
 }
 
@@ -89,12 +149,7 @@ func checkUnreachable(h *history, r *result) {
 			}
 			for _, feed := range slices.DeleteFunc(slices.Clone(start.Feeds), isPrivate) {
 				hasPaid := slices.ContainsFunc(h.byEvent["request"], func(e entry) bool { return e.Client == start.Client && e.Feed == feed && e.Time < fault.Time })
-				var last entry
-				for _, e := range c.states[feed] {
-					if e.Time < fault.Time {
-						last = e
-					}
-				}
+				last := c.findLastState(feed, fault.Time)
 				r.checkCondition(!hasPaid && last.Reason == "tracker_unreachable", "client %d, %s: paid %t, last state %v", start.Client, feed, hasPaid, last)
 			}
 		}

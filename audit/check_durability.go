@@ -23,12 +23,13 @@ func checkSaved(h *history, r *result) {
 				lostCount++
 			}
 		}
-		holderCount, interruptedCount := 0, 0
+		directories, interruptedCount := map[string]bool{}, 0
 		for _, held := range h.holders[key] {
 			if held.Time <= saved.Time+eventDelayMs {
-				holderCount++
+				directories[h.clients[held.Client].start.Directory] = true
 			}
 		}
+		holderCount := len(directories)
 		// A process that was killed or paused at that moment may have acknowledged without printing.
 		for _, e := range slices.Concat(h.byEvent["kill"], h.byEvent["pause"]) {
 			if saved.Time-eventDelayMs <= e.Time && e.Time <= saved.Time+eventDelayMs {
@@ -41,7 +42,7 @@ func checkSaved(h *history, r *result) {
 		}
 		r.checkCondition(holderCount >= savedHolderCount, "%d holders for %v", holderCount, saved)
 	}
-	r.note = fmt.Sprintf("%d undecided because a process stopped at that moment; %d versions lost all holders; time under 3 holders %s",
+	r.note = fmt.Sprintf("%d undecided because a process stopped at that moment; %d versions had no running holder at some time; time under 3 holders %s",
 		undecidedCount, lostCount, formatPercentiles(slices.Collect(maps.Values(repairTimes))))
 }
 
@@ -49,20 +50,22 @@ func checkHolderKind(h *history, r *result) {
 	for _, e := range h.byEvent["held"] {
 		r.checkCondition(!h.clients[e.Client].start.IsReceiveOnly, "a receive-only client is a holder: %v", e)
 	}
+	for _, e := range h.byEvent["stats"] {
+		if h.clients[e.Client].start.IsReceiveOnly {
+			r.checkCondition(!e.IsRouter, "a receive-only client is a router: %v", e)
+		}
+	}
 }
 
-// checkRetrieval requires that Get returns the version within retrievalMs if the caller and one holder ran for that long.
+// checkRetrieval requires that Get returns the version in time if the caller and one holder on its side ran for that long.
 // A caller that had not joined is excused only by an outage of the tracker, because IsJoined is the product's own claim.
 func checkRetrieval(h *history, r *result) {
-	results := map[int]entry{}
-	for _, e := range h.byEvent["get_result"] {
-		results[e.GetID] = e
-	}
+	results := indexGetResults(h)
 	var stoppedCount, holderlessCount, unjoinedCount int
 	var durations []float64
 	for _, get := range h.byEvent["get"] {
 		answer, isAnswered := results[get.GetID]
-		deadline := get.Time + retrievalMs
+		deadline := get.Time + getRetrievalLimit(h, get.Time)
 		if answer.Status == "ok" && (answer.Time <= deadline || answer.Version != get.Version) {
 			r.checkCondition(answer.Version == get.Version, "%v answers %v", answer, get)
 			durations = append(durations, answer.Time-get.Time)
@@ -71,9 +74,7 @@ func checkRetrieval(h *history, r *result) {
 		if isAnswered {
 			deadline = min(deadline, answer.Time)
 		}
-		holders := slices.DeleteFunc(slices.Clone(h.holders[versionKey{get.Feed, get.Version}]), func(held entry) bool {
-			return held.Time > get.Time || !h.clients[held.Client].isRunning(get.Time, deadline)
-		})
+		holders := listRunningHolders(h, get, deadline)
 		switch {
 		case !h.clients[get.Client].isRunning(get.Time, deadline):
 			stoppedCount++
@@ -82,11 +83,55 @@ func checkRetrieval(h *history, r *result) {
 		case isAnswered && !answer.IsJoined && isNearTrackerOutage(h, get.Time):
 			unjoinedCount++
 		default:
-			r.checkCondition(false, "%v: result %v, running holders %v", get, answer, holders)
+			r.checkCondition(false, "%v: result %v, running holders %v; %s", get, answer, holders, describeLateness(h, get.Time, deadline))
 		}
 	}
-	r.note = fmt.Sprintf("%s; failures not counted: caller stopped %d, no running holder %d, caller not joined after a tracker outage %d",
+	r.note = fmt.Sprintf("%s; failures not counted: caller stopped %d, no reachable holder %d, caller not joined after a tracker outage %d",
 		formatPercentiles(durations), stoppedCount, holderlessCount, unjoinedCount)
+}
+
+func indexGetResults(h *history) map[int]entry {
+	results := map[int]entry{}
+	for _, e := range h.byEvent["get_result"] {
+		results[e.GetID] = e
+	}
+	return results
+}
+
+// getRetrievalLimit returns the time allowed for a call, which is longer within a minute of a partition's start or end.
+func getRetrievalLimit(h *history, time float64) float64 {
+	if slices.ContainsFunc(h.byEvent["partition"], func(e entry) bool { return e.Time-retrievalMs <= time && time <= e.Time+60000 }) {
+		return partitionRetrievalMs
+	}
+	return retrievalMs
+}
+
+// listRunningHolders returns the clients that ran on the caller's side until deadline, on a state directory that held the
+// version. A restarted holder counts whether or not it reports the version again, unless a tracker outage kept it from joining.
+func listRunningHolders(h *history, get entry, deadline float64) (holders []int) {
+	for _, c := range h.listClients() {
+		isHolder := slices.ContainsFunc(h.holders[versionKey{get.Feed, get.Version}], func(held entry) bool {
+			return held.Time <= get.Time && h.clients[held.Client].start.Directory == c.start.Directory
+		})
+		if !isHolder || !c.isRunning(get.Time, deadline) || h.isSeparated(c, h.clients[get.Client], get.Time, deadline) {
+			continue
+		}
+		hasJoined := slices.ContainsFunc(h.byEvent["joined"], func(e entry) bool { return e.Client == c.start.Client && e.Time <= get.Time })
+		if hasJoined || !isNearTrackerOutage(h, c.start.Time) {
+			holders = append(holders, c.start.Client)
+		}
+	}
+	return holders
+}
+
+// checkNoLoss requires that the final sweep retrieves every saved version. Unlike checkRetrieval it accepts no lack of holders.
+func checkNoLoss(h *history, r *result) {
+	results := indexGetResults(h)
+	for _, get := range h.byEvent["get"] {
+		if get.Reason == reasonSweep {
+			r.checkCondition(results[get.GetID].Status == "ok", "%v: result %v, holders %v", get, results[get.GetID], listRunningHolders(h, get, get.Time))
+		}
+	}
 }
 
 func isNearTrackerOutage(h *history, time float64) (isNear bool) {

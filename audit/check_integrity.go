@@ -8,6 +8,9 @@ import (
 // restoreMs is the audit's reading of "shows at once" after a restart, and includes the start of the process.
 const restoreMs = 2000
 
+// outdatedRestoreMs applies to a stored value that is over 5 s old, which may wait 5 s for the mesh.
+const outdatedRestoreMs = restoreMs + 5000
+
 func checkContent(h *history, r *result) {
 	for _, e := range slices.Concat(h.byEvent["state"], h.byEvent["get_result"]) {
 		if e.Hash != "" {
@@ -31,8 +34,8 @@ func checkVersionOrder(h *history, r *result) {
 	}
 }
 
-// checkVersionRule requires that a reorg feed shows the provider's version, that a versionless feed shows a time between
-// publication and display, and that neither number decreases. checkVersionOrder covers the order of their contents.
+// checkVersionRule requires that a reorg or epoch feed shows the provider's version, that a versionless feed shows a time between
+// publication and display, and that only an epoch feed's number decreases. checkVersionOrder covers the order of their contents.
 func checkVersionRule(h *history, r *result) {
 	highest := map[[2]string]uint64{}
 	for _, e := range h.byEvent["state"] {
@@ -47,9 +50,57 @@ func checkVersionRule(h *history, r *result) {
 			isValid = -eventDelayMs <= difference && difference <= e.Time-published.Time+eventDelayMs
 		}
 		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
-		r.checkCondition(isValid && e.ProviderVersion >= highest[key], "%v shows %v after version %d", e, published, highest[key])
+		isOrdered := isEpochFeed(e.Feed) || e.ProviderVersion >= highest[key]
+		r.checkCondition(isValid && isOrdered, "%v shows %v after version %d", e, published, highest[key])
 		highest[key] = max(highest[key], e.ProviderVersion)
 	}
+}
+
+// checkEpoch requires that (epoch, version) never decreases per state directory, and that the epoch rises only if the
+// provider's numbering went down between the two publications. A value can be stored and not printed, so that may be unseen.
+func checkEpoch(h *history, r *result) {
+	latest := map[[2]string]entry{}
+	for _, e := range h.byEvent["state"] {
+		if e.Version == 0 {
+			continue
+		}
+		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
+		previous, exists := latest[key]
+		latest[key] = e
+		if !isEpochFeed(e.Feed) {
+			r.checkCondition(e.Epoch == 0, "the provider never lowered this feed's version: %v", e)
+		} else if exists {
+			isValid := e.Epoch == previous.Epoch && e.ProviderVersion >= previous.ProviderVersion
+			for number := previous.Version + 1; number <= e.Version && e.Epoch > previous.Epoch; number++ {
+				isValid = isValid || isRenumbered(h, e.Feed, number)
+			}
+			r.checkCondition(isValid, "%v follows %v", e, previous)
+		}
+	}
+}
+
+// isRenumbered reports whether the publication with the given number has a lower version than the one before it.
+func isRenumbered(h *history, feed string, number uint64) bool {
+	return h.publications[versionKey{feed, number}].ProviderVersion < h.publications[versionKey{feed, number - 1}].ProviderVersion
+}
+
+// checkWrongVersion requires that each watcher follows a lowered numbering. No time is promised, so the limit is recoveryMs.
+// A watcher is exempt if it stops in that time.
+func checkWrongVersion(h *history, r *result) {
+	var durations []float64
+	for _, published := range h.byEvent["publish"] {
+		if !isEpochFeed(published.Feed) || !isRenumbered(h, published.Feed, published.Version) {
+			continue
+		}
+		for _, c := range h.listClients() {
+			if slices.Contains(c.start.Feeds, published.Feed) && c.isRunning(published.Time, published.Time+recoveryMs) {
+				first, exists := c.findState(published.Feed, published.Version)
+				r.checkCondition(exists && first.Time <= published.Time+recoveryMs, "client %d follows %v with %v", c.start.Client, published, first)
+				durations = append(durations, first.Time-published.Time)
+			}
+		}
+	}
+	r.note = formatPercentiles(durations)
 }
 
 // checkDeclaration requires that a source without scope or trust is refused as bad input, with a message that names the key.
@@ -65,13 +116,21 @@ func checkRestore(h *history, r *result) {
 	for _, start := range h.byEvent["start"] {
 		c, old := h.clients[start.Client], previous[start.Directory]
 		previous[start.Directory] = c
-		if old == nil || !c.isRunning(start.Time, start.Time+restoreMs) {
+		if old == nil {
 			continue
 		}
 		for _, feed := range start.Feeds {
-			if _, wasDisplayed := old.findState(feed, 1); wasDisplayed {
+			if _, wasDisplayed := old.findState(feed, 1); !wasDisplayed {
+				continue
+			}
+			stored, deadline := old.states[feed][len(old.states[feed])-1], start.Time+restoreMs
+			if h.publications[versionKey{feed, stored.Version}].Time+freshnessMs < deadline {
+				deadline = start.Time + outdatedRestoreMs
+			}
+			if c.isRunning(start.Time, deadline) {
 				first, hasValue := c.findState(feed, 1)
-				r.checkCondition(hasValue && first.Time <= start.Time+restoreMs, "client %d started at %.0f; first value of %s: %v", start.Client, start.Time, feed, first)
+				r.checkCondition(hasValue && first.Time <= deadline, "client %d started at %.0f; first value of %s: %v; %s",
+					start.Client, start.Time, feed, first, describeLateness(h, start.Time, deadline))
 			}
 		}
 	}

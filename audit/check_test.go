@@ -12,6 +12,7 @@ const (
 	privateFeed     = "production/private/0"
 	reorgFeed       = "production/reorg/0"
 	versionlessFeed = "production/versionless/0"
+	resetFeed       = "production/reset/0"
 	// lastPublishTime is that of version 20 in buildValidRecord.
 	lastPublishTime = 40000
 )
@@ -47,6 +48,7 @@ func buildValidRecord() []entry {
 		{Time: 43000, Event: "state", Client: 7, Feed: versionlessFeed, Version: 941100, Hash: "a"},
 		{Time: 42100, Event: "request", Client: 7, Feed: reorgFeed, Status: "429"},
 		{Time: 50000, Event: "end"},
+		{Time: 0.1, Event: "scenario", Reason: churnScenario},
 	}
 	for version := uint64(1); version <= 20; version++ {
 		time, hash := float64(2000*version), strconv.FormatUint(version, 10)
@@ -103,6 +105,61 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	repeatRequest := func(version uint64, count int) edit {
 		return addEntries(slices.Repeat([]entry{{Time: lastPublishTime, Event: "request", Client: 1, Feed: publicFeed, Version: version}}, count)...)
 	}
+	// Client 9 watches a feed whose numbering restarts at its second publication.
+	addReset := func(states ...entry) edit {
+		for index := range states {
+			states[index].Event, states[index].Client, states[index].Feed = "state", 9, resetFeed
+		}
+		return addEntries(append(states,
+			entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{resetFeed}},
+			entry{Time: 1000, Event: "publish", Feed: resetFeed, Version: 1, ProviderVersion: 50, Hash: "a"},
+			entry{Time: 2000, Event: "publish", Feed: resetFeed, Version: 2, ProviderVersion: 1, Hash: "b"},
+			entry{Time: 3000, Event: "publish", Feed: resetFeed, Version: 3, ProviderVersion: 2, Hash: "c"},
+			entry{Time: 1100, Event: "state", Client: 9, Feed: resetFeed, Version: 50, Hash: "a"},
+			entry{Time: 40000, Event: "kill", Client: 9})...)
+	}
+	killFirstHolder := addEntries(entry{Time: 25050, Event: "kill", Client: 1})
+	removeSecondHolder := changeEntries("held", 2, 0, func(e *entry) {
+		if e.Version == 3 {
+			e.Client = 9
+		}
+	})
+	startAbsentHolder := addEntries(entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{publicFeed}}, entry{Time: 9000, Event: "kill", Client: 9})
+	// Client 9 is cut off from 10 to 30 s.
+	addSmallSide := func(reason string) edit {
+		return addEntries(
+			entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{publicFeed}, Side: smallSide},
+			entry{Time: 10000, Event: "partition", Sides: []int{smallSide}},
+			entry{Time: 15000, Event: "state", Client: 9, Feed: publicFeed, Status: "loading", Reason: reason},
+			entry{Time: 30000, Event: "partition"}, entry{Time: 45000, Event: "kill", Client: 9})
+	}
+	// checkRestore needs a case once client 4 has a new state directory.
+	addRestart := addEntries(
+		entry{Time: 8000, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"},
+		entry{Time: 10000, Event: "start", Client: 10, Directory: "h", Feeds: []string{publicFeed}},
+		entry{Time: 10100, Event: "state", Client: 10, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 20000, Event: "kill", Client: 10})
+	delayRestart := func(delay float64) edit {
+		return addEntries(
+			entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{publicFeed}},
+			entry{Time: 8000, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 9000, Event: "kill", Client: 9},
+			entry{Time: 20000, Event: "start", Client: 10, Directory: "h", Feeds: []string{publicFeed}},
+			entry{Time: 20000 + delay, Event: "state", Client: 10, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 30000, Event: "kill", Client: 10})
+	}
+	delayGet := func(time float64) edit { return changeEntries("get_result", 2, 0, func(e *entry) { e.Time = time }) }
+	pauseRoot := addEntries(entry{Time: 29000, Event: "fault", Reason: faultRootPause, Client: 4, Feed: publicFeed})
+	refuseClient := addEntries(entry{Time: 34005, Event: "request", Client: 4, Feed: publicFeed, Status: "401", Reason: reasonClientRefused})
+	skipVersions := changeEntries("state", 2, 17, func(e *entry) {
+		if e.Version < 20 {
+			removeEntry(e)
+		}
+	})
+	markSweep := changeEntries("get", 2, 0, func(e *entry) { e.Reason = reasonSweep })
+	setCap := func(limit float64) edit {
+		return changeEntries("start", 1, 0, func(e *entry) { e.RequestCap = &limit })
+	}
+	addRequest := func(time float64, client int, status string) edit {
+		return addEntries(entry{Time: time, Event: "request", Client: client, Feed: publicFeed, Status: status})
+	}
 	cases := []struct {
 		name, expectedCheck string
 		edits               []edit
@@ -122,6 +179,8 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"versionless content with an earlier fetch time", "version_rule", []edit{addState(versionlessFeed, 941099, "a")}},
 		{"versionless content with a future fetch time", "version_rule", []edit{addState(versionlessFeed, 944251, "a")}},
 		{"late restore", "restore", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Time += 2000 })}},
+		{"outdated value restored within 7 s", "", []edit{delayRestart(4000)}},
+		{"outdated value restored after 7 s", "restore", []edit{delayRestart(7001)}},
 		{"two holders", "saved", []edit{changeEntries("held", 2, 20, removeEntry)}},
 		{"one holder twice", "saved", []edit{changeEntries("held", 2, 20, func(e *entry) { e.Client = 1 })}},
 		{"receive-only holder", "holder_kind", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 8, FeedID: "f", Version: 1})}},
@@ -157,6 +216,34 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"private feed from a peer", "scope", []edit{changeEntries("state", 1, 0, func(e *entry) { e.Origin = "peer" })}},
 		{"private feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: privateFeed, Version: 1})}},
 		{"staging feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: "staging/signed-2s/0", Version: 1})}},
+		{"new epoch after a reset", "", []edit{addReset(entry{Time: 2100, Epoch: 1, Version: 1, Hash: "b"})}},
+		{"lower version in the same epoch", "epoch", []edit{addReset(entry{Time: 2100, Version: 1, Hash: "b"})}},
+		{"lower epoch", "epoch", []edit{addReset(entry{Time: 2100, Epoch: 1, Version: 1, Hash: "b"}, entry{Time: 3100, Version: 2, Hash: "c"})}},
+		{"two epochs for one reset", "epoch", []edit{addReset(entry{Time: 2100, Epoch: 1, Version: 1, Hash: "b"}, entry{Time: 3100, Epoch: 2, Version: 2, Hash: "c"})}},
+		{"new epoch without a reset", "epoch", []edit{changeEntries("state", 2, 20, func(e *entry) { e.Epoch = 1 })}},
+		{"reset not followed", "wrong_version", []edit{addReset()}},
+		{"reset followed late", "wrong_version", []edit{addReset(entry{Time: 27001, Epoch: 1, Version: 2, Hash: "c"})}},
+		{"one state directory as two holders", "saved", []edit{changeEntries("held", 2, 20, func(e *entry) { e.Client = 3 })}},
+		{"receive-only router", "holder_kind", []edit{addEntries(entry{Time: 40000, Event: "stats", Client: 8, IsRouter: true})}},
+		{"failed Get with only a restarted holder", "retrieval", []edit{failGet, killFirstHolder, startAbsentHolder, removeSecondHolder}},
+		{"failed Get with only a holder that lost its state directory", "", []edit{failGet, killFirstHolder, startAbsentHolder, removeSecondHolder,
+			changeEntries("start", 4, 0, func(e *entry) { e.Directory = "new" }), addRestart}},
+		{"Get of 20 s during a partition", "", []edit{addSmallSide("isolated"), delayGet(45000)}},
+		{"Get of over 30 s during a partition", "retrieval", []edit{addSmallSide("isolated"), delayGet(55001)}},
+		{"sweep that finds its version", "", []edit{markSweep}},
+		{"sweep without a holder", "no_loss", []edit{markSweep, failGet, changeEntries("get", 2, 0, func(e *entry) { e.Version = 15 })}},
+		{"delivery while the root is paused", "", []edit{pauseRoot}},
+		{"no delivery while the root is paused", "no_leader", []edit{pauseRoot, skipVersions}},
+		{"delivery after a refusal", "", []edit{refuseClient}},
+		{"no delivery after a refusal", "refused_client", []edit{refuseClient, skipVersions}},
+		{"another client's refusal as an error", "refused_client", []edit{refuseClient, changeEntries("state", 2, 18, func(e *entry) { e.Status = "error" })}},
+		{"20 requests with a cap of 20", "", []edit{setCap(20)}},
+		{"20 requests with a cap of 19", "request_cap", []edit{setCap(19)}},
+		{"request with a cap of 0", "request_cap", []edit{setCap(0)}},
+		{"small side pays", "small_side", []edit{addSmallSide("isolated"), addRequest(20000, 9, "200")}},
+		{"small side with another reason", "small_side", []edit{addSmallSide("expired")}},
+		{"request after another client's 429", "", []edit{addRequest(41000, 1, "429"), addRequest(41500, 2, "200")}},
+		{"request after two clients' 429", "retry_after", []edit{addRequest(30500, 1, "200"), addRequest(41000, 1, "429"), addRequest(41100, 2, "429"), addRequest(41500, 4, "200")}},
 		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
 	}
 	failedChecks := map[string]bool{}
@@ -200,7 +287,7 @@ func TestViolationSurvivesTheRecordFile(t *testing.T) {
 	if err := record.writeRecord(path); err != nil {
 		t.Fatal(err)
 	}
-	if violationCount, err := runAudit(0, path); violationCount != 1 || err != nil {
+	if violationCount, err := runAudit("", 0, path); violationCount != 1 || err != nil {
 		t.Errorf("runAudit = %d, %v, expected 1 violation", violationCount, err)
 	}
 }

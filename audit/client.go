@@ -14,14 +14,15 @@ import (
 
 // clientConfig is the configuration file of `fetchmesh peer`, which runClient also reads.
 type clientConfig struct {
-	Namespace       string           `json:"namespace"`
-	Trackers        []string         `json:"trackers"`
-	StateDirectory  string           `json:"stateDirectory"`
-	BindAddress     netip.Addr       `json:"bindAddress"`
-	IncludeLoopback bool             `json:"includeLoopback"`
-	ReceiveOnly     bool             `json:"receiveOnly"`
-	Sources         []map[string]any `json:"sources"`
-	Feeds           []feedConfig     `json:"feeds"`
+	Namespace            string           `json:"namespace"`
+	Trackers             []string         `json:"trackers"`
+	StateDirectory       string           `json:"stateDirectory"`
+	BindAddress          netip.Addr       `json:"bindAddress"`
+	IncludeLoopback      bool             `json:"includeLoopback"`
+	ReceiveOnly          bool             `json:"receiveOnly"`
+	MaxRequestsPerMinute *float64         `json:"maxRequestsPerMinute,omitempty"`
+	Sources              []map[string]any `json:"sources"`
+	Feeds                []feedConfig     `json:"feeds"`
 }
 
 type feedConfig struct {
@@ -29,7 +30,7 @@ type feedConfig struct {
 	Parameters map[string]string `json:"parameters"`
 }
 
-// clientLine is an output line of `fetchmesh peer`. runClient prints the same lines, adds calledAt, and prints
+// clientLine is an output line of `fetchmesh peer`. runClient prints the same lines, adds calledAt and late_timer, and prints
 // get_result in reply to a get line on its standard input.
 type clientLine struct {
 	Event       string  `json:"event"`
@@ -45,6 +46,9 @@ type clientLine struct {
 	Origin      string  `json:"origin,omitempty"`
 	LiveUntil   float64 `json:"liveUntil,omitempty"`
 	CalledAt    float64 `json:"calledAt,omitempty"`
+	Epoch       uint64  `json:"epoch,omitempty"`
+	LatenessMs  float64 `json:"latenessMs,omitempty"`
+	IsRouter    bool    `json:"isRouter,omitempty"`
 	IsJoined    bool    `json:"isJoined,omitempty"`
 	GetID       int     `json:"getId,omitempty"`
 }
@@ -85,6 +89,7 @@ func runClient(configPath string) error {
 	mesh, err := fetchmesh.New(fetchmesh.Options{
 		Namespace: config.Namespace, Trackers: config.Trackers, StateDirectory: config.StateDirectory,
 		BindAddress: config.BindAddress, IncludeLoopback: config.IncludeLoopback, ReceiveOnly: config.ReceiveOnly,
+		MaxRequestsPerMinute: config.MaxRequestsPerMinute,
 		OnEvent: func(event fetchmesh.Event) {
 			printLine(clientLine{Event: event.Type, FeedID: event.FeedID, Version: event.Version, Source: event.Source, Feed: event.Feed})
 		},
@@ -106,9 +111,11 @@ func runClient(configPath string) error {
 	}
 	go func() {
 		for range time.Tick(time.Second) {
-			printLine(clientLine{Event: "stats", IsJoined: mesh.Stats().IsJoined})
+			stats := mesh.Stats()
+			printLine(clientLine{Event: "stats", IsJoined: stats.IsJoined, IsRouter: stats.IsRouter})
 		}
 	}()
+	go probeTimers(context.Background(), func(latenessMs float64) { printLine(clientLine{Event: "late_timer", LatenessMs: latenessMs}) })
 	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {
 		var command clientLine
 		if err := decoder.Decode(&command); err != nil {
@@ -151,7 +158,7 @@ func printStates(subscription *fetchmesh.Subscription[[]byte], key, name string)
 		}
 		line := clientLine{Event: "state", Source: key, Feed: name, Status: string(state.Status), StaleReason: state.StaleReason}
 		if state.HasValue {
-			line.Version, line.Hash, line.Origin = state.Version, hashContent(state.Data), string(state.Origin)
+			line.Epoch, line.Version, line.Hash, line.Origin = state.Epoch, state.Version, hashContent(state.Data), string(state.Origin)
 		}
 		if state.Err != nil {
 			line.Error = state.Err.Error()

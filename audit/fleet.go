@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,6 +22,9 @@ type profile struct {
 	namespace            string
 	feeds                []*feed
 	isCLI, isReceiveOnly bool
+	// side selects the client's address, by which a partition filters packets.
+	side       int
+	requestCap *float64
 	// directory is the name of the state directory, or empty for a new one.
 	directory string
 }
@@ -57,6 +59,8 @@ type fleet struct {
 	holders  map[versionKey][]*process
 	saved    []versionKey
 	getCount int
+	// roots has the latest process that reported a saved version, by feed path, and fetchers the latest that was served.
+	roots, fetchers map[string]*process
 }
 
 func (f *fleet) startClient(p profile) {
@@ -70,16 +74,16 @@ func (f *fleet) startProcess(p *process) error {
 	p.directory = cmp.Or(p.directory, name)
 	config := clientConfig{
 		Namespace: p.namespace, Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
-		BindAddress: netip.MustParseAddr("127.0.0.1"), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly,
+		BindAddress: getSideAddress(p.side), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly, MaxRequestsPerMinute: p.requestCap,
 	}
-	for _, s := range slices.Concat([]source{privateSource}, publicSources, orderingSources) {
+	for _, s := range slices.Concat([]source{privateSource}, publicSources, orderingSources, epochSources) {
 		// `fetchmesh peer` refuses a source that has placeholders and no feed.
 		if p.isCLI && !slices.ContainsFunc(p.feeds, func(watched *feed) bool { return watched.key == s.key }) {
 			continue
 		}
 		config.Sources = append(config.Sources, s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey))
 	}
-	start := entry{Event: "start", Client: p.number, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly}
+	start := entry{Event: "start", Client: p.number, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
 	for _, watched := range p.feeds {
 		config.Feeds = append(config.Feeds, feedConfig{watched.key, map[string]string{"name": watched.name}})
 		start.Feeds = append(start.Feeds, watched.getPath())
@@ -144,6 +148,7 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 		Time: convertTime(line.Time), Event: line.Event, Client: p.number, FeedID: line.FeedID, Version: line.Version, Hash: line.Hash,
 		Status: line.Status, Origin: line.Origin, Reason: cmp.Or(line.StaleReason, line.Error), LiveUntil: convertTime(line.LiveUntil),
 		CalledAt: convertTime(line.CalledAt), GetID: line.GetID, IsJoined: line.IsJoined,
+		IsRouter: line.IsRouter, Epoch: line.Epoch, LatenessMs: line.LatenessMs,
 	}
 	if line.Source != "" {
 		e.Feed = formatFeedPath(p.namespace, line.Source, line.Feed)
@@ -161,7 +166,7 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 	if e.Event == "held" && !slices.Contains(f.holders[key], p) {
 		f.holders[key] = append(f.holders[key], p)
 	} else if e.Event == "saved" && p.namespace == productionNamespace && !isOrderingFeed(f.feedPaths[e.FeedID]) {
-		f.saved = append(f.saved, key)
+		f.saved, f.roots[f.feedPaths[e.FeedID]] = append(f.saved, key), p
 	}
 }
 
@@ -196,11 +201,11 @@ func (f *fleet) listRunning() []*process {
 }
 
 // requestVersion makes the first of callers that can do so call Get, whether or not it has joined.
-func (f *fleet) requestVersion(callers []*process, requested *feed, version uint64) {
+func (f *fleet) requestVersion(callers []*process, requested *feed, version uint64, reason string) {
 	for _, p := range callers {
 		if !p.isCLI && !p.isKilled {
 			f.getCount++
-			f.recorder.addEntry(entry{Event: "get", Client: p.number, Feed: requested.getPath(), Version: version, GetID: f.getCount})
+			f.recorder.addEntry(entry{Event: "get", Client: p.number, Feed: requested.getPath(), Version: version, GetID: f.getCount, Reason: reason})
 			// A write fails only if the process has exited, which readOutput records.
 			_ = json.NewEncoder(p.input).Encode(clientLine{Event: "get", Source: requested.key, Feed: requested.name, Version: version, GetID: f.getCount})
 			return

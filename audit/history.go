@@ -7,7 +7,8 @@ import (
 
 // history indexes a record for the checks.
 type history struct {
-	endTime float64
+	scenario string
+	endTime  float64
 	// byEvent holds the entries of each event in time order.
 	byEvent      map[string][]entry
 	publications map[versionKey]entry
@@ -49,6 +50,8 @@ func buildHistory(entries []entry) *history {
 		h.byEvent[e.Event] = append(h.byEvent[e.Event], e)
 		c, key := h.clients[e.Client], versionKey{e.Feed, e.Version}
 		switch e.Event {
+		case "scenario":
+			h.scenario = e.Reason
 		case "end":
 			h.endTime = e.Time
 		case "publish":
@@ -72,6 +75,27 @@ func buildHistory(entries []entry) *history {
 	return h
 }
 
+// isSeparated reports whether a partition was between the two clients at some time in [from, to].
+func (h *history) isSeparated(a, b *clientHistory, from, to float64) bool {
+	partitions := h.byEvent["partition"]
+	for index, e := range partitions {
+		isActive := e.Time <= to && (index+1 == len(partitions) || partitions[index+1].Time >= from)
+		if isActive && a.start.Side != b.start.Side && (slices.Contains(e.Sides, a.start.Side) || slices.Contains(e.Sides, b.start.Side)) {
+			return true
+		}
+	}
+	return false
+}
+
+// listClients returns the clients in the order of their starts.
+func (h *history) listClients() []*clientHistory {
+	var clients []*clientHistory
+	for _, start := range h.byEvent["start"] {
+		clients = append(clients, h.clients[start.Client])
+	}
+	return clients
+}
+
 // isRunning reports whether the client ran without a pause throughout [from, to].
 func (c *clientHistory) isRunning(from, to float64) bool {
 	return c.start.Time <= from && to <= c.stopTime &&
@@ -85,6 +109,16 @@ func (c *clientHistory) findState(feed string, minVersion uint64) (entry, bool) 
 		return entry{}, false
 	}
 	return c.states[feed][index], true
+}
+
+// findLastState returns the client's last state of feed before time, or a zero entry.
+func (c *clientHistory) findLastState(feed string, time float64) (last entry) {
+	for _, e := range c.states[feed] {
+		if e.Time < time {
+			last = e
+		}
+	}
+	return last
 }
 
 // isCountedWatcher reports whether the client was running at time, and had displayed feed or subscribed to it 5 s before.

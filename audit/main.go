@@ -13,6 +13,7 @@ import (
 
 func main() {
 	seed := flag.Uint64("seed", 1, "seed of the feeds, the subscriptions and the faults")
+	scenarioName := flag.String("scenario", churnScenario, "churn, restart or split")
 	recordPath := flag.String("record", "", "check this record instead of running")
 	clientPath := flag.String("client", "", "run one client with this configuration file; the audit uses it for its child processes")
 	flag.Parse()
@@ -21,7 +22,7 @@ func main() {
 	if *clientPath != "" {
 		err = runClient(*clientPath)
 	} else {
-		violationCount, err = runAudit(*seed, *recordPath)
+		violationCount, err = runAudit(*scenarioName, *seed, *recordPath)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
@@ -33,17 +34,21 @@ func main() {
 }
 
 // runAudit checks the record at recordPath, or that of a new run if recordPath is empty, and returns the number of violations.
-func runAudit(seed uint64, recordPath string) (int, error) {
+func runAudit(scenarioName string, seed uint64, recordPath string) (int, error) {
 	if recordPath == "" {
-		outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("fetchmesh-audit-%d-", seed))
+		selected, exists := scenarios[scenarioName]
+		if !exists {
+			return 0, fmt.Errorf("--scenario is %q, expected churn, restart or split", scenarioName)
+		}
+		outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("fetchmesh-audit-%s-%d-", scenarioName, seed))
 		if err != nil {
 			return 0, err
 		}
 		recordPath = filepath.Join(outputDirectory, "record.jsonl")
-		fmt.Printf("seed %d, %v, record in %s\n", seed, runDuration, recordPath)
+		fmt.Printf("%s, seed %d, %v, record in %s\n", scenarioName, seed, selected.duration, recordPath)
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		if err := recordRun(ctx, seed, outputDirectory, recordPath); err != nil {
+		if err := recordRun(ctx, scenarioName, seed, outputDirectory, recordPath); err != nil {
 			return 0, err
 		}
 	}

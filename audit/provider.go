@@ -26,9 +26,11 @@ type provider struct {
 	limiter   *rate.Limiter
 	isFailing atomic.Bool
 	// onResponse runs when a successful response has been sent.
-	onResponse func(client int)
-	mutex      sync.Mutex
-	random     *rand.Rand
+	onResponse func(client int, feedPath string)
+	// clientStatuses maps a client's number to the HTTP status with which all of its requests fail.
+	clientStatuses sync.Map
+	mutex          sync.Mutex
+	random         *rand.Rand
 }
 
 // envelope is the documented layout "envelope".
@@ -71,7 +73,7 @@ func (p *provider) buildEnvelope(f *feed, now int64, isLagging bool) envelope {
 	if f.isSigned {
 		response.AsOf = p.epochMs + now
 		statement := []byte("fetchmesh statement 1\x00")
-		for _, field := range []int64{int64(count), response.PublishedAt, response.AsOf, response.NextAt} {
+		for _, field := range []int64{int64(f.getProviderVersion(uint64(count))), response.PublishedAt, response.AsOf, response.NextAt} {
 			statement = binary.BigEndian.AppendUint64(statement, uint64(field))
 		}
 		hash := sha256.Sum256(response.Content)
@@ -89,14 +91,16 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	e := entry{Time: p.recorder.getTime(), Event: "request", Client: client, Feed: request.PathValue("feed")}
 	f, status := p.catalog.byPath[e.Feed], http.StatusOK
 	var body []byte
+	clientStatus, isRefused := p.clientStatuses.Load(client)
 	switch {
 	case f == nil:
 		status = http.StatusNotFound
+	case isRefused:
+		status, e.Reason = clientStatus.(int), reasonClientRefused
 	case p.isFailing.Load():
 		status = http.StatusServiceUnavailable
 	case !p.limiter.Allow():
 		status = http.StatusTooManyRequests
-		writer.Header().Set("Retry-After", strconv.Itoa(retryAfterMs/1000))
 	default:
 		isLagging := f.isSigned && draw < 0.02
 		response := p.buildEnvelope(f, int64(e.Time), isLagging)
@@ -109,6 +113,9 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		e.Version, response.Version = response.Version, f.getProviderVersion(response.Version)
 		body, _ = json.Marshal(response) // An envelope has only encodable fields.
 	}
+	if status == http.StatusTooManyRequests {
+		writer.Header().Set("Retry-After", strconv.Itoa(retryAfterMs/1000))
+	}
 	e.Status = strconv.Itoa(status)
 	p.recorder.addEntry(e)
 	time.Sleep(delay)
@@ -118,6 +125,6 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	_, _ = writer.Write(body)
 	_ = http.NewResponseController(writer).Flush()
 	if status == http.StatusOK && !isPrivate(e.Feed) {
-		p.onResponse(client)
+		p.onResponse(client, e.Feed)
 	}
 }

@@ -15,7 +15,8 @@ import (
 // entry is one line of the record. Times are milliseconds since the start of the run, on the host's clock.
 type entry struct {
 	Time float64 `json:"t"`
-	// Event is publish, request, start, kill, exit, pause, resume, get, fault, incomplete_start, end, or an event that a client printed.
+	// Event is publish, request, start, kill, exit, pause, resume, get, fault, incomplete_start, scenario, partition,
+	// late_timer, slow_sync, end, or an event that a client printed.
 	Event string `json:"event"`
 	// Client numbers the processes from 1. A restarted client has a new number.
 	Client  int    `json:"client,omitempty"`
@@ -38,7 +39,15 @@ type entry struct {
 	CalledAt float64 `json:"called_at,omitempty"`
 	GetID    int     `json:"get_id,omitempty"`
 	IsJoined bool    `json:"joined,omitempty"`
+	IsRouter bool    `json:"router,omitempty"`
+	Epoch    uint64  `json:"epoch,omitempty"`
+	// LatenessMs belongs to late_timer and slow_sync, whose Time is the end of the delay. Client 0 is the audit itself.
+	LatenessMs float64 `json:"lateness_ms,omitempty"`
+	// Sides belongs to partition. It lists the sides that are cut off from all others, and is empty when the partition ends.
+	Sides []int `json:"sides,omitempty"`
 	// The remaining fields belong to start.
+	Side          int      `json:"side,omitempty"`
+	RequestCap    *float64 `json:"request_cap,omitempty"`
 	Directory     string   `json:"directory,omitempty"`
 	Feeds         []string `json:"feeds,omitempty"`
 	IsReceiveOnly bool     `json:"receive_only,omitempty"`

@@ -24,6 +24,7 @@ import (
 // run is one execution of the fault schedule. The fleet's mutex also guards the fields of run.
 type run struct {
 	*fleet
+	scenario
 	ctx      context.Context
 	catalog  *catalog
 	provider *provider
@@ -33,7 +34,13 @@ type run struct {
 }
 
 // recordRun runs the schedule and writes the record to recordPath.
-func recordRun(ctx context.Context, seed uint64, outputDirectory, recordPath string) error {
+func recordRun(ctx context.Context, scenarioName string, seed uint64, outputDirectory, recordPath string) error {
+	selected := scenarios[scenarioName]
+	if scenarioName == splitScenario {
+		if err := configureSides(); err != nil {
+			return err
+		}
+	}
 	cliPath := filepath.Join(outputDirectory, "fetchmesh")
 	if output, err := exec.CommandContext(ctx, "go", "build", "-o", cliPath, "github.com/fetchmesh/fetchmesh/cmd/fetchmesh").CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s: %w\n%s", cliPath, err, output)
@@ -48,15 +55,18 @@ func recordRun(ctx context.Context, seed uint64, outputDirectory, recordPath str
 	keySeed := sha256.Sum256(fmt.Append(nil, seed))
 	signingKey := ed25519.NewKeyFromSeed(keySeed[:])
 	record := &recorder{start: time.Now().Truncate(time.Millisecond)}
-	r := &run{ctx: ctx, catalog: drawCatalog(random, rand.New(rand.NewPCG(seed, 2))), fleet: &fleet{
+	r := &run{scenario: selected, ctx: ctx, catalog: drawCatalog(random, rand.New(rand.NewPCG(seed, 2)), selected.duration), fleet: &fleet{
 		recorder: record, random: random, publicKey: signingKey.Public().(ed25519.PublicKey), fail: fail,
 		outputDirectory: outputDirectory, selfPath: selfPath, cliPath: cliPath, trackerURL: "ws://127.0.0.1:0",
-		feedPaths: map[string]string{}, holders: map[versionKey][]*process{},
+		feedPaths: map[string]string{}, holders: map[versionKey][]*process{}, roots: map[string]*process{}, fetchers: map[string]*process{},
 	}}
 	r.provider = &provider{
 		catalog: r.catalog, recorder: record, signingKey: signingKey, epochMs: record.start.UnixMilli() + random.Int64N(60000) - 30000,
-		limiter: rate.NewLimiter(rate.Inf, throttledRequestRate), random: rand.New(rand.NewPCG(seed, 1)), onResponse: r.killFetcher,
+		limiter: rate.NewLimiter(rate.Inf, throttledRequestRate), random: rand.New(rand.NewPCG(seed, 1)), onResponse: r.handleResponse,
 	}
+	record.addEntry(entry{Event: "scenario", Reason: scenarioName})
+	go probeTimers(ctx, func(latenessMs float64) { record.addEntry(entry{Event: "late_timer", LatenessMs: latenessMs}) })
+	go r.probeDisk()
 	r.provider.recordPublications()
 	routes := http.NewServeMux()
 	routes.Handle("GET /{client}/{feed...}", r.provider)
@@ -70,11 +80,11 @@ func recordRun(ctx context.Context, seed uint64, outputDirectory, recordPath str
 	r.startIncompleteClient("trust")
 	r.scheduleClients()
 	r.scheduleGets()
-	r.scheduleFaults()
+	r.scheduleFaults(r)
 	r.mutex.Unlock()
 	select {
 	case <-ctx.Done():
-	case <-time.After(time.Until(record.start.Add(runDuration))):
+	case <-time.After(time.Until(record.start.Add(r.duration))):
 	}
 	r.mutex.Lock()
 	err = context.Cause(ctx)

@@ -4,20 +4,37 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 const (
-	runDuration           = 235 * time.Second
+	churnScenario         = "churn"
+	restartScenario       = "restart"
+	splitScenario         = "split"
 	productionClientCount = 44
 	stagingClientCount    = 4
 	throttledRequestRate  = 3
 	retryAfterMs          = 2000
 	faultTrackerStop      = "tracker stops"
 	faultTrackerRestart   = "tracker restarts"
+	faultRootPause        = "pause a feed's root"
+	reasonClientRefused   = "client refused"
+	reasonSweep           = "sweep"
 	getsPerSecond         = 20
 )
+
+// scenario is one fault schedule, with its changes to the clients.
+type scenario struct {
+	duration time.Duration
+	// adjustProfile changes the production client with the given index. It may be nil.
+	adjustProfile  func(r *run, index int, p *profile)
+	scheduleFaults func(*run)
+}
+
+var scenarios = map[string]scenario{
+	churnScenario:   {235 * time.Second, nil, (*run).scheduleChurnFaults},
+	restartScenario: {300 * time.Second, (*run).adjustRestartProfile, (*run).scheduleRestartFaults},
+	splitScenario:   {600 * time.Second, (*run).adjustSplitProfile, (*run).scheduleSplitFaults},
+}
 
 // scheduleClients starts the clients within 10 s. The feed of rank k has a watcher share of about 2/(k+2), and at least one watcher.
 func (r *run) scheduleClients() {
@@ -36,6 +53,9 @@ func (r *run) scheduleClients() {
 			if index%15 == 0 {
 				p.feeds = append(p.feeds, r.catalog.private)
 			}
+			if r.adjustProfile != nil {
+				r.adjustProfile(r, index, &p)
+			}
 		}
 		r.scheduleAction(10*r.random.Float64(), func() { r.startClient(p) })
 	}
@@ -44,23 +64,35 @@ func (r *run) scheduleClients() {
 
 // scheduleGets requests random saved versions. Every fourth is one of the 10 most recent.
 func (r *run) scheduleGets() {
-	for index := range int(runDuration.Seconds()-12) * getsPerSecond {
+	for index := range int(r.duration.Seconds()-12) * getsPerSecond {
 		r.scheduleAction(float64(index)/getsPerSecond, func() {
 			candidates := r.saved
 			if index%4 == 0 {
 				candidates = candidates[max(0, len(candidates)-10):]
 			}
 			if len(candidates) > 0 {
-				r.requestSaved(r.listRunning(), candidates[r.random.IntN(len(candidates))])
+				r.requestSaved(r.listRunning(), candidates[r.random.IntN(len(candidates))], "")
 			}
 		})
 	}
 }
 
-func (r *run) requestSaved(callers []*process, key versionKey) {
+func (r *run) requestSaved(callers []*process, key versionKey, reason string) {
 	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil && !isOrderingFeed(requested.getPath()) {
-		r.requestVersion(callers, requested, key.version)
+		r.requestVersion(callers, requested, key.version, reason)
 	}
+}
+
+// scheduleSweep requests every version that was saved from firstSecond until second, spread over 25 s.
+func (r *run) scheduleSweep(firstSecond, second float64) {
+	firstIndex := 0
+	r.scheduleAction(firstSecond, func() { firstIndex = len(r.saved) })
+	r.scheduleFault(second, "get every saved version", func() {
+		keys := r.saved[firstIndex:]
+		for index, key := range keys {
+			r.scheduleAction(second+25*float64(index)/float64(len(keys)), func() { r.requestSaved(r.listRunning(), key, reasonSweep) })
+		}
+	})
 }
 
 func (r *run) scheduleFault(second float64, name string, action func()) {
@@ -69,41 +101,6 @@ func (r *run) scheduleFault(second float64, name string, action func()) {
 		r.recorder.addEntry(entry{Event: "fault", Reason: name})
 		action()
 	})
-}
-
-// scheduleFaults is the table in README.md. No fault follows second 180, which leaves time for checkRecovery.
-func (r *run) scheduleFaults() {
-	for _, second := range []float64{20, 23, 26, 29, 32, 35, 38, 41, 172, 176} {
-		r.scheduleAction(second, func() { r.fetcherKillCount++ })
-	}
-	for _, second := range []float64{45, 50, 55, 60, 140, 178} {
-		r.scheduleFault(second, "kill all holders of a version but one", r.killHolders)
-	}
-	r.scheduleFault(65, "kill 30% within a minute", func() {
-		for _, p := range r.selectShare(0.3) {
-			r.scheduleAction(65+55*r.random.Float64(), func() { r.killAndRestart(p, "leave", 122+5*r.random.Float64()) })
-		}
-	})
-	for _, pause := range []struct{ start, length, share float64 }{{75, 20, 0.1}, {113, 3, 0.1}, {138, 10, 0.05}, {168, 7, 0.1}} {
-		r.scheduleFault(pause.start, fmt.Sprintf("pause %.0f%% for %.0f s", 100*pause.share, pause.length), func() {
-			for _, p := range r.selectShare(pause.share) {
-				r.sendSignal(p, "pause", "")
-				r.scheduleAction(pause.start+pause.length, func() { r.sendSignal(p, "resume", "") })
-				// Random callers too often miss the few seconds after a resume.
-				r.scheduleAction(pause.start+pause.length+0.5, func() {
-					for range min(3, len(r.saved)) {
-						r.requestSaved([]*process{p}, r.saved[r.random.IntN(len(r.saved))])
-					}
-				})
-			}
-		})
-	}
-	r.scheduleFault(90, "provider fails", func() { r.provider.isFailing.Store(true) })
-	r.scheduleFault(105, "provider recovers", func() { r.provider.isFailing.Store(false) })
-	r.scheduleFault(135, faultTrackerStop, r.stopTracker)
-	r.scheduleFault(145, "provider throttles", func() { r.provider.limiter.SetLimit(throttledRequestRate) })
-	r.scheduleFault(158, faultTrackerRestart, r.startTracker)
-	r.scheduleFault(160, "provider ends throttling", func() { r.provider.limiter.SetLimit(rate.Inf) })
 }
 
 func (r *run) selectShare(share float64) []*process {
@@ -124,11 +121,16 @@ func (r *run) killAndRestart(p *process, reason string, restartSecond float64) {
 	r.scheduleAction(restartSecond, func() { r.startClient(next) })
 }
 
-// killFetcher kills a client within 3 ms of a response, so before, during or after its announcement and its write to disk.
-func (r *run) killFetcher(client int) {
+// handleResponse notes the feed's fetcher. While fetcherKillCount is positive it kills that client within 3 ms,
+// so before, during or after it sends its result and writes to disk.
+func (r *run) handleResponse(client int, feedPath string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.fetcherKillCount == 0 || client < 1 || r.processes[client-1].namespace != productionNamespace {
+	if client < 1 {
+		return
+	}
+	r.fetchers[feedPath] = r.processes[client-1]
+	if r.fetcherKillCount == 0 || r.processes[client-1].namespace != productionNamespace {
 		return
 	}
 	r.fetcherKillCount--
@@ -148,7 +150,7 @@ func (r *run) killHolders() {
 			r.killAndRestart(p, "holder", r.recorder.getTime()/1000+2)
 		}
 		for range 5 {
-			r.requestSaved(r.listRunning(), key)
+			r.requestSaved(r.listRunning(), key, "")
 		}
 		return
 	}
