@@ -85,7 +85,7 @@ func isSharedFailure(requests []entry) bool {
 		}
 		failedClients[e.Client] = true
 	}
-	wasServed := slices.ContainsFunc(requests, func(e entry) bool { return e.Feed == last.Feed && e.Status == "200" && failedClients[e.Client] })
+	wasServed := slices.ContainsFunc(requests, func(e entry) bool { return !isPrivate(e.Feed) && e.Status == "200" && failedClients[e.Client] })
 	return len(failedClients) > 2 || len(failedClients) == 2 && wasServed
 }
 
