@@ -101,7 +101,10 @@ func checkRequestCap(h *history, r *result) {
 		for index := limit; index < len(requests); index++ {
 			isMet = isMet && requests[index].Time-requests[index-limit].Time >= 60000-eventDelayMs
 		}
-		r.checkCondition(isMet, "client %d has a cap of %d and sent %v", start.Client, limit, requests)
+		// A process that exits at once is no evidence for its cap.
+		if !isMet || h.clients[start.Client].isRunning(start.Time, start.Time+freshnessMs) {
+			r.checkCondition(isMet, "client %d has a cap of %d and sent %v", start.Client, limit, requests)
+		}
 	}
 }
 
