@@ -41,6 +41,7 @@ type discovery struct {
 	// startedAt is when the peer began to build its table.
 	startedAt    Time
 	searches     []search
+	emptyBuckets overlay.EmptyBuckets
 	hasFoundSelf bool
 	// The first answer had foundCount routers within foundDistance.
 	foundCount    int
@@ -133,6 +134,10 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
 	if prefixBits == prefixUnreachable && p.findUnreachable(responder) == nil {
 		p.addUnreachable(unreachablePeer{peer: responder, until: p.now + unreachableInterval})
+	}
+	if prefixBits <= prefixExact && len(peers) > 0 {
+		closest := slices.MinFunc(peers, func(a, b PeerID) int { return cmp.Compare(uint64(a)^key, uint64(b)^key) })
+		p.table.emptyBuckets.NoteLookup(uint64(p.id)^key, p.distanceTo(closest))
 	}
 	hasMatch, isSettled := false, true
 	for _, peer := range peers {
@@ -314,6 +319,9 @@ func (p *Peer) noteLostRouter(l *link) {
 	if l.GetHealth() == transport.HealthUnresponsive && l.state == linkReady {
 		copy(p.table.lostAt[1:], p.table.lostAt[:])
 		p.table.lostAt[0] = p.now
+	}
+	if l.role == roleRouter {
+		p.table.emptyBuckets.Remove(p.distanceTo(l.peer))
 	}
 	if l.role == roleRouter && p.distanceTo(l.peer) <= p.table.GetNearDistance() {
 		p.table.nearLostAt = p.now

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,11 +30,12 @@ const (
 
 // joinState is the state of first contact through the tracker.
 type joinState struct {
-	joinedAt   Time // Zero while the peer is isolated.
-	isolatedAt Time
-	tracker    bootstrap.Tracker
-	attempts   bootstrap.Attempts
-	term       bootstrap.Term
+	joinedAt      Time // Zero while the peer is isolated.
+	firstJoinedAt Time
+	isolatedAt    Time
+	tracker       bootstrap.Tracker
+	attempts      bootstrap.Attempts
+	term          bootstrap.Term
 	// joinFailureCount counts the consecutive connections through which the peer could not join.
 	joinFailureCount int
 	announceAt       Time
@@ -174,6 +176,7 @@ func (p *Peer) markJoined() {
 		return
 	}
 	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
+	j.firstJoinedAt = cmp.Or(j.firstJoinedAt, p.now)
 	// The other offers of the attempt may still give a link.
 	p.table.attachAt = p.now + p.getFindTimeout()/2
 	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())

@@ -88,6 +88,11 @@ func (p *Peer) getTicket() overlay.Ticket {
 	}.GetTicket()
 }
 
+// isNewcomer counts from the first join, so that it holds after a long wait at the tracker, and not after a rejoin.
+func (p *Peer) isNewcomer() bool {
+	return p.join.firstJoinedAt == 0 || p.now-p.join.firstJoinedAt < newcomerAge
+}
+
 // encodeLoad writes the part of a hello or a gossip message that roles depend on.
 func (p *Peer) encodeLoad(w *wire.Writer) {
 	load := p.getLoad()
@@ -96,7 +101,7 @@ func (p *Peer) encodeLoad(w *wire.Writer) {
 	}
 	load.Encode(w)
 	w.PutByte(byte(p.getTicket()))
-	w.PutFlags(p.now-p.startedAt < newcomerAge, p.needsDeferral())
+	w.PutFlags(p.isNewcomer(), p.needsDeferral())
 	w.PutByte(byte(min(4*p.roles.tabsPerRouter, 255)))
 }
 

@@ -63,13 +63,17 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	key, routers := uint64(f.id), p.table.ListRouters()
-	if len(routers) < overlay.NearCount && slices.ContainsFunc(routers, func(r router) bool { return r.Link.routerCount > 4*overlay.NearCount }) {
-		// This router has only just met a larger overlay.
+	dialCount, isDialingCloser := 0, false
+	for _, l := range p.links.all {
+		if l.state < linkReady && l.fillsSlot() {
+			dialCount, isDialingCloser = dialCount+1, isDialingCloser || uint64(l.peer)^key < uint64(p.id)^key
+		}
+	}
+	if len(routers) < overlay.NearCount && (dialCount > len(routers) || slices.ContainsFunc(routers, func(r router) bool { return r.Link.routerCount > 4*overlay.NearCount })) {
+		// This router has only just met a larger overlay, and so may the few neighbors that answered its probes.
 		return true
 	}
-	return p.isMeshGrowing() && (p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(p.table.ListRouters()) < 2*overlay.NearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
-		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
-	}))
+	return p.isMeshGrowing() && (isDialingCloser || p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
 }
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.

@@ -85,8 +85,9 @@ func (p *Peer) isInLargeBucket(peer PeerID) bool {
 
 // lacksRouteTo reports whether key, for which this router has no next hop, lies in
 // a bucket so much larger than its neighborhood that it is unlikely to be empty.
+// Lookups overrule that guess, except in a mesh that grows faster than they are repeated.
 func (p *Peer) lacksRouteTo(key uint64) bool {
-	return p.role == roleRouter && p.table.ExpectsRouterNear(key)
+	return p.role == roleRouter && p.table.ExpectsRouterNear(key) && (p.isMeshGrowing() || !p.table.emptyBuckets.Contains(uint64(p.id)^key))
 }
 
 // selectRandomCloser returns one of the three best next hops, or nil.

@@ -137,3 +137,26 @@ func TestTicketsPreferOldReachableTabs(t *testing.T) {
 		}
 	}
 }
+
+func TestABucketIsEmptyAfterTwoLookupsThatEndInTheNeighborhood(t *testing.T) {
+	const key, far, near = 1 << 60, 1 << 62, 1 << 50
+	for _, test := range []struct {
+		routerDistances []uint64
+		isEmpty         bool
+	}{
+		{[]uint64{near}, false},
+		{[]uint64{near, near}, true},
+		{[]uint64{near, far}, false},
+		{[]uint64{near, far, near}, true},
+		{[]uint64{near, key + 1, near}, false},
+		{[]uint64{near, near, key + 1}, false},
+	} {
+		var buckets EmptyBuckets
+		for _, distance := range test.routerDistances {
+			buckets.NoteLookup(key, distance)
+		}
+		if buckets.Contains(key) != test.isEmpty || buckets.Contains(far) {
+			t.Errorf("answers at distances %x gave %+v, expected isEmpty %t for only the key's bucket", test.routerDistances, buckets, test.isEmpty)
+		}
+	}
+}

@@ -115,3 +115,25 @@ func (t *Table[L]) ListClosest(key uint64, count int) []Router[L] {
 func (t *Table[L]) ExpectsRouterNear(key uint64) bool {
 	return len(t.routers) >= NearCount && GetBucket(uint64(t.self)^key)+ImplausibleBuckets < GetBucket(t.GetNearDistance())
 }
+
+// EmptyBuckets is the set of buckets in which two consecutive lookups found no router. One lookup may have ended at a gap.
+type EmptyBuckets struct{ once, twice uint64 }
+
+// NoteLookup takes in the distances of a lookup's key and of the closest router in its answer.
+// An answer from a farther bucket has not reached the neighborhood, and changes nothing.
+func (e *EmptyBuckets) NoteLookup(keyDistance, routerDistance uint64) {
+	e.Remove(routerDistance)
+	if bucket := GetBucket(keyDistance); GetBucket(routerDistance) > bucket {
+		e.twice |= e.once & (1 << bucket)
+		e.once |= 1 << bucket
+	}
+}
+
+// Remove forgets the lookups in the bucket of distance.
+func (e *EmptyBuckets) Remove(distance uint64) {
+	e.once &^= 1 << GetBucket(distance)
+	e.twice &= e.once
+}
+
+// Contains reports whether the bucket of distance is in the set.
+func (e EmptyBuckets) Contains(distance uint64) bool { return e.twice&(1<<GetBucket(distance)) != 0 }
