@@ -81,13 +81,13 @@ earliest hit, which no replica can move later. The calendar guides the first req
 | 100 runs each, 10% behind | unsafe runs | requests per block, median | runs over 1.3 | live, median |
 | --- | --- | --- | --- | --- |
 | before | 9 | 1.27 | 22 | 90.9% |
-| correct calendars | 0 | 1.27 | 25 | 93% |
+| correct calendars | 0 | 1.27 | 28 | 93% |
 | calendars 6 s fast | 0 | 1.33 | 68 | 87% |
 | calendars 40 s fast | 1 | 1.29 | 43 | 90% |
 | calendars 5 s slow | 4 | 1.29 | 48 | 85% |
 
 The last three rows are from shortly before the final constants. Without any usable clock the bound is statistical: three lagging answers in a row look exactly like a later phase.
-At 2% no run is unsafe and, with correct calendars, none costs over 1.3. A lone feed without lag is live for 82% of its first 2 minutes; the rest is the two slots that its first two misses take.
+At 2% no run is unsafe and, with correct calendars, 3 cost over 1.3. A lone feed without lag is live for 82% of its first 2 minutes; the rest is the two slots that its first two misses take.
 
 What did not work:
 
@@ -98,6 +98,8 @@ What did not work:
 
 The bill at 10% has little room. Of the 14 spare requests in 49 blocks, lagging answers take 5.5 (standard deviation 2.4), the empty slot 3, and the misses that a lease needs 4 to 6.
 Only dropping the retry after a lagging answer would hold 1.3 in every run, and each drop loses a block. The ledger does that at 1.5.
+
+`mainnet` at 2,000 tabs costs 1.25 per update and is 0.058 to 0.059 stale (simulated, seeds 1 to 3).
 
 A polling tab cannot repeat requests, and two answers 4 s apart leave it live for a quarter of the time. It takes the calendar for the second answer: an unchanged answer counts until the next version is due.
 That alone would leave it stale from 5 s into the slot until its next poll, so that poll moves ahead once, and the later ones keep the new phase.
