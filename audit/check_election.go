@@ -19,7 +19,9 @@ func checkDelivery(h *history, r *result, published entry, faulty int) (duration
 		first, exists := c.findState(published.Feed, published.Version)
 		r.checkCondition(exists && first.Time <= deadline, "client %d is faulty; client %d follows %v with %v; %s",
 			faulty, c.start.Client, published, first, describeLateness(h, published.Time, deadline))
-		durations = append(durations, first.Time-published.Time)
+		if exists {
+			durations = append(durations, first.Time-published.Time)
+		}
 	}
 	return durations
 }

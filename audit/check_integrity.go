@@ -96,7 +96,9 @@ func checkWrongVersion(h *history, r *result) {
 			if slices.Contains(c.start.Feeds, published.Feed) && c.isRunning(published.Time, published.Time+recoveryMs) {
 				first, exists := c.findState(published.Feed, published.Version)
 				r.checkCondition(exists && first.Time <= published.Time+recoveryMs, "client %d follows %v with %v", c.start.Client, published, first)
-				durations = append(durations, first.Time-published.Time)
+				if exists {
+					durations = append(durations, first.Time-published.Time)
+				}
 			}
 		}
 	}

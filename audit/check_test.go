@@ -287,7 +287,7 @@ func TestViolationSurvivesTheRecordFile(t *testing.T) {
 	if err := record.writeRecord(path); err != nil {
 		t.Fatal(err)
 	}
-	if violationCount, err := runAudit("", 0, path); violationCount != 1 || err != nil {
+	if violationCount, err := runAudit(runOptions{}, path); violationCount != 1 || err != nil {
 		t.Errorf("runAudit = %d, %v, expected 1 violation", violationCount, err)
 	}
 }

@@ -11,9 +11,19 @@ import (
 	"syscall"
 )
 
+type runOptions struct {
+	scenarioName string
+	seed         uint64
+	// hasProviderDate makes a provider whose clock is behind look current. It is off because the default, in which that
+	// provider looks like a lagging replica, is harder on cost. Turn it on to check live feeds at every seed; see journal/audit.md.
+	hasProviderDate bool
+}
+
 func main() {
-	seed := flag.Uint64("seed", 1, "seed of the feeds, the subscriptions and the faults")
-	scenarioName := flag.String("scenario", churnScenario, "churn, restart or split")
+	var options runOptions
+	flag.Uint64Var(&options.seed, "seed", 1, "seed of the feeds, the subscriptions and the faults")
+	flag.StringVar(&options.scenarioName, "scenario", churnScenario, "churn, restart or split")
+	flag.BoolVar(&options.hasProviderDate, "provider-date", false, "send the provider's clock in the Date header instead of the host's")
 	recordPath := flag.String("record", "", "check this record instead of running")
 	clientPath := flag.String("client", "", "run one client with this configuration file; the audit uses it for its child processes")
 	flag.Parse()
@@ -22,7 +32,7 @@ func main() {
 	if *clientPath != "" {
 		err = runClient(*clientPath)
 	} else {
-		violationCount, err = runAudit(*scenarioName, *seed, *recordPath)
+		violationCount, err = runAudit(options, *recordPath)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
@@ -34,21 +44,21 @@ func main() {
 }
 
 // runAudit checks the record at recordPath, or that of a new run if recordPath is empty, and returns the number of violations.
-func runAudit(scenarioName string, seed uint64, recordPath string) (int, error) {
+func runAudit(options runOptions, recordPath string) (int, error) {
 	if recordPath == "" {
-		selected, exists := scenarios[scenarioName]
+		selected, exists := scenarios[options.scenarioName]
 		if !exists {
-			return 0, fmt.Errorf("--scenario is %q, expected churn, restart or split", scenarioName)
+			return 0, fmt.Errorf("--scenario is %q, expected churn, restart or split", options.scenarioName)
 		}
-		outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("fetchmesh-audit-%s-%d-", scenarioName, seed))
+		outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("fetchmesh-audit-%s-%d-", options.scenarioName, options.seed))
 		if err != nil {
 			return 0, err
 		}
 		recordPath = filepath.Join(outputDirectory, "record.jsonl")
-		fmt.Printf("%s, seed %d, %v, record in %s\n", scenarioName, seed, selected.duration, recordPath)
+		fmt.Printf("%s, seed %d, %v, record in %s\n", options.scenarioName, options.seed, selected.duration, recordPath)
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		if err := recordRun(ctx, scenarioName, seed, outputDirectory, recordPath); err != nil {
+		if err := recordRun(ctx, options, outputDirectory, recordPath); err != nil {
 			return 0, err
 		}
 	}

@@ -22,9 +22,11 @@ type provider struct {
 	recorder   *recorder
 	signingKey ed25519.PrivateKey
 	// epochMs is the provider's clock at record time 0.
-	epochMs   int64
-	limiter   *rate.Limiter
-	isFailing atomic.Bool
+	epochMs int64
+	// hasOwnDate selects that clock for the Date header, which otherwise has the host's.
+	hasOwnDate bool
+	limiter    *rate.Limiter
+	isFailing  atomic.Bool
 	// onResponse runs when a successful response has been sent.
 	onResponse func(client int, feedPath string)
 	// clientStatuses maps a client's number to the HTTP status with which all of its requests fail.
@@ -120,6 +122,9 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	p.recorder.addEntry(e)
 	time.Sleep(delay)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	if p.hasOwnDate {
+		writer.Header().Set("Date", time.UnixMilli(p.epochMs+int64(p.recorder.getTime())).UTC().Format(http.TimeFormat))
+	}
 	writer.WriteHeader(status)
 	// The client may have been killed, so write errors are expected.
 	_, _ = writer.Write(body)

@@ -34,9 +34,9 @@ type run struct {
 }
 
 // recordRun runs the schedule and writes the record to recordPath.
-func recordRun(ctx context.Context, scenarioName string, seed uint64, outputDirectory, recordPath string) error {
-	selected := scenarios[scenarioName]
-	if scenarioName == splitScenario {
+func recordRun(ctx context.Context, options runOptions, outputDirectory, recordPath string) error {
+	selected, seed := scenarios[options.scenarioName], options.seed
+	if options.scenarioName == splitScenario {
 		if err := configureSides(); err != nil {
 			return err
 		}
@@ -63,8 +63,10 @@ func recordRun(ctx context.Context, scenarioName string, seed uint64, outputDire
 	r.provider = &provider{
 		catalog: r.catalog, recorder: record, signingKey: signingKey, epochMs: record.start.UnixMilli() + random.Int64N(60000) - 30000,
 		limiter: rate.NewLimiter(rate.Inf, throttledRequestRate), random: rand.New(rand.NewPCG(seed, 1)), onResponse: r.handleResponse,
+		hasOwnDate: options.hasProviderDate,
 	}
-	record.addEntry(entry{Event: "scenario", Reason: scenarioName})
+	record.addEntry(entry{Event: "scenario", Reason: options.scenarioName})
+	fmt.Printf("the provider's clock is off by %d ms\n", r.provider.epochMs-record.start.UnixMilli())
 	go probeTimers(ctx, func(latenessMs float64) { record.addEntry(entry{Event: "late_timer", LatenessMs: latenessMs}) })
 	go r.probeDisk()
 	r.provider.recordPublications()
