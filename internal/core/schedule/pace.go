@@ -13,7 +13,7 @@ const (
 	// maxCorrection bounds the requests that one version can add to the gap or take from it, so that a pause is soon forgotten.
 	maxCorrection = 4
 	// minOfferingSurplus is what a feed keeps for its own retries before it offers savings to other feeds.
-	minOfferingSurplus = MaxRequestsPerVersion
+	minOfferingSurplus = MaxRequestsPerVersion / 2
 )
 
 // pace is the gap between the polls of a feed with unknown publish times. It integrates

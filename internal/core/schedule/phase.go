@@ -134,7 +134,8 @@ func (p *phase) correctPunctual(expectedAt, missedAt, foundAt wire.Time, next pr
 	if missedAt < expectedAt-onTimeTolerance {
 		return -max(p.shift/shiftDecay, time.Millisecond)
 	}
-	return max(missedAt-expectedAt, 0) + min(foundAt-missedAt-next.lateness, 4*minRetryDelay)/8
+	// One late answer from a lagging replica must not delay all the requests that follow, so the shift at most doubles.
+	return min(max(missedAt-expectedAt, 0), max(p.shift, 4*minRetryDelay)) + min(foundAt-missedAt-next.lateness, 4*minRetryDelay)/8
 }
 
 // correctByProbing returns the correction after a version that was expected at expectedAt, and chooses the next probe.

@@ -236,3 +236,10 @@ func TestFeedInDebtFromASplitResumesAfterAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLateMissMovesAPunctualPhaseByAboutASecond(t *testing.T) {
+	p := phase{isKnown: true}
+	if correction := p.correctPunctual(minute, minute+10*second, minute+11*second, prediction{}); correction > 5*second/4 {
+		t.Errorf("the correction is %v, expected at most 1.25s", correction)
+	}
+}
