@@ -40,6 +40,10 @@ The last change also helps where tables have gaps for other reasons. Simulated, 
 | `cold-start --tabs 30` | 5.3%, 0.8% | 35.0 s, 3.8 s | 63 s, 19 s | 1.04, 1.13 |
 | `field --tabs 1000` | 0.84%, 0.57% | 3.9 s, 3.8 s | 4.1 s, 4.1 s | 1.13, 1.13 |
 
+With leaves and few routers, 1 of 800 virtual runs failed, and the NATs were not the cause. The root's five nearest routers lay so close that it expected 20 routers in the feed's bucket, which was empty.
+It sent each version on 16 random hops before it accepted it, so its subtree was 1.5 s late for good. About one mesh of 16 in a thousand has such a root for some feed. Two lookups that find the bucket empty now
+overrule the expectation. Real, after that change: 0 of 12 runs failed, with every peer live throughout at 1.09 to 1.11 requests per update.
+
 Wrong guess: faster relays would be enough. Every dial takes 5 s to fail, so only the last change removes the gap. Making such peers leaves was not tried: failing
 dials also describe an overloaded host, whose routers would then all step down.
 

@@ -30,3 +30,25 @@ func TestOpenDialLinksToARouterOfTheRegion(t *testing.T) {
 		t.Errorf("the link has state %d and peer %x, expected a ready link with the first 3 bits of %x", dialed.state, dialed.peer, key)
 	}
 }
+
+func TestARootWithCloseNeighborsAndAnEmptyBucketAcceptsMessagesForItsFeed(t *testing.T) {
+	n := newTestNetwork(t, 0)
+	descriptor := newTestDescriptor("eth")
+	id := descriptor.ComputeID("test")
+	for range 8 {
+		// All ids share four bits, of which the first differs from the feed's.
+		peer := n.addTab(Options{}).peer
+		peer.id = PeerID(^uint64(id)>>60<<60) | peer.id>>4
+		n.run(2 * time.Second)
+	}
+	n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+	root := n.listClosestTabs(id)[0].peer
+	if !root.table.ExpectsRouterNear(uint64(id)) {
+		t.Fatal("ExpectsRouterNear is false for the feed's id, expected true")
+	}
+	if !root.isDestination(root.newRouted(msgPublish, id, nil)) {
+		t.Error("the closest router forwards messages for the feed, expected it to be their destination")
+	}
+}
