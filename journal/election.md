@@ -80,3 +80,4 @@ We had seen the same expiry in overloaded meshes of 30 tabs, and had taken it fo
 | A request came 0.4 s after a 429. | Two results for one round had different due times, and each peer kept the first. Half of them then ignored the next result as premature. | All take the later time, and an announced failure of a failing feed is never premature. |
 | A member missed another's announcement. | A resumed member had dropped it as overdue, and ignored lists that named it for 90 s. | A peer that has missed a round forgets its removals. The root relays an announcement to all if the sender's list differs. |
 | In `field.yaml` a phone was on over 40 shortlists. | Feeds with few watchers call everyone. | A congested tab resigns down to 8. At 1,000 tabs the highest upload of a 500 kbps phone fell from 379 to 204 kbps, and the worst feed rose from 87.6% to 96.4% on time. |
+| One request stood in a ledger eight times, and the feed stopped for 10 minutes. | An overspending peer sent each recipient the result under another id, and the ledgers merged after a split. | A new version's request that was neither announced nor in its sender's ledger gets one id, derived from the version. |

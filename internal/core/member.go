@@ -257,9 +257,14 @@ func (p *Peer) restartFromTree(f *feed) {
 	previous := f.election.round
 	p.startRound(f, p.rebuildRound(f))
 	// Somebody has paid for that version.
-	id := uint32(f.record.Version) ^ uint32(f.id)
+	id := f.computeStandInID(f.record)
 	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})
 	p.sendVersion(f, f.notice, true, true)
+}
+
+// computeStandInID returns the id under which all peers count an unknown request that found version.
+func (f *feed) computeStandInID(version *Record) uint32 {
+	return uint32(version.Version) ^ uint32(f.id)
 }
 
 // announceRequest tells the members and the holders that a request is open, and for how long they should wait.

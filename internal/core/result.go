@@ -279,6 +279,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		}
 		return
 	}
+	if order > 0 && !isAnnounced && !received.ledger.HasRequest(o.requestID) {
+		// An id that was invented for each recipient would count once for each when their ledgers merge.
+		o.requestID = f.computeStandInID(current)
+	}
 	p.sampleObservation(f, current, o)
 	if e.hasRound() {
 		p.checkDueTime(f, received)

@@ -355,6 +355,9 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 	return current, older
 }
 
+// HasRequest reports whether request id is listed.
+func (l *Ledger) HasRequest(id uint32) bool { return l.findEntry(id) != nil }
+
 // HasRepeatedRequest reports whether a request has followed the one that found the current version.
 func (l *Ledger) HasRepeatedRequest() bool { return l.recentCount > 0 }
 
