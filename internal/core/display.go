@@ -126,8 +126,8 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 			return false
 		}
 	case previous == nil || (order > 0 && next.Version >= previous.Version):
-	case !isLive:
-		// A holder's old disk or a replay can have any epoch, but no lease.
+	case !isLive && !f.isPublishedAfterDisplayed():
+		// A holder's old disk or a replay can have any epoch, but neither a lease nor a later publish time.
 		return false
 	case order < 0 && f.floor != nil && !p.overrulesFloor(f):
 		return false
@@ -138,14 +138,18 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	return true
 }
 
-// overrulesFloor reports whether the live f.record shows the restored record, which outranks it, to be wrong.
+func (f *feed) isPublishedAfterDisplayed() bool {
+	return f.displayed.PublishedAt != 0 && f.record.PublishedAt > f.displayed.PublishedAt
+}
+
+// overrulesFloor reports whether the live or later f.record shows the restored record, which outranks it, to be wrong.
 // It is the test that fetchers apply to responses, so a lagging replica does not pass it.
 func (p *Peer) overrulesFloor(f *feed) bool {
 	contract, s := &f.descriptor.Contract, f.floor
 	switch {
 	case f.record.Version > f.displayed.Version:
 		return true
-	case f.notice.leaseAt <= s.restoredAt || p.now-s.reviewedAt < floorReviewInterval:
+	case (f.notice.leaseAt <= s.restoredAt && !f.isPublishedAfterDisplayed()) || p.now-s.reviewedAt < floorReviewInterval:
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
 	case contract.IsUnversioned || f.record.Version == f.displayed.Version:

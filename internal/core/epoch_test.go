@@ -273,3 +273,32 @@ func TestContentThatDiffersInEachResponseAffectsNoOtherFeed(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedThatIsNeverLiveFollowsARestartAtOneRequestPerVersion(t *testing.T) {
+	for _, kind := range []string{"signed", "times"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 8)
+			s := newTestSource(n, 2*time.Second, kind)
+			n.respond = func(*Descriptor) FetchResult {
+				result := s.build()
+				if result.Date = testEpoch + (n.now + 20*time.Second).Milliseconds(); kind == "times" {
+					result.AsOf = 0
+				}
+				return result
+			}
+			id := n.subscribeAll(s.descriptor)
+			n.run(time.Minute)
+			if requestCount := len(n.requestTimes); requestCount > 39 {
+				t.Errorf("30 versions took %d requests, expected at most 39", requestCount)
+			}
+			s.shift -= s.getVersion()
+			n.run(recoveryLimit)
+			for _, tab := range n.tabs {
+				if value := tab.values[id]; value.Epoch != 1 || value.Record.Version > s.getVersion() || value.Record.Version+1 < s.getVersion() {
+					t.Errorf("tab %d shows version %d of epoch %d, expected %d of epoch 1", tab.index, value.Record.Version, value.Epoch, s.getVersion())
+				}
+			}
+		})
+	}
+}

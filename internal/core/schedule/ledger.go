@@ -30,6 +30,7 @@ const (
 	// initialMeanInterval is the first of the samples of Ledger.meanInterval.
 	initialMeanInterval = 20 * time.Second
 	searchStep          = 250 * time.Millisecond
+	newFeedVersionCount = 3
 	maxIntervalSamples  = 32
 	// maxCoveredDelay keeps the requests that are allowed at any balance to about 8 in 10 minutes.
 	maxCoveredDelay = 2 * time.Minute
@@ -407,11 +408,14 @@ type quota struct {
 	surplus float64
 	// hasRetry means that a request which comes too early can be repeated at once.
 	hasRetry bool
+	// isNewFeed means that at most newFeedVersionCount versions have been found.
+	isNewFeed bool
 }
 
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
 	limit := max(computeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
+	q.isNewFeed = l.sampleCount <= newFeedVersionCount
 	q.hasRetry = share >= 1 && l.getBalance(now)+l.getAllowance(now, contract, share) >= 2*requestCost
 	current, older := l.listExpiries(contract, limit)
 	for _, e := range [...]*expiries{&current, &older} {

@@ -217,8 +217,8 @@ func (p *Plan) chooseDueTime(contract *record.Contract, o *Observation, q quota)
 		// A restart without times is accepted only once it has lasted and advanced.
 		p.confirmationCount++
 		return o.ServedAt + max(record.ContradictionTime, getLongestInterval(contract)) + minRetryDelay
-	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= pollSurplus:
-		// One response could be from a lagging replica, so it is not live yet.
+	case o.Verdict.IsAccepted() && o.LeaseAt != 0 && lease.IsUnbounded(o.LeaseAt, o.ServedAt) && p.confirmationCount == 0 && q.surplus >= pollSurplus && q.isNewFeed:
+		// One response could be from a lagging replica, so it is not live yet. If that lasts, repeating does not help.
 		p.confirmationCount++
 		return o.ServedAt + minRetryDelay
 	case o.Verdict == record.VerdictLagging && !o.HasAge && o.Phase.FoundAt != 0 && p.phase.isKnown && p.lateCount == 0 && p.confirmationCount == 0:

@@ -31,7 +31,7 @@ type Codec struct {
 
 // NewCodec returns the codec of peer in the swarm of namespace.
 func NewCodec(namespace string, peer core.PeerID) Codec {
-	// Peers that cannot link must not share a swarm: the smaller release would count as an island and never pay.
+	// Peers that cannot link must not share a swarm: the smaller release would count as the small side of a split and never pay.
 	sum := sha256.Sum256([]byte("fetchmesh swarm " + strconv.Itoa(core.ProtocolVersion) + "\x00" + namespace))
 	return Codec{infoHash: formatID(binary.BigEndian.Uint64(sum[:])), peer: peer}
 }
