@@ -39,6 +39,9 @@ We first blamed the last two on the cost of probing. Printing every merge that l
 | it can save those up, one for each 90 s, so that another feed can wake it | 8.3% | 92.4% |
 | a feed offers savings only above a surplus of 8, and a request costs its fetcher's share in every ledger (not measured apart) | 6.9% | 94.1% |
 
+With few routers and 1,500 tabs, three runs were 8.5 to 8.7% stale and 92.1 to 92.2% on time, which misses the target; a kept surplus of 4 or 8 made no difference, and it is now 4.
+Most late updates follow the provider's outage and its throttling. One of the three runs bought a version 9 times, when four members on the degraded network started together twice.
+
 The surplus of a quiet feed leaves the window while the split's spending stays, so its balance fell to -24 without a single request, and it waited 4 minutes after it had resumed.
 One request per 60 s exceeded the quiet allowance in 1 of 1,500 random worlds. For a feed without a declared longest interval, saving up cost 1.6 per update in 2 of 1,000 steady worlds, so it cannot.
 

@@ -61,6 +61,9 @@ schedules bought a version 9 times. The test for it splits 30 tabs 75/25 for 16 
 | the last two requests are declared two steps ahead, and the higher ticket waits | 1 of 60 |
 | the read carries the ledger, in place of the root's read | 0 of 60, 1 of 100 |
 
+All 200 random split schedules then kept both cost limits; two reached 8 requests for a version. In 14 the mesh missed 99% on time or 2% stale 95 s after the last fault.
+Two causes were a phase that one lagging answer had put 10 s late, and one request listed under eight ids. With both fixed, 3 of the 14 still miss; one is a quiet version whose sides had used all 8 requests.
+
 After the departure in `many-splits`, 3% of the tabs stayed stale to the end. Their feeds had lost all holders, and the new members rebuilt the round from the last notice,
 whose due time included a wait of 10 minutes for a share that had since returned. The rebuilt round is now due at most 5 s after the lease: 0.03 became 0.00.
 
