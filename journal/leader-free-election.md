@@ -24,7 +24,18 @@ No message gives a permission. A message can only add a name to a shortlist or a
 
 Simulated, 3,000 tabs, 3 minutes, seed 21. The departure crashes 90% of the tabs within a second.
 
-@TABLE@
+| | root-led, 6051d33 | leader-free, a731b67 |
+| --- | --- | --- |
+| `peak`: requests per update, all / prices | 1.117 / 1.003 | 1.130 / 1.013 |
+| `peak`: prices p50 / p99, ms | 506 / 1,006 | 463 / 1,019 |
+| `winner-crash`: requests per update, all / prices | 1.133 / 1.019 | 1.178 / 1.067 |
+| `winner-crash`: prices p99, ms | 1,779 | 2,183 |
+| departure: stale time in each 10 s after it | 12%, 9%, 2%, 1% | 16%, 92%, 99%, 39%, 5%, 0% |
+| departure: most requests for a version; late `Get` calls | 7; 0 | 5; 1 |
+
+The second column also has [few routers](routers.md), the new [trees](trees.md) and a STUN round trip in every connection. With the old trees the new election had 577 / 1,109 ms and 101 kbps against 76.
+Recovery from the departure is slower by design: the survivors cannot tell it from a split, and wait for their [share](shares.md).
+The root-led election is cheaper and faster under crashes, because one peer that hears everyone can answer at once.
 
 The cost of having no leader is traffic: a round sends an announcement and a result to seven peers, where the root needed about three messages.
 At 1,500 tabs and 2,000 feeds that was 6 packets per second and tab (80 to 110 kbps). It depends on the number of feeds, not of tabs, so its share falls as the mesh grows.
@@ -39,5 +50,7 @@ At 1,500 tabs and 2,000 feeds that was 6 packets per second and tab (80 to 110 k
   The first holder now relays announcements to unranked members, a resignation names the request that it abandons, and after two requests with no result the ledger keeps one in reserve.
 - **Two members had the same attempt time**, one unranked and one deferred. The property test over random shortlists found it; no scenario had.
 - **Feeds stalled for 9 minutes** under crashing winners. Merging ledgers took the least income of all peers, so each missed update was lost to all, and a debt stayed until it left the window.
-  [scheduling.md](scheduling.md) has the fix.
+  [ledger.md](ledger.md) has the fix.
+- **One version was bought 11 times** in `mainnet.yaml`, by members that were all leaves. Each named its router closest to the feed as its gateway, which was the root for all of them, so one failure cut them off from each other.
+  A member now names its farthest router, and the root relays the message of a member whose gateway has changed. Requests per price update fell from 1.013 to 1.007, for 6 kbps more at 3,000 tabs.
 - The count of unanswered calls grew in every round of a feed with under five watchers. Had such a feed become popular, every watcher would have volunteered at once.

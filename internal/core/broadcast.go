@@ -26,7 +26,7 @@ func (p *Peer) broadcast(f *feed, kind messageType, body, announcement []byte) {
 	if f.membership.isAlone {
 		return
 	}
-	f.membership.renewAt, f.membership.gateway = p.now+p.addJitter(election.RenewalInterval*3/4), p.getAddress(uint64(f.id)).Gateway
+	f.membership.renewAt, f.membership.gateway = p.now+p.addJitter(election.RenewalInterval*3/4), p.getMemberAddress(f).Gateway
 	forHolder, forMember := p.buildEnvelope(f, envelope{isForHolder: true}, body), p.buildEnvelope(f, envelope{}, body)
 	replicas, members := p.listRecipients(f)
 	p.sendToRoot(f, kind, forHolder, announcement)

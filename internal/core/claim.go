@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
@@ -122,6 +123,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
+	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.origin })
 	switch c.kind {
 	case claimRegister:
 		if !header.isForHolder {
@@ -166,12 +168,12 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	case c.kind <= claimRead:
 		p.relayToHolders(f, m, body, nil)
 	default:
-		// The sender may not know the newest members.
+		// The sender may not know the newest members, or their gateways if its own has failed.
 		isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.shortlist.ComputeDigest()
 		// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
 		isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.origin.Gateway != m.origin.Peer)
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
-			return isListDifferent || !e.shortlist.IsRanked(peer) || (isUrgent && p.links.getUsable(peer) != nil)
+			return isListDifferent || hasMoved || !e.shortlist.IsRanked(peer) || (isUrgent && p.links.getUsable(peer) != nil)
 		})
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
 	}

@@ -57,6 +57,15 @@ type membership struct {
 
 func (f *feed) isConfirmedMember() bool { return f.membership != nil && f.membership.isConfirmed }
 
+// getMemberAddress returns the address under which the other members reach this one. A leaf's gateway is its router
+// farthest from the feed: the closest would be the root for all members, and its failure would cut them off from each other.
+func (p *Peer) getMemberAddress(f *feed) address {
+	if own := f.membership; own != nil && own.gateway != 0 && !p.isAddressOutdated(own.gateway) {
+		return address{Peer: p.id, Gateway: own.gateway}
+	}
+	return p.getAddress(^uint64(f.id))
+}
+
 // reviewMembership starts or ends the membership of a feed that the peer buys alone.
 func (p *Peer) reviewMembership(f *feed) {
 	isAlone := f.isWatched && p.isBuyingAlone(f)
@@ -189,7 +198,7 @@ func (p *Peer) isOverloaded() bool {
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
 func (p *Peer) runAttempt(f *feed) Time {
 	own, e := f.membership, f.election
-	if !e.shortlist.Hear(p.getAddress(uint64(f.id)), p.now, p.now) {
+	if !e.shortlist.Hear(p.getMemberAddress(f), p.now, p.now) {
 		return p.now + tickInterval
 	}
 	timing := p.getTiming(f)

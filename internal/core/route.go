@@ -132,10 +132,13 @@ func (p *Peer) isAddressOutdated(gateway PeerID) bool {
 }
 
 func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {
-	return &routed{
-		kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)),
-		stamp: p.now, payload: payload, isLocal: true,
+	m := &routed{kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)), stamp: p.now, payload: payload, isLocal: true}
+	if kind == msgClaim || kind == msgResult {
+		if f := p.feeds.getPublic(feed); f != nil && f.isConfirmedMember() {
+			m.origin = p.getMemberAddress(f)
+		}
 	}
+	return m
 }
 
 // sendToRoot sends a message to the router closest to f.

@@ -111,3 +111,23 @@ func TestLargeContentIsSentAboutOncePerWatcher(t *testing.T) {
 		t.Errorf("each watcher and holder was sent %.2f copies of an update, expected 0.9 to 1.25", ratio)
 	}
 }
+
+func TestLeafMembersDoNotDependOnTheRootToHearEachOther(t *testing.T) {
+	t.Parallel()
+	n, descriptor, watchers := newLeafNetwork(t, 12, 300)
+	id := descriptor.ComputeID("test")
+	n.run(time.Minute)
+	root, rootGatewayCount := n.listRoots(id)[0], 0
+	members := root.peer.feeds.get(id).election.shortlist.ListMembers()
+	for _, m := range members {
+		rootGatewayCount += compareBools(m.Gateway == root.peer.id, false)
+	}
+	if len(members) < 3 || rootGatewayCount > 1 {
+		t.Errorf("%d of %d members have the root as their gateway, expected at most 1 of at least 3", rootGatewayCount, len(members))
+	}
+	root.isStopped, n.requestTimes = true, nil
+	n.run(15 * descriptor.Contract.Period)
+	if n.requireLive(omitStopped(watchers), descriptor); len(n.requestTimes) > 17 {
+		t.Errorf("15 versions took %d requests, expected at most 17", len(n.requestTimes))
+	}
+}

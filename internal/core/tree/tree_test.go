@@ -67,7 +67,8 @@ func (m *model) search(t *testing.T, origin, start int, search Search) (granter,
 }
 
 func (m *model) isBelow(index, ancestor int) bool {
-	for ; index >= 0 && index != ancestor; index = m.parents[index] {
+	for index >= 0 && index != ancestor {
+		index = m.parents[index]
 	}
 	return index == ancestor
 }
