@@ -110,6 +110,10 @@ type SubscribeOptions struct {
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// Descriptor.Source. It may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64
+	// ResolveItem is required if Descriptor.Batch is set. It returns the descriptor that the source's own declaration
+	// gives the feed with parameter, or nil if the declaration does not allow it. Other peers choose parameter, which
+	// may be any bytes. It is called during calls into the Peer, must not call the Peer, and must be deterministic.
+	ResolveItem func(parameter string) *Descriptor
 }
 
 // Faults makes a peer deviate from the protocol, for fault injection.

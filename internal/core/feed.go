@@ -20,6 +20,7 @@ type feed struct {
 	provider, clock providerKey
 	isWatched       bool
 	isPrivate       bool
+	itemError       ItemError
 	// record is the newest version with content; proof is its latest announcement.
 	record, proof *Record
 	notice        notice

@@ -87,6 +87,37 @@ type FetchRequest struct {
 	// HasKnownVersion. A long poll waits for a later one; with none it returns at once.
 	KnownVersion    uint64
 	HasKnownVersion bool
+	// Items is set for a batched source, and has 1 to Batch.Limit elements. The request is then for
+	// exactly these feeds. Feed is a watched feed that only identifies the source, and need not be among them.
+	Items []FetchItem
+}
+
+// FetchItem is one feed of a batched request.
+type FetchItem struct {
+	Feed FeedID
+	// Parameter is one that SubscribeOptions.ResolveItem has allowed.
+	Parameter string
+}
+
+// ItemError is the reason for which one feed of a batch has no value.
+type ItemError uint8
+
+// The reasons. Peers exchange only these codes, never a provider's text.
+const (
+	ItemErrorNone ItemError = iota
+	// ItemErrorUnknown: the response lacks the item, or the provider does not know its parameter.
+	ItemErrorUnknown
+	// ItemErrorReverted: the contract call reverted or ran out of gas.
+	ItemErrorReverted
+	// ItemErrorOversized: the content exceeds the size limit.
+	ItemErrorOversized
+	// ItemErrorInvalid: the item cannot be parsed, or its signature is wrong.
+	ItemErrorInvalid
+)
+
+// String returns the name of e in the public APIs.
+func (e ItemError) String() string {
+	return [...]string{"", "unknown_item", "reverted", "oversized", "invalid_item"}[e]
 }
 
 // Outcome classifies a provider's response.
@@ -129,6 +160,14 @@ type FetchResult struct {
 	MaxAge time.Duration
 	// Date is the HTTP Date header, which counts whole seconds.
 	Date int64
+
+	// Items answers FetchRequest.Items, in the same order, with an Outcome of OutcomeContent for the request.
+	// Each is OutcomeContent with its content, or OutcomeRejected or OutcomeFailed with an ItemError.
+	// RetryAfter, Age, HasAge, MaxAge and Date are read from the request's result, all else from the item's.
+	Items []FetchResult
+	// ItemError is set in a failed element of Items. Set with OutcomeRejected in the result of the request, it means
+	// that the provider refused all items because of an unidentified one. The Peer then finds that one by bisection.
+	ItemError ItemError
 }
 
 // Value is one version of a feed, as displayed.

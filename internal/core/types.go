@@ -23,6 +23,9 @@ type Descriptor = record.Descriptor
 // Contract is record.Contract, which appears in the methods of Peer and Host.
 type Contract = record.Contract
 
+// Batch is record.Batch, which appears in the methods of Peer and Host.
+type Batch = record.Batch
+
 type address = wire.Address
 
 const never = wire.Never

@@ -64,6 +64,8 @@ type Descriptor struct {
 	// Endpoint is a hash of everything else that decides the provider's answer, so that
 	// peers that would get different answers do not share a feed.
 	Endpoint [EndpointBytes]byte
+	// Batch is zero unless one request can name several feeds of the source.
+	Batch Batch
 }
 
 // EndpointBytes is the size of Descriptor.Endpoint.
@@ -101,7 +103,7 @@ func (d *Descriptor) Validate() error {
 	case c.MaxInterval != 0 && c.MaxInterval < c.MinInterval:
 		return errors.New("MaxInterval is " + c.MaxInterval.String() + ", expected at least MinInterval " + c.MinInterval.String())
 	}
-	return nil
+	return d.Batch.validate(c)
 }
 
 // ComputeID returns the id of the feed in namespace.
@@ -134,6 +136,7 @@ func (d *Descriptor) IsSigned() bool { return len(d.PublicKey) != 0 }
 func (d *Descriptor) Encode(w *wire.Writer) {
 	d.encodeFormat1(w)
 	w.PutRaw(d.Endpoint[:])
+	d.Batch.encode(w)
 }
 
 func (d *Descriptor) encodeFormat1(w *wire.Writer) {
@@ -161,6 +164,7 @@ func DecodeDescriptor(encoded []byte) *Descriptor {
 	r.GetFlags(&d.Contract.IsUnversioned, &d.Contract.HasReorgs)
 	d.Contract.MaxVersionsPerSecond = r.GetUvarint()
 	copy(d.Endpoint[:], r.GetRaw(EndpointBytes))
+	d.Batch.decode(&r)
 	if r.HasFailed || d.Validate() != nil {
 		return nil
 	}
