@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -38,6 +39,8 @@ type claim struct {
 	requestID  uint32
 	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
 	duration, elapsed time.Duration
+	// tags name the feeds of a group's request.
+	tags []batch.Tag
 }
 
 func (c claim) encode() []byte {
@@ -47,6 +50,7 @@ func (c claim) encode() []byte {
 	w.PutUvarint(uint64(c.requestID))
 	w.PutDuration(c.duration)
 	w.PutDuration(c.elapsed)
+	putTags(&w, c.tags)
 	return w.Bytes
 }
 
@@ -54,6 +58,7 @@ func decodeClaim(r *wire.Reader) claim {
 	c := claim{kind: claimKind(r.GetByte())}
 	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
+	c.tags = getTags(r)
 	return c
 }
 
@@ -73,6 +78,9 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 
 // readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
 func (p *Peer) readFromOtherHolders(f *feed) {
+	if f.descriptor.IsBatched() {
+		return
+	}
 	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.now >= e.getDueTime() {
 		for _, r := range p.listClosest(uint64(f.id), HolderCount) {
 			p.readFrom(f, address{Peer: r.peer, Gateway: r.peer})
@@ -95,7 +103,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
+	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && !f.isGroup())) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
 	switch c.kind {
@@ -183,6 +191,9 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 	if !e.announcedIDs.contains(c.requestID) {
 		e.announcedIDs.add(c.requestID)
 		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, p.getElectionShare(f))
+		if e.group != nil {
+			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, p.getElectionShare(f))
+		}
 		if fetcher != p.id {
 			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
 		}
@@ -199,6 +210,7 @@ type roundReply struct {
 	members []election.Member
 	round   round
 	ledger  schedule.Ledger
+	table   *batch.Table
 }
 
 func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool) {
@@ -217,6 +229,9 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 	if reply.hasRound {
 		state.encode(&w, p.now)
 		encoded = f.encodeRecord(e.record, hasContent)
+	}
+	if e.group != nil && reply.hasState && reply.confirmedID == 0 {
+		e.group.table.Encode(&w, p.now)
 	}
 	p.sendToPeer(to, msgRound, f.id, w.Bytes, encoded)
 }
@@ -242,6 +257,9 @@ func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) rou
 	if reply.hasRound {
 		reply.round.decode(r, stamp, uncertainty)
 	}
+	if len(r.Bytes) > 0 {
+		reply.table = batch.DecodeTable(r, stamp, uncertainty)
+	}
 	return reply
 }
 
@@ -263,7 +281,10 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 		e.holderView = reply.holderView
 	}
 	if !m.isLocal && (own != nil || e.isHolder) {
-		p.mergeReply(f, &reply)
+		p.mergeTable(f, reply.table)
+		if p.mergeReply(f, &reply); f.isGroup() {
+			p.reviewGroup(f)
+		}
 	}
 	switch {
 	case own == nil || own.isAlone:

@@ -80,18 +80,22 @@ func getVerdict(contract *Contract, previous, current *Record, o *observation) r
 // planRequest settles the request of o in ledger, and returns the plan that follows previous and
 // what the request adds to the provider's pool. current is the next round's record.
 func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
-	next, share := previous.plan, p.getElectionShare(f)
-	ledger.AddRequest(o.requestID, o.sentAt, share)
+	next, observed := previous.plan, p.buildPlanObservation(f, previous, current, o)
+	ledger.AddRequest(o.requestID, o.sentAt, observed.Share)
+	pooled := next.Observe(&f.descriptor.Contract, ledger, o.requestID, &observed)
+	return next, pooled
+}
+
+func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o *observation) schedule.Observation {
 	observed := schedule.Observation{
 		Verdict: getVerdict(&f.descriptor.Contract, previous.record, current, o), Previous: previous.record, Current: current, IsHeartbeat: o.isHeartbeat,
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
-		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: share, Terms: o.input.terms,
+		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
 	}
-	pooled := next.Observe(&f.descriptor.Contract, ledger, o.requestID, &observed)
-	return next, pooled
+	return observed
 }
 
 // planAfterResponse is planRequest without a change of state.
@@ -116,6 +120,9 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 	case o.hasFailed():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
 		ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
+	case f.isGroup():
+		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
+		ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval)
 	default:
 		p.planRequest(f, ledger, previous, current, o)
 	}

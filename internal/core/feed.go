@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -20,7 +21,6 @@ type feed struct {
 	provider, clock providerKey
 	isWatched       bool
 	isPrivate       bool
-	itemError       ItemError
 	// record is the newest version with content; proof is its latest announcement.
 	record, proof *Record
 	notice        notice
@@ -36,6 +36,9 @@ type feed struct {
 	volunteerAt          Time
 	cooldown             cooldown
 	maxRequestsPerMinute float64
+	// resolveItem is set on a watched, batched feed, and localGroup while the peer buys that feed alone.
+	resolveItem func(parameter string) *Descriptor
+	localGroup  *feed
 }
 
 type feedEntry struct {
@@ -108,7 +111,7 @@ func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed
 		return f
 	}
 	descriptor := record.DecodeDescriptor(encodedDescriptor)
-	if descriptor == nil || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
+	if descriptor == nil || descriptor.Batch.GroupLevel > batch.MaxLevel || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
 		return nil
 	}
 	return p.addFeed(id, descriptor, false)
@@ -179,8 +182,9 @@ func (p *Peer) runFeedTimers() {
 }
 
 func (p *Peer) reviewAllFeeds() {
-	for _, entry := range p.feeds.entries {
-		p.reviewFeed(entry.feed)
+	// A review can add a group.
+	for index := 0; index < len(p.feeds.entries); index++ {
+		p.reviewFeed(p.feeds.entries[index].feed)
 	}
 }
 
@@ -189,7 +193,7 @@ func (p *Peer) removeIdleFeeds() {
 		s.hasIdle = false
 		s.entries = slices.DeleteFunc(s.entries, func(entry feedEntry) bool {
 			f := entry.feed
-			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.election == nil || !f.election.isHolder)
+			return !f.isCarried() && f.parent == nil && f.holding == nil && (f.election == nil || (!f.election.isHolder && !f.isGroup()))
 		})
 		s.deadline = 0
 	}
@@ -199,6 +203,9 @@ func (p *Peer) removeIdleFeeds() {
 // change. It may call Host.Display. Subscribing to a watched feed does nothing.
 func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOptions) (FeedID, error) {
 	if err := descriptor.Validate(); err != nil {
+		return 0, err
+	}
+	if err := p.validateBatch(descriptor, &options); err != nil {
 		return 0, err
 	}
 	if !p.beginCall(now) {
@@ -222,6 +229,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return id, nil
 	}
 	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, StatusUnconfirmed
+	f.resolveItem = options.ResolveItem
 	p.startDisplay(f, &options)
 	p.reviewFeed(f)
 	return id, nil
@@ -234,21 +242,25 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	}
 	if f := p.feeds.get(id); f != nil && f.isWatched {
 		p.resign(f)
-		f.isWatched, f.display = false, display{}
+		f.isWatched, f.display, f.resolveItem = false, display{}, nil
 		p.reviewFeed(f)
+		p.leaveGroups()
 	}
 	p.finishCall()
 }
 
 // isBuyingAlone reports whether the peer fetches f for itself, outside the election.
 func (p *Peer) isBuyingAlone(f *feed) bool {
+	if f.isGroup() {
+		return f.isLocalGroup()
+	}
 	return f.isPrivate || (p.join.isFallback && f.maxRequestsPerMinute > 0)
 }
 
 // forgetTimes discards every time of f, after the clock stopped for an unknown duration.
 func (p *Peer) forgetTimes(f *feed) {
 	f.notice, f.proof, f.root = notice{}, nil, nil
-	f.election, f.membership, p.feeds.hasIdle = nil, nil, true
+	f.election, f.membership, f.localGroup, p.feeds.hasIdle = nil, nil, nil, true
 	p.updateStatus(f)
 	p.scheduleFeed(f)
 }

@@ -29,6 +29,7 @@ type request struct {
 	hasTimedOut bool
 	// permittedAt is the earliest time for the request by the ranking and the ledger, for CheckInvariants.
 	permittedAt Time
+	batch       *batchRequest // Nil unless feed is a group.
 }
 
 // connection is what the peer knows about its connection to one provider.
@@ -68,19 +69,22 @@ func (p *Peer) useConnection(c *connection) (wasClosed bool) {
 func (p *Peer) preconnect(f *feed) {
 	if c := p.getConnection(f); p.now-c.usedAt > connectionLifetime/2 {
 		p.useConnection(c)
+		if f.isGroup() {
+			f = p.findSourceFeed(f)
+		}
 		p.host.Preconnect(f.id)
 	}
 }
 
-// startFetch announces a request and then sends it, so that it is counted even if this peer crashes.
-func (p *Peer) startFetch(f *feed) {
+// startFetch announces a request and then sends it, so that it is counted even if this peer crashes. selected is nil unless f is a group.
+func (p *Peer) startFetch(f *feed, selected *batchRequest) {
 	e, c := f.election, p.getConnection(f)
 	p.useConnection(c)
 	p.lastRequestID++
 	hasKnownVersion := f.record != nil && f.record.Compare(e.record) == 0
 	q := &request{
 		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
-		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll,
+		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
 	q.permittedAt = max(e.shortlist.GetEarliestAttemptTime(p.id, p.getStep())-p.getLead(f), e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
 	f.membership.request = q
@@ -92,6 +96,9 @@ func (p *Peer) startFetch(f *feed) {
 	fetch := FetchRequest{ID: q.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {
 		fetch.KnownVersion = f.record.Version
+	}
+	if selected != nil {
+		fetch = p.startBatch(q)
 	}
 	p.host.Fetch(fetch)
 }
@@ -140,6 +147,10 @@ func (p *Peer) HandleFetchResult(now Time, id RequestID, result FetchResult) {
 func (p *Peer) completeFetch(q *request, result *FetchResult) {
 	f := q.feed
 	defer p.scheduleFeed(f)
+	if q.batch != nil {
+		p.completeBatch(q, result)
+		return
+	}
 	o, current := p.observeResponse(q, result)
 	if o.isHeartbeat {
 		q.heartbeatAt = p.now

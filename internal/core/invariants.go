@@ -5,8 +5,6 @@ package core
 import (
 	"errors"
 	"fmt"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/election"
 )
 
 // CheckInvariants returns an error for each violated invariant of the peer's state. It
@@ -38,13 +36,13 @@ func (p *Peer) checkCallInvariants() error {
 func (p *Peer) checkElectionInvariants() error {
 	for _, entry := range p.feeds.entries {
 		if e := entry.feed.election; e != nil {
-			if err := e.shortlist.CheckInvariants(election.NewSeed(entry.id, e.record)); err != nil {
+			if err := e.shortlist.CheckInvariants(e.getSeed(entry.id)); err != nil {
 				return fmt.Errorf("feed %x: %w", entry.id, err)
 			}
 		}
 	}
 	for _, q := range p.fetcher.requests {
-		if f := q.feed; !f.isWatched || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
+		if f := q.feed; (!f.isWatched && (!f.isGroup() || p.findSourceFeed(f) == nil)) || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
 			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.id, q.sentAt, q.permittedAt)
 		}
 	}

@@ -48,7 +48,11 @@ func (f *feed) isConfirmedMember() bool { return f.membership != nil && f.member
 
 // reviewMembership starts or ends the membership of a feed that the peer buys alone.
 func (p *Peer) reviewMembership(f *feed) {
-	isAlone := f.isWatched && p.isBuyingAlone(f)
+	if f.descriptor.IsBatched() {
+		p.reviewLocalGroup(f)
+		return
+	}
+	isAlone := (f.isWatched || f.hasWatchedItems()) && p.isBuyingAlone(f)
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
 	}
@@ -69,7 +73,7 @@ func (p *Peer) resign(f *feed) {
 	if !f.membership.isAlone && f.election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.membership.request; q != nil {
-			c.requestID, c.elapsed = q.ledgerID, p.now-q.sentAt
+			c.requestID, c.elapsed, c.tags = q.ledgerID, p.now-q.sentAt, q.batch.listTags()
 		}
 		p.broadcastClaim(f, c)
 	}
@@ -128,7 +132,9 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case list.IsSurplus(p.id):
 		return true
-	case int(f.countWatchers()) <= len(members):
+	case f.isGroup() && p.now >= own.termEnd && !f.hasWatchedItems():
+		return true
+	case int(f.countWatchers()) <= len(members) && !f.isGroup():
 		return false
 	case p.now < f.volunteerAt:
 		return len(members) > 1
@@ -173,8 +179,14 @@ func (p *Peer) runAttempt(f *feed) Time {
 		p.restartFromTree(f)
 		return p.now + time.Millisecond
 	}
+	var selected *batchRequest
+	if f.isGroup() {
+		if selected = p.selectBatch(f); selected == nil {
+			return p.now + max(timing.Step/2, gatherDelay)
+		}
+	}
 	p.takeRequestToken(f)
-	p.startFetch(f)
+	p.startFetch(f, selected)
 	return own.progressAt
 }
 
@@ -219,7 +231,7 @@ func (p *Peer) announceRequest(f *feed) {
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
-	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, tags: q.batch.listTags()}
 	p.noteRequest(f, p.id, &c, p.now)
 	p.broadcastClaim(f, c)
 }

@@ -28,6 +28,8 @@ const (
 	msgStored
 	msgAnnounce
 	msgResult
+	msgEnroll
+	msgItem
 	msgInventory
 	msgWant
 	msgCopy
@@ -42,7 +44,7 @@ func MessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "inventory", "want", "copy", "get", "got", "shortcut",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "inventory", "want", "copy", "get", "got", "shortcut",
 	}
 }
 
@@ -116,6 +118,10 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleAnnounce(m)
 	case msgResult:
 		p.handleResult(m, r)
+	case msgEnroll:
+		p.handleEnroll(m, r)
+	case msgItem:
+		p.handleItem(m, r)
 	case msgInventory:
 		p.handleInventory(m, r)
 	case msgWant:

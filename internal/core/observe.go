@@ -35,6 +35,7 @@ type observation struct {
 	input        planInput
 	// failure is set unless the request succeeded.
 	failure election.Failure
+	batch   batchObservation
 }
 
 func (o *observation) hasFailed() bool { return o.outcome > OutcomeUnchanged }
@@ -94,6 +95,16 @@ type round struct {
 	// failure is the status that the feed's last failure gives it, or StatusLive.
 	failure   Status
 	isPolling bool // A long poll is open.
+	// digest stands for the last versions of a group's feeds. It is zero for any other feed.
+	digest uint64
+}
+
+// getSeed returns what the members of the feed with id hash for their tickets.
+func (r *round) getSeed(id FeedID) election.Seed {
+	if r.digest != 0 {
+		return election.Seed{Feed: id, Version: r.digest}
+	}
+	return election.NewSeed(id, r.record)
 }
 
 // getDueTime returns when the next request should reach the provider.
@@ -107,7 +118,9 @@ func (r *round) encode(w *wire.Writer, stamp Time) {
 	w.PutDuration(r.lead)
 	r.failures.Encode(w)
 	w.PutByte(byte(r.failure))
-	w.PutFlags(r.isPolling)
+	if w.PutFlags(r.isPolling, r.digest != 0); r.digest != 0 {
+		w.PutUint64(r.digest)
+	}
 }
 
 func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duration) {
@@ -119,7 +132,10 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 	r.lead = min(max(source.GetDuration(), 0), time.Second)
 	r.failures.Decode(source)
 	r.failure = getFailure(source)
-	source.GetFlags(&r.isPolling)
+	var hasDigest bool
+	if source.GetFlags(&r.isPolling, &hasDigest); hasDigest {
+		r.digest = source.GetUint64()
+	}
 }
 
 // buildNotice returns what the watchers are told with the round's record, and false if there is nothing to tell.
@@ -189,7 +205,12 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 		}
 		return next
 	}
-	next.plan, _ = p.planAfterResponse(f, previous, current, o)
+	if f.isGroup() {
+		next.plan, next.digest = schedule.Plan{}, o.batch.digest
+		next.plan.SetDueTime(max(p.getTableDueTime(f, 1), o.servedAt))
+	} else {
+		next.plan, _ = p.planAfterResponse(f, previous, current, o)
+	}
 	next.failures, next.failure = election.FailureLog{}, StatusLive
 	if o.responseTime != 0 {
 		next.responseTime = cmp.Or(next.responseTime, o.responseTime)
@@ -226,7 +247,7 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	if q.isWarm && !q.isLongPoll {
 		// A lost packet or a long download delays the response by an unknown time.
 		o.readAt = q.sentAt + oneWay
-	} else if len(result.Content) > 8*maxBodyBytes {
+	} else if len(result.Content) > 8*maxBodyBytes || len(result.Items) > 1 {
 		o.readAt = max(q.sentAt, o.servedAt-2*oneWay)
 	}
 	if q.isLongPoll {

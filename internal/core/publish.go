@@ -41,7 +41,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 // isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
 // Copies of large content would delay each other in the uplink, which only a large tree makes up for.
 func (f *feed) isCopiedToReplicas(size int) bool {
-	return size <= maxBodyBytes || f.countWatchers() >= popularWeight
+	return (size <= maxBodyBytes || f.countWatchers() >= popularWeight) && !f.descriptor.IsBatched()
 }
 
 // handlePublish stores a fetcher's version and forwards it down this holder's subtree.
@@ -73,6 +73,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	if received.HasContent {
 		p.holdRecord(f, received, m.origin)
 	}
+	p.noteItemPublication(f, received, n)
 	p.adoptPendingResult(f)
 }
 
@@ -103,18 +104,19 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
 func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 	version := r.GetUvarint()
-	f := p.feeds.getPublic(m.feed)
-	if r.HasFailed || f == nil {
+	if r.HasFailed || (p.feeds.getPublic(m.feed) == nil && !p.isOwnItem(m.feed)) {
 		return
 	}
-	p.host.ReportEvent(Event{Kind: EventStored, Feed: f.id, Version: version})
+	p.host.ReportEvent(Event{Kind: EventStored, Feed: m.feed, Version: version})
 	if p.isLiteral() {
-		p.sendToRoot(f, msgAnnounce, nil, nil)
+		p.forwardRouted(p.newRouted(msgAnnounce, m.feed, nil))
 	}
 }
 
 func (p *Peer) handleAnnounce(m *routed) {
-	if f := p.feeds.getPublic(m.feed); f != nil && f.root != nil && f.election.hasRound() {
+	if f := p.feeds.getPublic(m.feed); f != nil && f.root != nil && f.root.stored != nil {
+		p.announceStoredItem(f)
+	} else if f != nil && f.root != nil && f.election.hasRound() {
 		if f.record.Compare(f.election.record) == 0 {
 			// The root fetched the version itself and has not forwarded it.
 			f.proof = nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -31,6 +32,7 @@ type result struct {
 	round        round
 	members      []election.Member
 	ledger       schedule.Ledger
+	table        *batch.Table // Nil unless the feed is a group.
 }
 
 // outgoingResult is a result that the fetcher repeats until a holder has it and its content.
@@ -49,6 +51,10 @@ func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	sent.round.encode(&w, stamp)
 	list.Encode(&w)
 	sent.ledger.Encode(&w, stamp)
+	if sent.table != nil {
+		w.PutUvarint(uint64(sent.batch.updateCount))
+		sent.table.Encode(&w, stamp)
+	}
 	return w.Bytes
 }
 
@@ -59,7 +65,10 @@ func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result
 	received.round.decode(r, stamp, uncertainty)
 	received.observation.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
-	received.ledger.Decode(r, stamp)
+	if received.ledger.Decode(r, stamp); len(r.Bytes) > 0 {
+		received.batch = batchObservation{updateCount: r.GetCount(batch.MaxItemCount), digest: received.round.digest}
+		received.table = batch.DecodeTable(r, stamp, uncertainty)
+	}
 	return received
 }
 
@@ -71,8 +80,8 @@ func (p *Peer) getDeliveryTimeout(contentBytes int) time.Duration {
 func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertaken bool) {
 	e, own := f.election, f.membership
 	isNew := current.Compare(e.record) > 0
-	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.now, 0), round: e.round}
-	if isNew {
+	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.now, 0), round: e.round, table: f.getTable()}
+	if sent.contentBytes = o.batch.publishedBytes; isNew {
 		sent.contentBytes = len(current.Content)
 	}
 	isSlow := isOvertaken && o.responseTime > minHedgeDelay
@@ -196,7 +205,11 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		return
 	}
 	if !e.observationIDs.contains(received.id) || isNew {
-		p.applyResult(f, m, received)
+		p.mergeTable(f, received.table)
+		if p.applyResult(f, m, received); f.isGroup() {
+			p.sampleGroupClock(f, &received.observation)
+			p.reviewGroup(f)
+		}
 	}
 	if header.isForHolder && current.Compare(e.record) == 0 {
 		if !p.isLiteral() || current.Compare(f.record) <= 0 {
@@ -256,8 +269,8 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
 	isAnnounced := e.announcedIDs.contains(o.requestID)
-	// A long poll is answered whenever the provider chooses.
-	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || f.descriptor.Contract.Timing != record.TimingLongPoll)
+	// A long poll is answered whenever the provider chooses, and a group's fetcher may know of a new feed.
+	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || (f.descriptor.Contract.Timing != record.TimingLongPoll && !f.isGroup()))
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.

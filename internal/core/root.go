@@ -24,6 +24,9 @@ type rootState struct {
 	replicas          [replicaCount]replica
 	// callAt is the earliest time of the next call that no update carries.
 	callAt Time
+	// vacancyCallAt is the same for a group that still has members.
+	vacancyCallAt Time
+	enrollment
 }
 
 // updateRootRole makes the peer f's root or ends that, and otherwise reacts to a changed table.
@@ -94,7 +97,7 @@ func (p *Peer) getRootProbeInterval() time.Duration {
 func (p *Peer) runRootTimer(f *feed) {
 	root := f.root
 	root.actAt = never
-	if f.sumWeights() == 0 {
+	if f.sumWeights() == 0 && !f.hasWatchedItems() {
 		return
 	}
 	if p.now >= root.probeAt {
@@ -108,6 +111,14 @@ func (p *Peer) runRootTimer(f *feed) {
 			p.readFromOtherHolders(f)
 		}
 	}
-	callAt := p.runCalls(f)
+	var callAt Time
+	switch {
+	case f.isGroup():
+		callAt = p.runGroupCalls(f)
+	case f.descriptor.IsBatched():
+		callAt = p.runEnrollment(f)
+	default:
+		callAt = p.runCalls(f)
+	}
 	root.actAt = min(root.probeAt, callAt)
 }

@@ -33,6 +33,7 @@ type electionState struct {
 	shortlist election.Shortlist
 	ledger    schedule.Ledger
 	holderView
+	group *groupState // Nil unless the feed is a group.
 	// pending is a result whose content neither this peer nor a holder is known to have.
 	pending      *routed
 	pendingUntil Time
@@ -65,6 +66,9 @@ func (p *Peer) openElection(f *feed) *electionState {
 	if f.election == nil {
 		f.election = &electionState{actAt: p.now + electionLifetime}
 		f.election.shortlist.StartRound(election.NewSeed(f.id, nil), 0, p.now)
+		if f.isGroup() {
+			f.election.group = &groupState{}
+		}
 	}
 	f.election.activeAt = p.now
 	return f.election
@@ -74,7 +78,7 @@ func (p *Peer) openElection(f *feed) *electionState {
 func (p *Peer) startRound(f *feed, next round) {
 	e := f.election
 	e.round, e.pending = next, nil
-	e.shortlist.StartRound(election.NewSeed(f.id, e.record), e.getDueTime(), p.now)
+	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.now)
 	e.shortlist.RemoveSilent(p.id, p.now)
 	if own := f.membership; own != nil {
 		own.hasRead, own.wasLate = false, false
@@ -116,7 +120,7 @@ func (p *Peer) getElectionShare(f *feed) float64 {
 func (p *Peer) getTiming(f *feed) election.Timing {
 	e := f.election
 	startAt := max(e.getDueTime(), p.getEarliestUsefulTime(f)) - p.getLead(f)
-	if allowedAt := e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)); allowedAt > p.now {
+	if allowedAt := p.getAllowedTime(f); allowedAt > p.now {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -82,7 +83,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	isCarried := len(f.children) > 0 || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
 	isRoot := !p.isBuyingAlone(f) && best == nil && p.role == roleRouter
 	p.reviewMembership(f)
-	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil))
+	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil || (f.getTable() != nil && f.election.isHolder)))
 	if !isCarried {
 		best, f.repairAt, p.feeds.hasIdle = nil, 0, true
 		p.setBackup(f, nil, 0)
@@ -211,7 +212,10 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		f.record.GetPosition().Encode(&w)
 		w.PutUint32(toStamp(f.notice.checkedAt))
 	}
-	putDescriptor(&w, f.descriptor)
+	if putDescriptor(&w, f.descriptor); f.notice.group.level != 0 {
+		// A new root must enroll the feed in the group that it already has.
+		w.PutByte(f.notice.group.level)
+	}
 	p.send(l, message{kind: msgSubscribe, head: w.Bytes})
 }
 
@@ -233,8 +237,11 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
-	if f == nil {
+	if f == nil || f.isGroup() {
 		return
+	}
+	if f.notice.group.level == 0 && len(r.Bytes) > 0 {
+		f.notice.group.level = min(r.GetByte(), batch.MaxLevel)
 	}
 	f.children = slices.DeleteFunc(f.children, func(c child) bool { return c.link == l })
 	index := slices.IndexFunc(f.children, func(c child) bool { return c.weight < weight })

@@ -32,6 +32,7 @@ type notice struct {
 	failure Status
 	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
 	callLevel election.CallLevel
+	group     groupNotice
 	// depth is the number of hops from a holder.
 	depth uint8
 }
@@ -40,7 +41,9 @@ func putNotice(w *wire.Writer, n *notice) {
 	w.PutUint32(toStamp(n.checkedAt))
 	w.PutDuration(n.leaseAt - n.checkedAt)
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
-	w.PutFlags(n.isEarly)
+	if w.PutFlags(n.isEarly, n.group.level != 0); n.group.level != 0 {
+		n.group.encode(w)
+	}
 	w.PutByte(byte(n.failure))
 	w.PutByte(byte(n.callLevel))
 	w.PutByte(n.depth)
@@ -52,7 +55,10 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
-	r.GetFlags(&n.isEarly)
+	var hasGroup bool
+	if r.GetFlags(&n.isEarly, &hasGroup); hasGroup {
+		n.group = decodeGroupNotice(r)
+	}
 	n.failure, n.callLevel, n.depth = getFailure(r), election.CallLevel(r.GetByte()), min(r.GetByte(), maxHops)+1
 	return n
 }
@@ -185,7 +191,7 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
 		(source == nil || f.notice.dueAt == 0 || record.AsOf == 0 || n.failure != StatusLive || p.now < f.notice.dueAt):
 		f.notice.leaseAt = max(f.notice.leaseAt, n.leaseAt)
-		f.notice.dueAt, f.notice.failure, f.notice.callLevel = n.dueAt, n.failure, n.callLevel
+		f.notice.dueAt, f.notice.failure, f.notice.callLevel, f.notice.group = n.dueAt, n.failure, n.callLevel, n.group
 	default:
 		return
 	}

@@ -30,16 +30,20 @@ type registration struct {
 }
 
 // considerVolunteering draws the watcher's ticket against the threshold that came with an update or a call.
-func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
-	if level == 0 || !f.isWatched || f.membership != nil || p.options.IsReceiveOnly || p.isBuyingAlone(f) {
+func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
+	if level == 0 || !watched.isWatched || p.options.IsReceiveOnly || p.isBuyingAlone(watched) {
 		return
 	}
-	ticket, threshold := election.NewSeed(f.id, f.record).DrawTicket(p.id), level.GetThreshold()
+	f := p.openElectionFeed(watched)
+	if f == nil || f.membership != nil {
+		return
+	}
+	ticket, threshold := election.NewSeed(watched.id, watched.record).DrawTicket(p.id), level.GetThreshold()
 	if p.areTimersThrottled || p.options.IsMobile {
 		ticket *= ticketPenalty
 	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.
-	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !f.isOverdue(p.now))
+	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !watched.isOverdue(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}
@@ -48,6 +52,7 @@ func (p *Peer) considerVolunteering(f *feed, level election.CallLevel) {
 	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
 	p.preconnect(f)
+	p.scheduleFeed(f)
 }
 
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
@@ -116,7 +121,7 @@ func (p *Peer) withdraw(f *feed) {
 // computeCallLevel returns the threshold for volunteers that fills f's shortlist.
 func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
 	e := f.election
-	if e == nil || p.isBuyingAlone(f) {
+	if e == nil || p.isBuyingAlone(f) || f.descriptor.IsBatched() {
 		return 0
 	}
 	level := election.ComputeCallLevel(p.distortEstimate(float64(f.countWatchers())), e.shortlist.CountAvailable(p.now), e.unansweredCallCount)
@@ -172,9 +177,18 @@ func (p *Peer) runCalls(f *feed) Time {
 
 // spreadCall sends a call for volunteers down the tree, separately from any update.
 func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
+	if f.isGroup() {
+		if level != 0 {
+			p.callThroughItems(f)
+		}
+		return
+	}
 	w := wire.Writer{}
 	w.PutUint64(uint64(f.id))
 	w.PutRaw([]byte{byte(level), byte(failure)})
+	if f.descriptor.IsBatched() {
+		f.notice.group.encode(&w)
+	}
 	for _, c := range f.children {
 		if c.weight > 0 && c.link.isUsable() {
 			p.send(c.link, message{kind: msgCall, head: w.Bytes})
@@ -184,16 +198,26 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 		f.notice.failure = failure
 		p.updateStatus(f)
 	}
-	if own := f.membership; own != nil && own.isConfirmed && level != 0 && p.now-f.election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.now {
-		// The top of the tree does not know of this member.
-		own.renewAt, own.actAt = p.now, p.now
+	if level != 0 && f.isWatched {
+		p.renewMembership(p.openElectionFeed(f))
 	}
 	p.considerVolunteering(f, level)
+}
+
+// renewMembership answers a call, whose sender may not know of this member. f may be nil.
+func (p *Peer) renewMembership(f *feed) {
+	if f != nil && f.isConfirmedMember() && p.now-f.election.askedAt > 3*p.getStep() && p.getCooldownEnd(f) <= p.now {
+		f.membership.renewAt, f.membership.actAt = p.now, p.now
+		p.scheduleFeed(f)
+	}
 }
 
 func (p *Peer) handleCall(l *link, r *wire.Reader) {
 	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
 	if !r.HasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+		if f.descriptor.IsBatched() {
+			f.notice.group = decodeGroupNotice(r)
+		}
 		p.spreadCall(f, level, failure)
 		p.scheduleFeed(f)
 	}

@@ -88,11 +88,8 @@ func (d *Descriptor) Validate() error {
 			return errors.New(label[0] + " has " + strconv.Itoa(len(label[1])) + " bytes, expected at most 256")
 		}
 	}
-	for index, duration := range c.listDurations() {
-		if *duration < 0 || *duration > MaxContractDuration || *duration%time.Millisecond != 0 {
-			name := [...]string{"Period", "Jitter", "MinInterval", "MaxInterval"}[index]
-			return errors.New(name + " is " + duration.String() + ", expected whole milliseconds from 0s to 24h")
-		}
+	if err := c.Validate(); err != nil {
+		return err
 	}
 	switch {
 	case len(d.PublicKey) != 0 && len(d.PublicKey) != ed25519.PublicKeySize:
@@ -101,6 +98,19 @@ func (d *Descriptor) Validate() error {
 		return errors.New("both PublicKey and Proof are set")
 	case d.IsSigned() && (c.IsUnversioned || c.HasReorgs):
 		return errors.New("a signed source must have one content per provider version")
+	}
+	return d.Batch.validate(c)
+}
+
+// Validate returns an error that names the first field that is out of range.
+func (c *Contract) Validate() error {
+	for index, duration := range c.listDurations() {
+		if *duration < 0 || *duration > MaxContractDuration || *duration%time.Millisecond != 0 {
+			name := [...]string{"Period", "Jitter", "MinInterval", "MaxInterval"}[index]
+			return errors.New(name + " is " + duration.String() + ", expected whole milliseconds from 0s to 24h")
+		}
+	}
+	switch {
 	case c.Timing > TimingSampled:
 		return errors.New("unknown Timing " + strconv.Itoa(int(c.Timing)))
 	case (c.Timing == TimingDeclared || c.Timing == TimingSampled) && c.Period < 100*time.Millisecond:
@@ -108,7 +118,7 @@ func (d *Descriptor) Validate() error {
 	case c.MaxInterval != 0 && c.MaxInterval < c.MinInterval:
 		return errors.New("MaxInterval is " + c.MaxInterval.String() + ", expected at least MinInterval " + c.MinInterval.String())
 	}
-	return d.Batch.validate(c)
+	return nil
 }
 
 // ComputeID returns the id of the feed in namespace.
@@ -159,15 +169,30 @@ func (d *Descriptor) encodeFormat1(w *wire.Writer) {
 	w.PutString(d.Name)
 	w.PutString(d.Provider)
 	w.PutBytes(d.PublicKey)
-	w.PutByte(byte(d.Contract.Timing))
-	for _, duration := range d.Contract.listDurations() {
-		w.PutDuration(*duration)
-	}
-	w.PutFlags(d.Contract.IsUnversioned, d.Contract.HasReorgs, d.Proof != nil)
-	w.PutUvarint(d.Contract.MaxVersionsPerSecond)
-	if d.Proof != nil {
+	if d.Contract.Encode(w, d.Proof != nil); d.Proof != nil {
 		d.Proof.Encode(w)
 	}
+}
+
+// Encode writes the wire and storage form of c. hasProof shares its byte of flags.
+func (c *Contract) Encode(w *wire.Writer, hasProof bool) {
+	w.PutByte(byte(c.Timing))
+	for _, duration := range c.listDurations() {
+		w.PutDuration(*duration)
+	}
+	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof)
+	w.PutUvarint(c.MaxVersionsPerSecond)
+}
+
+// Decode reads what Encode wrote, without validating it.
+func (c *Contract) Decode(r *wire.Reader) (hasProof bool) {
+	c.Timing = Timing(r.GetByte())
+	for _, duration := range c.listDurations() {
+		*duration = r.GetDuration()
+	}
+	r.GetFlags(&c.IsUnversioned, &c.HasReorgs, &hasProof)
+	c.MaxVersionsPerSecond = r.GetUvarint()
+	return hasProof
 }
 
 // DecodeDescriptor returns a descriptor that shares no memory with encoded, or nil.
@@ -175,14 +200,7 @@ func DecodeDescriptor(encoded []byte) *Descriptor {
 	r := wire.Reader{Bytes: encoded}
 	d := &Descriptor{Source: string(r.GetBytes()), Name: string(r.GetBytes()), Provider: string(r.GetBytes())}
 	d.PublicKey = append(d.PublicKey, r.GetBytes()...)
-	d.Contract.Timing = Timing(r.GetByte())
-	for _, duration := range d.Contract.listDurations() {
-		*duration = r.GetDuration()
-	}
-	var hasProof bool
-	r.GetFlags(&d.Contract.IsUnversioned, &d.Contract.HasReorgs, &hasProof)
-	d.Contract.MaxVersionsPerSecond = r.GetUvarint()
-	if hasProof {
+	if d.Contract.Decode(&r) {
 		d.Proof = proof.DecodePolicy(&r)
 	}
 	copy(d.Endpoint[:], r.GetRaw(EndpointBytes))

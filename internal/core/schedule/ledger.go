@@ -445,9 +445,12 @@ func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share flo
 
 // Encode writes l with its times relative to stamp.
 func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
-	if l.window.encode(w, stamp); l.window.usedCount == 0 {
-		return
+	if l.window.encode(w, stamp); l.window.usedCount > 0 {
+		l.encodeEntries(w, stamp)
 	}
+}
+
+func (l *Ledger) encodeEntries(w *wire.Writer, stamp wire.Time) {
 	for _, duration := range [...]time.Duration{stamp - l.foundAt, stamp - l.removedAt, l.meanInterval} {
 		w.PutDuration(duration)
 	}
@@ -462,9 +465,12 @@ func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
 // Decode reads what Encode wrote. stamp is the same instant on the reader's clock.
 func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
 	*l = Ledger{}
-	if l.window.decode(r, stamp); l.window.usedCount == 0 {
-		return
+	if l.window.decode(r, stamp); l.window.usedCount > 0 {
+		l.decodeEntries(r, stamp)
 	}
+}
+
+func (l *Ledger) decodeEntries(r *wire.Reader, stamp wire.Time) {
 	l.foundAt, l.removedAt, l.meanInterval = getPastTime(r, stamp), getPastTime(r, stamp), min(max(r.GetDuration(), 0), record.MaxContractDuration)
 	l.recentCount = r.GetCount(maxRecentCount)
 	l.previousCount, l.sampleCount, l.entryCount = r.GetCount(maxEntryCount), r.GetCount(maxIntervalSamples), r.GetCount(maxEntryCount)

@@ -29,7 +29,7 @@ var tabCountsByScenario = map[string][]int{
 // swarmOnlyScenario overloads a real processor, which the simulator does not model.
 const swarmOnlyScenario = "overload"
 
-// listSimulatedScenarios returns the name of every scenario but swarmOnlyScenario and those that need batches.
+// listSimulatedScenarios returns the name of every scenario but swarmOnlyScenario.
 func listSimulatedScenarios(t *testing.T) (names []string) {
 	t.Helper()
 	paths, err := filepath.Glob(filepath.Join(scenarioDirectory, "*.yaml"))
@@ -38,7 +38,7 @@ func listSimulatedScenarios(t *testing.T) (names []string) {
 	}
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".yaml")
-		if _, err := scenario.Load(path, scenario.Overrides{}); name != swarmOnlyScenario && !errors.Is(err, scenario.ErrBatchesUnsupported) {
+		if name != swarmOnlyScenario {
 			names = append(names, name)
 		}
 	}

@@ -32,9 +32,11 @@ func (o *Observer) computeCost(feeds []int, span interval, overfetched *violatio
 			}
 		}
 		requests := f.listRequests(span)
-		cost.PaidRequests += int64(len(requests))
 		for _, r := range requests {
-			requestCounts[(r.TimeMicroseconds-span.from)/second]++
+			if !r.isBatchPart {
+				cost.PaidRequests++
+				requestCounts[(r.TimeMicroseconds-span.from)/second]++
+			}
 		}
 		cost.MaxFetchesPerVersion = max(cost.MaxFetchesPerVersion, findMaxFetches(index, requests, overfetched))
 	}

@@ -16,7 +16,7 @@ const (
 	// KindPublish uses Feed, Version and Hash. Group and Rank are optional.
 	KindPublish Kind = iota
 	// KindRequest is the end of a paid request: Feed, Tab, HTTPStatus, Version
-	// (zero if none was named), and Elapsed since the request arrived.
+	// (zero if none was named), IsBatchPart, and Elapsed since the request arrived.
 	KindRequest
 	// KindOpen uses Tab, Class, NAT, ReportsHeld, and PreviousTab if IsReload.
 	KindOpen
@@ -90,6 +90,8 @@ type Event struct {
 	HasWrongAnnouncement bool
 	// IsOwnFetch means that the tab itself received the displayed version from the provider.
 	IsOwnFetch bool
+	// IsBatchPart marks each feed of a request but the first. It counts toward the limit of its version, and is not paid again.
+	IsBatchPart bool
 	// Tab is never reused. Feed is an index that counts from 0.
 	Tab, Feed      int
 	PreviousTab    int

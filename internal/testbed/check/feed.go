@@ -33,7 +33,8 @@ type version struct {
 
 type request struct {
 	RequestSample
-	version uint64
+	version     uint64
+	isBatchPart bool
 }
 
 type feed struct {

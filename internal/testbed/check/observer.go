@@ -111,7 +111,7 @@ func (o *Observer) ObserveGlobal(event *Event) {
 		o.observePublish(now, event)
 	case KindRequest:
 		f := o.getFeed(event.Feed)
-		entry := request{RequestSample: RequestSample{now - event.Elapsed.Microseconds(), event.Tab, event.HTTPStatus}}
+		entry := request{RequestSample: RequestSample{now - event.Elapsed.Microseconds(), event.Tab, event.HTTPStatus}, isBatchPart: event.IsBatchPart}
 		if event.HTTPStatus == http.StatusOK || event.HTTPStatus == http.StatusNotModified {
 			entry.version = event.Version
 		}

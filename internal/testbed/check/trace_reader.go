@@ -69,6 +69,7 @@ type traceLine struct {
 	Elapsed           uint32           `json:"elapsed_us"`
 	Probe             *ProbeConditions `json:"probe"`
 	ReportsHeld       bool             `json:"reports_held"`
+	BatchPart         bool             `json:"batch_part"`
 	WrongAnnouncement bool             `json:"wrong_announcement"`
 }
 
@@ -233,7 +234,7 @@ func (n *traceNames) parseEvent(text []byte) (Event, error) {
 	}
 	event := Event{
 		Time: time.Duration(*line.Time) * time.Microsecond, Kind: Kind(kind), Class: line.Class, NAT: line.NAT,
-		ReportsHeld: line.ReportsHeld, Epoch: line.Epoch, Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
+		IsBatchPart: line.BatchPart, ReportsHeld: line.ReportsHeld, Epoch: line.Epoch, Group: line.Group, Rank: line.Rank, Elapsed: time.Duration(line.Elapsed) * time.Microsecond, Probe: line.Probe,
 		HasWrongAnnouncement: line.WrongAnnouncement, IsOK: line.OK != nil && *line.OK, IsReload: isPresent(line.PreviousTab),
 	}
 	if required&keyTab != 0 {

@@ -69,6 +69,9 @@ func (w *TraceWriter) addSpecificKeys(event *Event) {
 	case KindRequest:
 		w.addInteger("status", int64(event.HTTPStatus))
 		w.addInteger("elapsed_us", event.Elapsed.Microseconds())
+		if event.IsBatchPart {
+			w.addBoolean("batch_part", true)
+		}
 	case KindOpen:
 		w.addValue("class", event.Class)
 		w.addValue("nat", event.NAT)

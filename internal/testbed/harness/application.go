@@ -58,6 +58,14 @@ func (s *Slot) subscribe(index int) {
 	if entry.stored != nil {
 		options.Restored, options.RestoredEpoch = entry.stored.Encoded, entry.epoch
 	}
+	if feed.Descriptor.IsBatched() {
+		options.ResolveItem = func(parameter string) *core.Descriptor {
+			if other := s.harness.Workload.FindBatchedFeed(feed, parameter); other != nil {
+				return other.Descriptor
+			}
+			return nil
+		}
+	}
 	s.observe(check.Event{Kind: check.KindSubscribe, Feed: index})
 	if _, err := s.Peer.Subscribe(s.GetPeerTime(), feed.Descriptor, options); err != nil {
 		panic(fmt.Errorf("subscribe to feed %d: %w", index, err))

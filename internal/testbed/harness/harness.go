@@ -7,6 +7,7 @@ package harness
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
@@ -103,6 +104,25 @@ func (h *Harness) scheduleEvent(event *workload.Event) {
 func (h *Harness) GetFeedIndex(id core.FeedID) (index int, isFound bool) {
 	index, isFound = h.feedIndexes[id]
 	return index, isFound
+}
+
+// ListFetchedFeeds returns the index of each feed that request names. It panics if the provider would not accept them.
+func (h *Harness) ListFetchedFeeds(request *core.FetchRequest) (indexes []int) {
+	source, isFound := h.GetFeedIndex(request.Feed)
+	if !isFound {
+		panic(fmt.Errorf("the peer fetched feed %x, which the workload does not have", request.Feed))
+	}
+	if request.Items == nil {
+		return []int{source}
+	}
+	for _, item := range request.Items {
+		feed := h.Workload.FindBatchedFeed(&h.Workload.Feeds[source], item.Parameter)
+		if feed == nil || feed.ID != item.Feed || len(request.Items) > feed.Group.BatchLimit {
+			panic(fmt.Errorf("the peer fetched %q among %d feeds, which the source of feed %d does not allow", item.Parameter, len(request.Items), source))
+		}
+		indexes = append(indexes, feed.Index)
+	}
+	return indexes
 }
 
 // GetTabID returns the number, in reports and traces, of one generation of one slot.

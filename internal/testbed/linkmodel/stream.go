@@ -15,6 +15,8 @@ const (
 	TLSHandshakeBytes = 2800
 	// HTTPHeaderBytes is the size of a request, and of a response without its content.
 	HTTPHeaderBytes = 400
+	// BatchNameBytes is the size of one name in a batched request, and BatchItemBytes that of the fields around one content in its response.
+	BatchNameBytes, BatchItemBytes = 8, 200
 )
 
 // WebSocketRoundTripCount is the cost of a tracker connection: TCP, TLS and the upgrade.

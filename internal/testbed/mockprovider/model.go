@@ -88,6 +88,13 @@ func (m *Model) BuildResult(reply Reply) core.FetchResult {
 	if reply.Status != http.StatusOK && reply.Status != http.StatusNotModified {
 		return core.FetchResult{Outcome: provider.ClassifyErrorStatus(reply.Status), RetryAfter: reply.RetryAfter}
 	}
+	if reply.Items != nil {
+		result := core.FetchResult{Outcome: core.OutcomeContent}
+		for _, item := range reply.Items {
+			result.Items = append(result.Items, m.BuildResult(item))
+		}
+		return result
+	}
 	feed, current := &m.workload.Feeds[reply.Feed], m.timelines[reply.Feed].getStateAt(reply.readAt)
 	result := core.FetchResult{
 		Outcome:     core.OutcomeUnchanged,

@@ -17,6 +17,8 @@ const (
 // Request is one paid request.
 type Request struct {
 	Feed int
+	// Batch has all feeds of a batched request, of which Feed is the first, and is otherwise nil.
+	Batch []int
 	// ArrivedAt is when the request reaches the provider.
 	ArrivedAt time.Duration
 	// Key seeds the request's random draws together with ArrivedAt. The tab's slot is enough.
@@ -40,6 +42,8 @@ type Reply struct {
 	IsHeartbeat bool
 	// Version is zero unless Status is 200 or 304.
 	Version uint64
+	// Items has the reply for each feed of Request.Batch, if Status is 200.
+	Items []Reply
 
 	// readAt is the time of the state that the reply describes.
 	readAt time.Duration
@@ -66,16 +70,39 @@ func (m *Model) Respond(request Request, admission int) []Reply {
 	if reply.Status != http.StatusOK {
 		return []Reply{reply}
 	}
-	current := m.timelines[request.Feed].getStateAt(request.ArrivedAt)
-	reply.Version = current.version
+	var items []Reply
+	for _, feed := range request.Batch {
+		items = append(items, m.readFeed(reply, feed, isLagging))
+	}
+	reply = m.readFeed(reply, request.Feed, isLagging)
+	reply.Items = items
 	isLongPoll := m.workload.Feeds[request.Feed].Group.Timing == scenario.TimingLongPoll
-	switch {
-	case isLagging && current.version > 1:
-		reply.Version, reply.readAt = current.version-1, current.publishedAt-time.Millisecond
-	case isLongPoll && request.HasKnownVersion && request.KnownVersion >= current.version:
-		return m.planLongPoll(request, current.version, delay)
+	if isLongPoll && reply.readAt == request.ArrivedAt && request.HasKnownVersion && request.KnownVersion >= reply.Version {
+		return m.planLongPoll(request, reply.Version, delay)
 	}
 	return []Reply{reply}
+}
+
+// readFeed returns reply with the version of feed at reply.readAt, or with the one before if isLagging.
+func (m *Model) readFeed(reply Reply, feed int, isLagging bool) Reply {
+	current := m.timelines[feed].getStateAt(reply.readAt)
+	if reply.Feed, reply.Version = feed, current.version; isLagging && current.version > 1 {
+		reply.Version, reply.readAt = current.version-1, current.publishedAt-time.Millisecond
+	}
+	return reply
+}
+
+// ListParts returns one Reply for each feed of request, with the status of final and that feed's version.
+func ListParts(request *Request, final Reply) []Reply {
+	if final.Items != nil {
+		return final.Items
+	}
+	final.Feed = request.Feed
+	parts := []Reply{final}
+	for _, feed := range request.Batch[min(1, len(request.Batch)):] {
+		parts = append(parts, Reply{Feed: feed, Status: final.Status})
+	}
+	return parts
 }
 
 // planLongPoll returns the replies to a request that waits for the version after version.

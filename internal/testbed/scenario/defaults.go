@@ -36,6 +36,7 @@ var defaultClass = Class{Name: "default", Fraction: 1, UploadKbps: 1000, NAT: NA
 var defaultGroup = Group{
 	Name:         "blocks",
 	Count:        500,
+	BatchLimit:   1,
 	Cadence:      CadencePeriodic,
 	Interval:     Range[time.Duration]{Min: 2 * time.Second, Max: 12 * time.Second},
 	Jitter:       50 * time.Millisecond,

@@ -105,6 +105,8 @@ type Group struct {
 	IsAligned    bool
 	Timing       Timing
 	PayloadBytes LogNormal[float64]
+	// BatchLimit is the number of feeds that one request may name.
+	BatchLimit int
 	// MissedFraction is the share of the measured periods that have no version.
 	MissedFraction float64
 	// PublishDelay is the real lateness of a publication. It is nil if that is uniform up to Jitter.

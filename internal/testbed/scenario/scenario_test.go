@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -32,7 +31,7 @@ func TestBundledScenariosLoad(t *testing.T) {
 		t.Fatal("found no scenario files")
 	}
 	for _, path := range paths {
-		if _, err := Load(path, Overrides{}); err != nil && !errors.Is(err, ErrBatchesUnsupported) {
+		if _, err := Load(path, Overrides{}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -132,7 +131,7 @@ func TestErrorsNameKeyAndLine(t *testing.T) {
 		"feeds: {groups: [{publish_delay: {min: 10ms, max: 60ms}}]}": "line 1: feeds.groups[0].publish_delay.max: got 60ms, expected at most jitter 50ms",
 		"feeds: {groups: [{cadence: irregular, timing: none, publish_delay: {}}]}":    "publish_delay: requires cadence periodic",
 		"feeds: {groups: [{cadence: irregular, timing: none, missed_fraction: 0.1}]}": "missed_fraction: requires cadence periodic",
-		"feeds: {groups: [{batch_limit: 100}]}":                                       "line 1: feeds.groups[0].batch_limit: got 100, expected 1: requests that name several feeds",
+		"feeds: {groups: [{batch_limit: 100, timing: long_poll}]}":                    "line 1: feeds.groups[0].batch_limit: got 100, expected 1 with timing long_poll",
 		"tabs: {classes: [{provider_status: 200}]}":                                   "line 1: tabs.classes[0].provider_status:",
 		"events:\n- {at: 1s}":                                       "line 2: events[0].type: is missing",
 		"events:\n- {type: explode}":                                `line 2: events[0].type: got "explode"`,

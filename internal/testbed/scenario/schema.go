@@ -1,8 +1,6 @@
 package scenario
 
 import (
-	"errors"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -30,9 +28,6 @@ const (
 	maxRateLimit       = 1e9
 	fractionsTolerance = 1e-6
 )
-
-// ErrBatchesUnsupported is wrapped by the error for a batch_limit above 1.
-var ErrBatchesUnsupported = errors.New("requests that name several feeds are not supported")
 
 func (s *Scenario) decode(v value) error {
 	return fields{
@@ -89,7 +84,7 @@ func decodeClass(v value) (Class, error) {
 }
 
 func decodeGroup(v value) (Group, error) {
-	group, batchLimit := defaultGroup, 1
+	group := defaultGroup
 	err := fields{
 		"name":            bindName(&group.Name),
 		"count":           bindInteger(&group.Count, 1, MaxFeedCount),
@@ -98,7 +93,7 @@ func decodeGroup(v value) (Group, error) {
 		"jitter":          bindMilliseconds(&group.Jitter, 0, 12*time.Hour),
 		"publish_delay":   bindOptionalRange(&group.PublishDelay, defaultPublishDelay, bindMilliseconds, 0, 12*time.Hour),
 		"missed_fraction": bindFraction(&group.MissedFraction),
-		"batch_limit":     bindInteger(&batchLimit, 1, MaxFeedCount),
+		"batch_limit":     bindInteger(&group.BatchLimit, 1, MaxFeedCount),
 		"aligned":         bindBool(&group.IsAligned),
 		"timing":          bindEnum(&group.Timing, TimingDeclared, TimingHint, TimingLongPoll, TimingNone),
 		"payload_bytes":   bindLogNormal(&group.PayloadBytes, bindFloat, 1, record.MaxContentBytes),
@@ -118,8 +113,8 @@ func decodeGroup(v value) (Group, error) {
 		err = v.getChild("missed_fraction").newError("requires cadence periodic")
 	case group.PublishDelay != nil && group.PublishDelay.Max > group.Jitter:
 		err = v.getChild("publish_delay").getChild("max").newError("got %v, expected at most jitter %v", group.PublishDelay.Max, group.Jitter)
-	case batchLimit > 1:
-		err = fmt.Errorf("%w: %w", v.getChild("batch_limit").newError("got %d, expected 1", batchLimit), ErrBatchesUnsupported)
+	case group.BatchLimit > 1 && group.Timing == TimingLongPoll:
+		err = v.getChild("batch_limit").newError("got %d, expected 1 with timing long_poll", group.BatchLimit)
 	case isPeriodic && group.Jitter >= group.Interval.Min:
 		err = v.getChild("jitter").newError("got %v, expected less than interval.min %v", group.Jitter, group.Interval.Min)
 	case group.Ranks != nil && group.Watchers != nil:

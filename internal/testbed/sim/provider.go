@@ -29,9 +29,9 @@ func compareKeys(a, b connectionKey) int {
 
 // openRequest is a request whose final reply has not been sent.
 type openRequest struct {
-	arrivedAt time.Duration
-	replies   []mockprovider.Reply
-	stream    linkmodel.Stream
+	request mockprovider.Request
+	replies []mockprovider.Reply
+	stream  linkmodel.Stream
 	// isHeld marks a long poll that waits for a version.
 	isHeld bool
 }
@@ -57,7 +57,11 @@ func (p *provider) getReplyBytes(reply mockprovider.Reply) int {
 	if reply.Status != http.StatusOK {
 		return linkmodel.HTTPHeaderBytes
 	}
-	return linkmodel.HTTPHeaderBytes + p.simulation.workload.Feeds[reply.Feed].PayloadBytes
+	size := linkmodel.HTTPHeaderBytes + p.simulation.workload.Feeds[reply.Feed].PayloadBytes
+	for _, item := range reply.Items[min(1, len(reply.Items)):] {
+		size += linkmodel.BatchItemBytes + p.simulation.workload.Feeds[item.Feed].PayloadBytes
+	}
+	return size
 }
 
 // publishVersions tells the observer about the versions of the next window, before any tab can display them.
@@ -86,13 +90,13 @@ func (p *provider) handleEvent(e *event) {
 		p.admitRequest(key, e)
 	case open == nil:
 	case e.kind == eventCancel && open.isHeld:
-		p.closeRequest(key, statusAbandoned, 0)
+		p.closeRequest(key, mockprovider.Reply{Status: statusAbandoned})
 	case e.kind == eventSendReply:
 		reply, path := open.replies[0], p.simulation.network.GetServerPath(p.now, int(key.tab.slot))
 		arrival := open.stream.DrawArrival(p.now, p.getReplyBytes(reply), &path, &p.random)
 		p.worker.send(p.stamp(event{time: arrival, target: key.tab, kind: eventReply, id: key.id, detail: &detail{reply: reply}}))
 		if !reply.IsHeartbeat {
-			p.closeRequest(key, reply.Status, reply.Version)
+			p.closeRequest(key, reply)
 			return
 		}
 		open.replies = open.replies[1:]
@@ -107,7 +111,7 @@ func (p *provider) admitRequest(key connectionKey, e *event) {
 	if request.ClassStatus == 0 {
 		admission = p.model.Admit(p.now)
 	}
-	open := &openRequest{arrivedAt: p.now, replies: p.model.Respond(request, admission)}
+	open := &openRequest{request: request, replies: p.model.Respond(request, admission)}
 	open.isHeld = admission == http.StatusOK && request.HasKnownVersion &&
 		p.simulation.workload.Feeds[request.Feed].Group.Timing == scenario.TimingLongPoll && request.KnownVersion >= p.model.GetVersion(request.Feed, p.now)
 	p.requests[key] = open
@@ -126,19 +130,21 @@ func (p *provider) scheduleReply(open *openRequest, cause *event) {
 	p.pending.push(p.stamp(event{time: open.replies[0].SentAt, kind: eventSendReply, id: cause.id, detail: cause.detail}))
 }
 
-func (p *provider) closeRequest(key connectionKey, status int, version uint64) {
+func (p *provider) closeRequest(key connectionKey, final mockprovider.Reply) {
 	open := p.requests[key]
 	delete(p.requests, key)
-	p.events = append(p.events, check.Event{
-		Time: p.now, Kind: check.KindRequest, Tab: p.simulation.getTabID(key.tab), Feed: open.replies[0].Feed,
-		HTTPStatus: status, Version: version, Elapsed: p.now - open.arrivedAt,
-	})
+	for index, part := range mockprovider.ListParts(&open.request, final) {
+		p.events = append(p.events, check.Event{
+			Time: p.now, Kind: check.KindRequest, Tab: p.simulation.getTabID(key.tab), Feed: part.Feed,
+			HTTPStatus: part.Status, Version: part.Version, Elapsed: p.now - open.request.ArrivedAt, IsBatchPart: index > 0,
+		})
+	}
 }
 
 // abandonRequests reports the requests that are open at the end of the run, because they are paid too.
 func (p *provider) abandonRequests() {
 	p.now = p.simulation.now
 	for _, key := range slices.SortedFunc(maps.Keys(p.requests), compareKeys) {
-		p.closeRequest(key, statusAbandoned, 0)
+		p.closeRequest(key, mockprovider.Reply{Status: statusAbandoned})
 	}
 }

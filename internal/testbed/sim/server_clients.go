@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -42,15 +41,15 @@ func (t *tab) Fetch(request core.FetchRequest) {
 		return
 	}
 	s := t.worker.simulation
-	feed, isFound := s.harness.GetFeedIndex(request.Feed)
-	if !isFound {
-		panic(fmt.Errorf("the peer fetched feed %x, which the workload does not have", request.Feed))
-	}
+	feeds := s.harness.ListFetchedFeeds(&request)
 	t.provider.requests = append(t.provider.requests, request.ID)
 	fields := &detail{request: mockprovider.Request{
-		Feed: feed, Key: uint64(t.Index), KnownVersion: request.KnownVersion, HasKnownVersion: request.HasKnownVersion, ClassStatus: t.GetClass().ProviderStatus,
+		Feed: feeds[0], Key: uint64(t.Index), KnownVersion: request.KnownVersion, HasKnownVersion: request.HasKnownVersion, ClassStatus: t.GetClass().ProviderStatus,
 	}}
-	t.sendToServer(&s.provider.service, &t.provider.stream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes,
+	if request.Items != nil {
+		fields.request.Batch = feeds
+	}
+	t.sendToServer(&s.provider.service, &t.provider.stream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes+len(request.Items)*linkmodel.BatchNameBytes,
 		event{kind: eventRequest, id: uint32(request.ID), detail: fields})
 }
 

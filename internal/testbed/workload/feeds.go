@@ -46,6 +46,15 @@ type Feed struct {
 // GetFeedByRank returns the feed whose Rank is rank.
 func (w *Workload) GetFeedByRank(rank int) *Feed { return &w.Feeds[w.feedByRank[rank-1]] }
 
+// FindBatchedFeed returns the feed that name stands for in a request for the source of sibling, or nil.
+func (w *Workload) FindBatchedFeed(sibling *Feed, name string) *Feed {
+	index, err := strconv.Atoi(name)
+	if err != nil || index < 0 || index >= len(w.Feeds) || w.Feeds[index].GroupIndex != sibling.GroupIndex || w.Feeds[index].Descriptor.Name != name {
+		return nil
+	}
+	return &w.Feeds[index]
+}
+
 func (w *Workload) drawFeeds() {
 	for groupIndex := range w.Scenario.Feeds.Groups {
 		group := &w.Scenario.Feeds.Groups[groupIndex]
@@ -93,6 +102,9 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 		contract.Timing = record.TimingNone
 	}
 	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract, Endpoint: getEndpoint()}
+	if feed.Group.BatchLimit > 1 {
+		descriptor.Batch.Limit = min(feed.Group.BatchLimit, record.MaxBatchLimit)
+	}
 	if w.ProviderKey != nil {
 		descriptor.PublicKey = w.ProviderKey.Public().(ed25519.PublicKey)
 	}

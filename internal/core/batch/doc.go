@@ -1,0 +1,8 @@
+// Package batch decides which group a batched feed belongs to, when a group's next request is due, and which feeds it names.
+//
+// Groups form a binary trie over the bits of the feed ids. A feed stays in the first group on its path that had a vacancy.
+//
+// Invariant: Table.Select names at most the declared limit of feeds, only watched ones that this peer's own declaration
+// allows, and none whose current version may already have been returned floor(8 × share) times in 10 minutes.
+// Table.Merge and Table.Enroll never make a table forget a request that may have returned a feed's current version.
+package batch

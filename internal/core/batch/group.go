@@ -1,0 +1,64 @@
+package batch
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// TopLevel is the level of a source's first group. Level n has 2^(n-1) groups.
+	TopLevel = 1
+	// MaxLevel is the deepest level.
+	MaxLevel = 24
+	// LocalLevel marks a group that one tab requests for itself.
+	LocalLevel = 255
+
+	minUpdateSpacing = 100 * time.Millisecond
+	maxUpdateSpacing = lease.FreshnessBound / 5
+)
+
+// GroupSize is the number of watched feeds at which a group of the mesh is full. journal/batches.md has its effect on cost and latency.
+const GroupSize = 40
+
+// DescribeGroup returns the descriptor of the group at level on the path of the feed with id.
+func DescribeGroup(feed *record.Descriptor, id wire.FeedID, level uint8) *record.Descriptor {
+	return describe(feed, level, uint64(id)&(1<<(level-1)-1))
+}
+
+// DescribeLocalGroup returns the descriptor of a tab's own group with the given index.
+func DescribeLocalGroup(feed *record.Descriptor, index int) *record.Descriptor {
+	return describe(feed, LocalLevel, uint64(index))
+}
+
+// describe gives the group a contract that does not depend on the feed's unless that publishes more often than
+// maxUpdateSpacing. Its MinInterval limits the ledger's income, and its MaxInterval is how long a request without an answer counts.
+func describe(feed *record.Descriptor, level uint8, index uint64) *record.Descriptor {
+	spacing := min(max(cmp.Or(feed.Contract.Period, feed.Contract.MinInterval, maxUpdateSpacing), minUpdateSpacing), maxUpdateSpacing)
+	return &record.Descriptor{
+		Source: feed.Source, Name: strconv.FormatUint(index, 10), Provider: feed.Provider, PublicKey: feed.PublicKey, Proof: feed.Proof, Endpoint: feed.Endpoint,
+		Contract: record.Contract{MinInterval: spacing, MaxInterval: 2 * lease.FreshnessBound},
+		Batch:    record.Batch{Limit: feed.Batch.Limit, GroupLevel: level},
+	}
+}
+
+// IsSameSource reports whether one request can name the feeds of a and b, each of which describes a feed or a group.
+func IsSameSource(a, b *record.Descriptor) bool {
+	return a.Batch.Limit == b.Batch.Limit && a.Endpoint == b.Endpoint && a.Source == b.Source && a.Provider == b.Provider && bytes.Equal(a.EncodeTrust(), b.EncodeTrust())
+}
+
+// GetCapacity returns the number of watched feeds at which group is full.
+func GetCapacity(group *record.Descriptor) int {
+	if group.Batch.GroupLevel == LocalLevel {
+		return group.Batch.Limit
+	}
+	return min(group.Batch.Limit, GroupSize)
+}
+
+// GetSpacing returns the least time between two requests of group that name less than half of its feeds.
+func GetSpacing(group *record.Descriptor) time.Duration { return group.Contract.MinInterval * 5 / 3 }

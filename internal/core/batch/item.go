@@ -1,0 +1,208 @@
+package batch
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// hashPrefixBytes of a content's hash travel with its summary.
+	hashPrefixBytes = 8
+	// settledAnswerCount answers end a new feed's exemption from the spacing. A lease can need two.
+	settledAnswerCount = 2
+	// earlyPollCount polls leave one request of a version's limit for the one that found it, and one for its successor.
+	earlyPollCount = schedule.MaxRequestsPerVersion - 2
+	// limitWindow is the time for which a request counts toward the limit of its version.
+	limitWindow = 10 * time.Minute
+)
+
+// Item is what a group's members and holders know about one of its feeds.
+type Item struct {
+	Feed      wire.FeedID
+	Parameter string
+	Contract  record.Contract
+	// generation counts enrollments and withdrawals, so it is odd while the feed is watched.
+	generation uint32
+	State
+
+	// IsRefused means that this peer's declaration does not allow Parameter. It does not travel.
+	IsRefused bool
+	// changedAt is when this peer learned of generation.
+	changedAt wire.Time
+	// ownHash and ownAt describe the last response with news to one of this peer's own requests.
+	ownHash uint64
+	ownAt   wire.Time
+}
+
+// State is the part of an Item that each request replaces.
+type State struct {
+	// known is the last accepted record without its signature, its content and the end of its hash, or nil.
+	known    *record.Record
+	Plan     schedule.Plan
+	Evidence lease.Evidence
+	Ledger   schedule.Ledger
+	// NeedsContent means that the feed's holders may lack the current version.
+	NeedsContent bool
+
+	requestID  uint32
+	answeredAt wire.Time
+	// The feed may join a request from readyAt on, and calls for one at dueAt.
+	readyAt, dueAt wire.Time
+	answerCount    uint8
+	// suspectLimit is nonzero after the provider refused a request with this feed, and is the size of the next one.
+	suspectLimit uint16
+	hasFailed    bool
+	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
+	hasPaused bool
+}
+
+// IsWatched reports whether the feed's root has enrolled it and not withdrawn it since.
+func (i *Item) IsWatched() bool { return i.generation%2 == 1 }
+
+func (i *Item) isActive() bool { return i.IsWatched() && !i.IsRefused }
+
+// isUrgent reports whether the feed waits for its first live value, or for the result of a bisection.
+func (i *Item) isUrgent() bool {
+	return !i.hasFailed && (i.answerCount < settledAnswerCount || i.suspectLimit > 0)
+}
+
+// isExpired reports whether a withdrawn feed's requests no longer count toward the limit of a version that it could return.
+func (i *Item) isExpired(now wire.Time) bool {
+	end := i.answeredAt + limitWindow
+	if overdueAt := i.Plan.GetOverdueTime(); overdueAt > i.answeredAt {
+		end = min(end, overdueAt)
+	}
+	return !i.IsWatched() && now > max(end, i.changedAt)+2*lease.FreshnessBound
+}
+
+// HasKnownVersion reports whether the provider has answered for the feed.
+func (s *State) HasKnownVersion() bool { return s.known != nil }
+
+// GetKnown returns a record to which a response with content can be compared, or nil. It has no encoding.
+func (s *State) GetKnown(content []byte, isSigned bool) *record.Record {
+	if s.known == nil {
+		return nil
+	}
+	known := *s.known
+	if hash := sha256.Sum256(content); [hashPrefixBytes]byte(hash[:]) == [hashPrefixBytes]byte(known.Hash[:]) {
+		known.Hash = hash
+	}
+	if isSigned {
+		// The order of records depends on whether they have a provider's signature.
+		known.Signature = []byte{0}
+	}
+	return &known
+}
+
+// SetKnown replaces the last accepted record.
+func (s *State) SetKnown(accepted *record.Record) {
+	s.known = &record.Record{
+		Epoch: accepted.Epoch, Version: accepted.Version, Revision: accepted.Revision, PublishedAt: accepted.PublishedAt, AsOf: accepted.AsOf, NextAt: accepted.NextAt,
+	}
+	copy(s.known.Hash[:hashPrefixBytes], accepted.Hash[:])
+}
+
+// Adopt continues from a verified record that the feed's tree has, if that is later than the known one, and reports whether it is.
+func (s *State) Adopt(displayed *record.Record, isSigned bool) bool {
+	if known := s.GetKnown(nil, isSigned); displayed == nil || (known != nil && displayed.GetPosition().Compare(known.GetPosition()) <= 0) {
+		return false
+	}
+	s.Plan, s.Evidence = schedule.Plan{}, lease.Evidence{}
+	s.SetKnown(displayed)
+	return true
+}
+
+// NoteOwnResponse reports whether a response to this peer's own request has news by what this peer has received itself.
+func (i *Item) NoteOwnResponse(fetched *record.Record, now wire.Time) (isNew bool) {
+	hash := binary.BigEndian.Uint64(fetched.Hash[:]) + fetched.Version
+	if i.Contract.Timing == record.TimingSampled {
+		isNew = now-i.ownAt >= i.Contract.Period/2
+	} else {
+		isNew = hash != i.ownHash
+	}
+	if isNew {
+		i.ownHash, i.ownAt = hash, now
+	}
+	return isNew
+}
+
+// Answer is the context of one request, for the feeds that it named.
+type Answer struct {
+	RequestID uint32
+	// At is when the provider read the feeds.
+	At    wire.Time
+	Share float64
+	// Spacing is GetSpacing of the group, and WatchedCount its number of watched feeds.
+	Spacing      time.Duration
+	WatchedCount int
+}
+
+func (i *Item) noteAnswer(a *Answer) {
+	i.requestID, i.answeredAt = a.RequestID, a.At
+	i.readyAt, i.dueAt = i.Plan.GetDueTime(), i.Plan.GetDueTime()
+}
+
+// Succeed sets the time of the next request, after Plan, Evidence and Ledger have taken in a response.
+func (i *Item) Succeed(a *Answer, isAccepted bool) {
+	i.noteAnswer(a)
+	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
+	i.hasPaused = i.hasPaused || (isAccepted && i.Plan.GetOverdueTime() <= a.At)
+	contract, remainingCount := &i.Contract, i.Ledger.CountRemainingRequests(a.At, &i.Contract, a.Share)
+	switch {
+	case contract.Timing == record.TimingSampled:
+		// Sampling early once gives a new feed the phase of the others.
+		i.readyAt -= contract.Period / 2
+	case remainingCount > schedule.MaxRequestsPerVersion/2:
+		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing), i.dueAt)
+	}
+	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || i.hasPaused || a.Share < 1 || remainingCount < 2 {
+		return
+	}
+	// The polls cover the contract's intervals evenly, if the group has enough updates to pay for that rate.
+	gap := max((contract.MaxInterval-contract.MinInterval)/earlyPollCount, a.Spacing)
+	if pollAt := max(i.Evidence.LeaseAt, a.At+gap); pollAt < i.dueAt && gap*time.Duration(a.WatchedCount) >= (contract.MinInterval+contract.MaxInterval)*3/4 {
+		i.readyAt, i.dueAt = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt
+	}
+}
+
+// Fail backs off a feed for which a successful request had an error. random is a fraction in [0, 1).
+func (i *Item) Fail(a *Answer, isRejected bool, random float64) {
+	i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
+	i.Plan.ObserveFailure(&i.Ledger, schedule.Failure{At: a.At, IsRejected: isRejected, Random: random, Share: a.Share})
+	i.noteAnswer(a)
+	// It waits for a request that the other feeds need, so that it seldom causes one.
+	i.dueAt += cmp.Or(i.Contract.Period, i.Contract.MaxInterval, a.Spacing)
+	i.hasFailed = true
+}
+
+// Bisect takes in that the provider refused a request for items because of an unidentified one.
+// It returns the feed at fault once that is certain, for which the caller calls Fail.
+func Bisect(items []*Item, a *Answer) (culprit *Item) {
+	if len(items) == 1 {
+		items[0].suspectLimit = 1
+		return items[0]
+	}
+	unknownCount := 0
+	for _, i := range items {
+		if i.known == nil {
+			unknownCount++
+		}
+	}
+	for _, i := range items {
+		i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
+		i.requestID, i.answeredAt = a.RequestID, a.At
+		if unknownCount == 0 || unknownCount == len(items) {
+			i.suspectLimit = uint16(len(items)+1) / 2
+		} else if i.known == nil {
+			i.suspectLimit = uint16(unknownCount)
+		}
+	}
+	return nil
+}

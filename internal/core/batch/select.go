@@ -1,0 +1,120 @@
+package batch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// TimeTolerance covers the rounding of times on the wire, and the difference between two members' leads.
+	TimeTolerance = 20 * time.Millisecond
+	// mergeWindow is how long a request waits for further timed feeds.
+	mergeWindow = 150 * time.Millisecond
+	// urgentSpacingDivisor shortens the spacing for a feed that has no live value yet.
+	urgentSpacingDivisor = 4
+	// IdleInterval is the time to the next request of a group that needs none.
+	IdleInterval = limitWindow
+)
+
+// getDueTime returns when the feed calls for a request that the limit of its version allows.
+func (i *Item) getDueTime(share float64) wire.Time {
+	dueAt := i.dueAt
+	if dueAt < i.Plan.GetDueTime() && i.Ledger.CountRemainingRequests(dueAt, &i.Contract, share) < 2 {
+		// An early poll would be the version's last request.
+		dueAt = i.Plan.GetDueTime()
+	}
+	return max(dueAt, i.Ledger.GetVersionLimitEnd(&i.Contract, share))
+}
+
+// GetDueTime returns when the group's next request should reach the provider: when half of its
+// feeds are due, or one is and spacing has passed since the last request. It is at most IdleInterval after now.
+func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) wire.Time {
+	var buffer, timedBuffer [MaxItemCount]wire.Time
+	dueTimes, timedDueTimes := buffer[:0], timedBuffer[:0]
+	var lastAt, lastSettledAt wire.Time
+	firstAt, firstUrgentAt := now+IdleInterval, now+IdleInterval
+	for _, i := range t.items {
+		if lastAt = max(lastAt, i.answeredAt); i.answerCount > settledAnswerCount {
+			lastSettledAt = max(lastSettledAt, i.answeredAt)
+		}
+		if !i.isActive() {
+			continue
+		}
+		dueAt := min(i.getDueTime(share), now+IdleInterval)
+		if firstAt = min(firstAt, dueAt); i.isUrgent() {
+			firstUrgentAt = min(firstUrgentAt, dueAt)
+		}
+		if !i.hasFailed {
+			dueTimes = append(dueTimes, dueAt)
+		}
+		if i.Contract.Timing != record.TimingNone {
+			timedDueTimes = append(timedDueTimes, dueAt)
+		}
+	}
+	at := min(max(firstAt, lastSettledAt+spacing), max(firstUrgentAt, lastAt+spacing/urgentSpacingDivisor))
+	if slices.Sort(dueTimes); len(dueTimes) > 0 {
+		// A request shortly before the one for most feeds would delay that one.
+		if majorityAt := dueTimes[(len(dueTimes)-1)/2]; majorityAt < at+spacing/3 {
+			at = majorityAt
+		}
+	}
+	mergedAt := at
+	for _, dueAt := range timedDueTimes {
+		if dueAt <= at+min(mergeWindow, spacing/8) {
+			mergedAt = max(mergedAt, dueAt)
+		}
+	}
+	return min(mergedAt, now+IdleInterval)
+}
+
+// PredictRequestTime returns when the feed will be requested if the group's next request is at groupDueAt.
+func (i *Item) PredictRequestTime(groupDueAt wire.Time, share float64, spacing time.Duration) wire.Time {
+	if limitEnd := i.Ledger.GetVersionLimitEnd(&i.Contract, share); max(i.readyAt, limitEnd) <= groupDueAt+TimeTolerance {
+		return groupDueAt
+	}
+	return min(max(i.getDueTime(share), groupDueAt+spacing), groupDueAt+IdleInterval)
+}
+
+// Request is what a member knows about the request that it is about to send.
+type Request struct {
+	// It is sent at SentAt, and reaches the provider at ArrivesAt.
+	SentAt, ArrivesAt wire.Time
+	Share             float64
+	Limit             int
+	// UnseenCount is the number of requests that other members may be making without this member hearing of them.
+	UnseenCount int
+}
+
+// mayName reports whether the feed is ready, and its version has a request to spare or is due to be replaced.
+func (i *Item) mayName(r *Request) bool {
+	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
+	switch {
+	case !i.isActive() || i.readyAt > at || i.Ledger.GetVersionLimitEnd(&i.Contract, r.Share) > r.SentAt:
+		return false
+	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
+		return true
+	}
+	return i.Ledger.CountRemainingRequests(r.SentAt, &i.Contract, r.Share) > 1+r.UnseenCount
+}
+
+// Select returns the feeds that a request names, the longest due first. It is empty if none calls for a request.
+func (t *Table) Select(r *Request) []*Item {
+	items := slices.DeleteFunc(slices.Clone(t.items), func(i *Item) bool { return !i.mayName(r) })
+	slices.SortStableFunc(items, func(a, b *Item) int { return cmp.Compare(a.dueAt, b.dueAt) })
+	// A suspect shares a request only with its like, and after the other feeds have had theirs.
+	var first *Item
+	for _, i := range items {
+		if i.dueAt <= r.ArrivesAt+TimeTolerance && (first == nil || (first.suspectLimit > 0 && i.suspectLimit == 0)) {
+			first = i
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	items = slices.DeleteFunc(items, func(i *Item) bool { return i.suspectLimit != first.suspectLimit })
+	return items[:min(len(items), r.Limit, cmp.Or(int(first.suspectLimit), r.Limit))]
+}

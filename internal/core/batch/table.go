@@ -1,0 +1,166 @@
+package batch
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// MaxItemCount bounds a table of the mesh. It leaves room for withdrawn feeds, and for two tables that merge.
+const MaxItemCount = 160
+
+// Table is one peer's view of a group's feeds, sorted by id. It is the union of all that the peer has heard. The zero value is empty.
+type Table struct{ items []*Item }
+
+// ListItems returns the items in the order of their ids. The caller must not change the slice.
+func (t *Table) ListItems() []*Item { return t.items }
+
+func (t *Table) search(feed wire.FeedID) (int, bool) {
+	return slices.BinarySearchFunc(t.items, feed, func(i *Item, feed wire.FeedID) int { return cmp.Compare(i.Feed, feed) })
+}
+
+// Find returns the item of feed, or nil.
+func (t *Table) Find(feed wire.FeedID) *Item {
+	if index, isFound := t.search(feed); isFound {
+		return t.items[index]
+	}
+	return nil
+}
+
+// CountWatched returns the number of watched feeds.
+func (t *Table) CountWatched() (count int) {
+	for _, i := range t.items {
+		if i.IsWatched() {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *Table) removeExpired(now wire.Time) {
+	t.items = slices.DeleteFunc(t.items, func(i *Item) bool { return i.isExpired(now) })
+}
+
+// Enroll marks a feed as watched, and as lacking its content. A feed that is not listed is added only
+// while fewer than capacity are watched. It returns the item or nil, and reports whether it has changed.
+func (t *Table) Enroll(feed wire.FeedID, descriptor *record.Descriptor, capacity int, now wire.Time) (item *Item, hasChanged bool) {
+	t.removeExpired(now)
+	index, isFound := t.search(feed)
+	if !isFound {
+		if t.CountWatched() >= capacity || len(t.items) >= max(MaxItemCount, 2*capacity) {
+			return nil, false
+		}
+		t.items = slices.Insert(t.items, index, &Item{Feed: feed})
+	}
+	item = t.items[index]
+	item.Parameter, item.Contract = descriptor.GetParameter(), descriptor.Contract
+	hasChanged, item.NeedsContent = !item.NeedsContent || !item.IsWatched(), true
+	if !item.IsWatched() {
+		item.generation, item.changedAt = item.generation+1, now
+		if !item.hasFailed {
+			item.readyAt, item.dueAt, item.answerCount = now, now, 0
+		}
+	}
+	return item, hasChanged
+}
+
+// Withdraw marks a feed as not watched, and reports whether it was. Its requests count until they expire.
+func (t *Table) Withdraw(feed wire.FeedID, now wire.Time) bool {
+	item := t.Find(feed)
+	if item == nil || !item.IsWatched() {
+		return false
+	}
+	item.generation, item.changedAt = item.generation+1, now
+	return true
+}
+
+// Tag stands for a feed in the announcement of a request. A collision only counts the request for one feed too many.
+type Tag = uint16
+
+// GetTag returns the tag of feed. The low bits of an id select its group, so the tag has the high ones.
+func GetTag(feed wire.FeedID) Tag { return Tag(feed >> 48) }
+
+// AddRequest counts an announced request for each feed that it names.
+func (t *Table) AddRequest(id uint32, tags []Tag, at wire.Time, share float64) {
+	for _, i := range t.items {
+		if slices.Contains(tags, GetTag(i.Feed)) {
+			i.Ledger.AddRequest(id, at, share)
+		}
+	}
+}
+
+// FailRequest takes in that the request for items returned no version at all.
+func FailRequest(items []*Item, a *Answer) {
+	for _, i := range items {
+		i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
+		i.requestID, i.answeredAt = a.RequestID, a.At
+	}
+}
+
+// Merge takes in another peer's table, which it consumes. Each feed gets the state of its later answer, and the requests of both.
+func (t *Table) Merge(other *Table, now wire.Time) {
+	t.removeExpired(now)
+	for _, received := range other.items {
+		index, isFound := t.search(received.Feed)
+		if isFound {
+			t.items[index].merge(received, now)
+		} else if !received.isExpired(now) && len(t.items) < MaxItemCount {
+			t.items = slices.Insert(t.items, index, received)
+		}
+	}
+}
+
+func (i *Item) merge(other *Item, now wire.Time) {
+	isSameVersion := i.known.Compare(other.known) == 0
+	// A state is not replaced by its own copy, whose times have been through more conversions.
+	if other.requestID != i.requestID && other.answeredAt > i.answeredAt {
+		i.State, other.State = other.State, i.State
+		if i.generation > other.generation && i.IsWatched() {
+			// The fetcher had not heard of the enrollment.
+			i.NeedsContent = true
+		}
+	} else if other.generation > i.generation && other.IsWatched() {
+		i.readyAt, i.dueAt, i.answerCount, i.NeedsContent = other.readyAt, other.dueAt, other.answerCount, other.NeedsContent
+	}
+	i.Ledger.MergeEntries(&other.Ledger, isSameVersion, now)
+	if other.generation > i.generation {
+		i.generation, i.changedAt = other.generation, now
+	}
+}
+
+// ComputeDigest returns a hash of the last versions and contents, from which the members' tickets are drawn.
+func (t *Table) ComputeDigest() uint64 {
+	var w wire.Writer
+	for _, i := range t.items {
+		if i.known != nil {
+			w.PutUint64(i.known.Version)
+			w.PutRaw(i.known.Hash[:hashPrefixBytes])
+		}
+	}
+	sum := sha256.Sum256(w.Bytes)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// GetLatestAsOf returns the highest AsOf among the records that the request with id returned, or zero.
+func (t *Table) GetLatestAsOf(id uint32) (asOf int64) {
+	for _, i := range t.items {
+		if i.requestID == id && i.known != nil && i.Evidence.CheckedAt > i.answeredAt-maxUpdateSpacing {
+			asOf = max(asOf, i.known.AsOf)
+		}
+	}
+	return asOf
+}
+
+// Wake makes the overdue feeds due, because another has ended a pause that began at pausedAt.
+func (t *Table) Wake(pausedAt, now wire.Time) {
+	for _, i := range t.items {
+		if i.Plan.Wake(pausedAt, now) {
+			i.readyAt, i.dueAt = now, now
+		}
+	}
+}

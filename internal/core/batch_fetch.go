@@ -1,0 +1,290 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
+const maxItemBudget = schedule.MaxRequestsPerVersion / 2
+
+// batchRequest is the part of a request that only groups have.
+type batchRequest struct {
+	// source is a watched feed of the group's source.
+	source FeedID
+	items  []*batch.Item
+	// descriptors are those of items, by this peer's own declaration.
+	descriptors []*Descriptor
+}
+
+// batchObservation is the part of an observation that only groups have.
+type batchObservation struct {
+	updateCount int
+	// digest is that of the table after the response, and is never zero.
+	digest uint64
+	// publishedBytes is what the fetcher uploads before its result. It does not travel.
+	publishedBytes int
+}
+
+// selectBatch returns what this member would request for group now, or nil if nothing.
+func (p *Peer) selectBatch(group *feed) *batchRequest {
+	e, source := group.election, p.findSourceFeed(group)
+	if source == nil {
+		return nil
+	}
+	table := &e.group.table
+	descriptors := map[FeedID]*Descriptor{}
+	for _, item := range table.ListItems() {
+		if !item.IsWatched() {
+			continue
+		}
+		descriptor := source.resolveItem(item.Parameter)
+		item.IsRefused = descriptor == nil || !batch.IsSameSource(descriptor, group.descriptor) || descriptor.ComputeID(p.options.Namespace) != item.Feed
+		if !item.IsRefused {
+			descriptors[item.Feed], item.Contract = descriptor, descriptor.Contract
+		} else if !item.HasKnownVersion() {
+			// No member has accepted it, so it gives up its slot until its root enrolls it again.
+			table.Withdraw(item.Feed, p.now)
+		}
+	}
+	selected := &batchRequest{source: source.id, items: table.Select(&batch.Request{
+		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: p.getElectionShare(group), Limit: group.descriptor.Batch.Limit, UnseenCount: p.countUnseenRequests(group),
+	})}
+	for _, item := range selected.items {
+		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
+	}
+	if len(selected.items) == 0 {
+		return nil
+	}
+	return selected
+}
+
+// countUnseenRequests returns how many requests other members may be making: one for each silent member
+// that ranks before this one, and any number if no peer has been heard from since this one's last result.
+func (p *Peer) countUnseenRequests(group *feed) int {
+	e, own := group.election, group.membership
+	if !own.isAlone && e.repliedAt < e.group.resultAt && e.answeredAt <= e.group.resultAt {
+		own.renewAt = min(own.renewAt, p.now+tickInterval)
+		return schedule.MaxRequestsPerVersion
+	}
+	return max(slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.id }), 0)
+}
+
+// listTags returns nil if b is.
+func (b *batchRequest) listTags() (tags []batch.Tag) {
+	if b != nil {
+		for _, item := range b.items {
+			tags = append(tags, batch.GetTag(item.Feed))
+		}
+	}
+	return tags
+}
+
+func putTags(w *wire.Writer, tags []batch.Tag) {
+	for _, tag := range tags {
+		w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, tag)
+	}
+}
+
+// getTags reads the rest of r.
+func getTags(r *wire.Reader) (tags []batch.Tag) {
+	for len(r.Bytes) >= 2 && len(tags) < batch.MaxItemCount {
+		tags = append(tags, binary.BigEndian.Uint16(r.GetRaw(2)))
+	}
+	return tags
+}
+
+// startBatch counts q in the peer's own ledger, and returns it as the driver gets it.
+func (p *Peer) startBatch(q *request) FetchRequest {
+	q.feed.election.group.ownLedger.AddRequest(q.ledgerID, p.now, 1)
+	fetch := FetchRequest{ID: q.id, Feed: q.batch.source}
+	for _, item := range q.batch.items {
+		fetch.Items = append(fetch.Items, FetchItem{Feed: item.Feed, Parameter: item.Parameter})
+	}
+	return fetch
+}
+
+// itemOutcome is what one response has to tell the watchers of one feed.
+type itemOutcome struct {
+	item *batch.Item
+	// view is set if the response had the feed's latest record, which is then view.election.record.
+	view           *feed
+	isNew, isFirst bool
+	failure        Status
+	itemError      ItemError
+}
+
+// completeBatch is completeFetch for a group. It sends each feed's record to its root, and then the next round to the holders and the other members.
+func (p *Peer) completeBatch(q *request, result *FetchResult) {
+	group, e := q.feed, q.feed.election
+	o := p.buildObservation(q, result)
+	p.endRequest(q)
+	answer := &batch.Answer{
+		RequestID: q.ledgerID, At: o.readAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
+	}
+	var outcomes []itemOutcome
+	ownUpdateCount := 0
+	switch {
+	case result.Outcome == OutcomeRejected && result.ItemError != ItemErrorNone:
+		o.outcome = OutcomeContent
+		if culprit := batch.Bisect(q.batch.items, answer); culprit != nil {
+			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
+		}
+	case result.Outcome == OutcomeContent && len(result.Items) == len(q.batch.items):
+		for index, item := range q.batch.items {
+			outcome := p.observeItem(q, index, result, &o, answer)
+			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.now) {
+				ownUpdateCount++
+			}
+			outcomes = append(outcomes, outcome)
+		}
+	default:
+		if !o.hasFailed() || o.outcome > OutcomeRejected {
+			o.outcome = OutcomeFailed
+		}
+		if !o.hasTimedOut {
+			batch.FailRequest(q.batch.items, answer)
+		}
+	}
+	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
+	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
+	p.updateCooldown(q, &o)
+	p.publishItems(q, outcomes, &o)
+	p.publishResult(group, &o, nil, q.isOvertaken)
+	if o.hasFailed() && (e.failure != StatusLive || group.isLocalGroup()) {
+		for _, item := range q.batch.items {
+			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.getDueTime() - p.now})
+		}
+	}
+}
+
+// buildItemView returns a feed that is in no feedSet, through which the functions for unbatched feeds read an item's state.
+func (p *Peer) buildItemView(group *feed, item *batch.Item, descriptor *Descriptor, content []byte) *feed {
+	e := group.election
+	view := &feed{id: item.Feed, descriptor: descriptor, provider: group.provider, clock: group.clock, isPrivate: group.isPrivate}
+	view.election = &electionState{shortlist: e.shortlist, round: round{
+		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
+	}}
+	if watched := p.feeds.get(item.Feed); watched != nil {
+		view.record, view.displayed = watched.record, watched.displayed
+	}
+	return view
+}
+
+// observeItem applies the rules of unbatched feeds to one item of a response. whole is the observation of the request.
+func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *observation, answer *batch.Answer) itemOutcome {
+	group, item, part := q.feed, q.batch.items[index], result.Items[index]
+	if part.Outcome != OutcomeContent {
+		return p.failItem(group, item, &part, answer)
+	}
+	part.Age, part.HasAge, part.MaxAge, part.Date = result.Age, result.HasAge, result.MaxAge, result.Date
+	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
+	previous := view.election.round
+	current, isValid := p.judgeResult(&request{feed: view, sentAt: q.sentAt}, &part, &o)
+	if !isValid {
+		return p.failItem(group, item, &FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}, answer)
+	}
+	o.input = p.buildPlanInput(view, &part, current, o.readAt)
+	o.input.terms = schedule.Terms{}
+	if answer.WatchedCount > 2 {
+		// The feed may have to wait for the others.
+		o.input.freshGap -= answer.Spacing / 2
+	}
+	observed := p.buildPlanObservation(view, &previous, current, &o)
+	observed.Share, observed.Budget = answer.Share, min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
+	foundAt := item.Ledger.GetFoundTime()
+	item.Ledger.CopyBalance(&group.election.ledger)
+	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
+	item.Evidence = o.evidence
+	item.Succeed(answer, o.verdict.IsAccepted())
+	if item.Ledger.GetFoundTime() != foundAt {
+		whole.batch.updateCount++
+		if previous.record != nil && schedule.IsPause(&item.Contract, p.now-foundAt, 0) {
+			group.getTable().Wake(foundAt, p.now)
+		}
+	}
+	if current == previous.record {
+		return itemOutcome{item: item}
+	}
+	outcome := itemOutcome{item: item, view: view, isNew: current.Compare(previous.record) > 0, isFirst: item.NeedsContent}
+	item.SetKnown(current)
+	item.NeedsContent, view.election.record, view.election.evidence = false, current, o.evidence
+	return outcome
+}
+
+func (p *Peer) failItem(group *feed, item *batch.Item, part *FetchResult, answer *batch.Answer) itemOutcome {
+	outcome := itemOutcome{item: item, failure: StatusProviderFailed, itemError: min(max(part.ItemError, ItemErrorUnknown), ItemErrorInvalid)}
+	if part.Outcome == OutcomeRejected {
+		outcome.failure = StatusProviderRejected
+	}
+	item.Ledger.CopyBalance(&group.election.ledger)
+	item.Fail(answer, part.Outcome == OutcomeRejected, p.drawFraction())
+	return outcome
+}
+
+// publishItems sends each feed's outcome to its root: new versions first, and the smallest of those first.
+func (p *Peer) publishItems(q *request, outcomes []itemOutcome, o *observation) {
+	group := q.feed
+	getRank := func(outcome *itemOutcome) int {
+		if outcome.isNew || outcome.isFirst {
+			return len(outcome.view.election.record.Encoded)
+		}
+		return maxBodyBytes << 16
+	}
+	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
+	for _, outcome := range outcomes {
+		if outcome.view != nil {
+			o.batch.publishedBytes += len(outcome.view.encodeRecord(outcome.view.election.record, outcome.isNew || outcome.isFirst))
+		}
+	}
+	if len(outcomes) > 0 {
+		// The result leaves after the records, and the other members must wait for that long.
+		p.broadcastClaim(group, claim{kind: claimRequest, requestID: q.ledgerID, duration: p.getDeliveryTimeout(o.batch.publishedBytes), elapsed: p.now - q.sentAt, tags: q.batch.listTags()})
+	}
+	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.descriptor)
+	groupDueAt := max(p.getTableDueTime(group, share), p.now)
+	for _, outcome := range outcomes {
+		dueAt := outcome.item.PredictRequestTime(groupDueAt, share, spacing)
+		if outcome.view != nil {
+			p.publishItem(group, &outcome, dueAt)
+		} else if outcome.failure != StatusLive {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{groupNotice: groupNotice{itemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.now})
+		}
+	}
+}
+
+// publishItem sends a feed's record to its root and, if this peer is in its tree, down its own subtree.
+func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
+	view, current := outcome.view, outcome.view.election.record
+	if outcome.isNew {
+		p.host.ReportEvent(Event{Kind: EventFetched, Feed: view.id, Version: current.Version})
+	}
+	n, _ := view.election.buildNotice(&view.descriptor.Contract)
+	if n.dueAt = dueAt; !group.isLocalGroup() {
+		n.group.level = group.descriptor.Batch.GroupLevel
+		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
+	}
+	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {
+		p.acceptAnnouncement(f, current, n, OriginProvider)
+	}
+}
+
+// isOwnItem reports whether this peer is a member of a group that lists the feed with id.
+func (p *Peer) isOwnItem(id FeedID) bool {
+	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		group := entry.feed
+		return group.membership != nil && !group.membership.isAlone && group.getTable() != nil && group.getTable().Find(id) != nil
+	})
+}
+
+// sampleGroupClock adds what another member's request shows about the provider's clock.
+func (p *Peer) sampleGroupClock(group *feed, o *observation) {
+	if asOf := group.getTable().GetLatestAsOf(o.requestID); asOf != 0 && !o.hasFailed() {
+		p.changeClock(group.clock, func(c *providerClock) { c.addTimingSample(asOf, o.readAt, p.now) })
+	}
+}

@@ -1,0 +1,284 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// The root of a batched feed enrolls it in a group whenever it is watched and its next version is overdue,
+// and withdraws it from any group that requests it while it is not watched or belongs to another.
+
+const (
+	// withdrawalDelay is how long a feed stays in its group without a watcher, which covers a reload and the repair of its tree.
+	withdrawalDelay       = 3 * FreshnessBound
+	maxEnrollmentInterval = 2 * FreshnessBound
+)
+
+// groupNotice is the part of a notice that only batched feeds have.
+type groupNotice struct {
+	// level is that of the feed's group, or zero if unknown.
+	level     uint8
+	itemError ItemError
+}
+
+func (n *groupNotice) encode(w *wire.Writer) { w.PutRaw([]byte{n.level, byte(n.itemError)}) }
+
+func decodeGroupNotice(r *wire.Reader) groupNotice {
+	n := groupNotice{r.GetByte(), ItemError(r.GetByte())}
+	if n.level > batch.MaxLevel || n.itemError > ItemErrorInvalid {
+		r.Fail()
+		return groupNotice{}
+	}
+	return n
+}
+
+// enrollment is the part of a rootState that only batched feeds have.
+type enrollment struct {
+	// level is that of the group which requests the feed, or zero if unknown.
+	level uint8
+	// enrollAt is when the group is overdue. enrollCount counts the enrollments since its last answer.
+	enrollAt    Time
+	enrollCount uint8
+	// unwatchedAt is when the feed was first seen to have no watcher, or zero.
+	unwatchedAt Time
+	// stored and storedNotice wait for the fetcher's announcement, in the literal order.
+	stored       *Record
+	storedNotice notice
+}
+
+// runEnrollment enrolls a watched feed if that is due, and returns when to look again.
+func (p *Peer) runEnrollment(f *feed) Time {
+	own := &f.root.enrollment
+	own.unwatchedAt = 0
+	if own.enrollAt == 0 && f.notice.group.level == 0 && f.holding != nil && p.isCurrentHolder(f.holding) {
+		// The feed has a group, whose level the next watchers to subscribe will tell.
+		own.enrollAt = p.now + p.getBackupDelay()
+	}
+	if p.now >= own.enrollAt {
+		if own.stored != nil {
+			// The fetcher has crashed after storing it.
+			p.announceStoredItem(f)
+		}
+		own.enrollAt = p.now + min(p.addJitter(2*p.getBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
+		own.enrollCount = min(own.enrollCount+1, 100)
+		var announcement []byte
+		if f.record != nil {
+			announcement = f.record.Announcement
+		}
+		p.sendEnrollment(f.descriptor, f.id, cmp.Or(own.level, f.notice.group.level, batch.TopLevel), announcement)
+	}
+	return own.enrollAt
+}
+
+func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) FeedID {
+	return batch.DescribeGroup(descriptor, id, level).ComputeID(p.options.Namespace)
+}
+
+// sendEnrollment sends an enrollment to the group at level. announcement is the feed's latest record, or nil.
+func (p *Peer) sendEnrollment(descriptor *Descriptor, id FeedID, level uint8, announcement []byte) {
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+	w.PutUint64(uint64(id))
+	w.PutByte(level)
+	putDescriptor(&w, descriptor)
+	w.PutBytes(announcement)
+	p.forwardRouted(p.newRouted(msgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
+}
+
+// sendWithdrawal sends an enrollment that has only the feed's id.
+func (p *Peer) sendWithdrawal(group, id FeedID) {
+	w := wire.Writer{}
+	w.PutUint64(uint64(id))
+	p.forwardRouted(p.newRouted(msgEnroll, group, w.Bytes))
+}
+
+// handleEnroll changes a group's table. The router closest to the group passes the change on to the members and the other holders.
+func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
+	id, group := FeedID(r.GetUint64()), p.feeds.getPublic(m.feed)
+	hasChanged := false
+	if len(r.Bytes) > 0 {
+		group, hasChanged = p.enrollItem(m, id, r)
+	} else if group != nil && group.getTable() != nil && !group.isLocalGroup() {
+		hasChanged = group.getTable().Withdraw(id, p.now)
+	}
+	if !hasChanged {
+		return
+	}
+	p.reviewGroup(group)
+	if m.mode == routeToKey && group.root != nil {
+		p.getHolderView(group)
+		replicas, members := p.listRecipients(group)
+		for _, recipient := range append(members, replicas...) {
+			p.relay(m, recipient, m.payload)
+		}
+	}
+}
+
+// enrollItem adds a feed to the group that m is for, or sends it on to the next level if the group is full.
+func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, hasChanged bool) {
+	level, descriptor, announcement := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
+	if r.HasFailed || level < batch.TopLevel || level > batch.MaxLevel || descriptor == nil || !descriptor.IsBatched() ||
+		descriptor.ComputeID(p.options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
+		return nil, false
+	}
+	isFirstHolder, capacity := m.mode == routeToKey, batch.MaxItemCount/2
+	if group = p.feeds.getPublic(m.feed); isFirstHolder {
+		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
+	}
+	if group == nil || (!isFirstHolder && group.election == nil) {
+		return nil, false
+	}
+	e := p.openElection(group)
+	if isFirstHolder {
+		e.isHolder, capacity = true, batch.GetCapacity(group.descriptor)
+		p.reviewFeed(group)
+	}
+	item, hasChanged := e.group.table.Enroll(id, descriptor, capacity, p.now)
+	switch {
+	case item == nil && isFirstHolder && level < batch.MaxLevel:
+		p.sendEnrollment(descriptor, id, level+1, announcement)
+	case item != nil && isFirstHolder:
+		p.sendItemMessage(group, id, itemMessage{})
+	}
+	if item != nil && len(announcement) > 0 {
+		if displayed, err := p.options.VerifyRecord(id, descriptor, announcement); err == nil && item.Adopt(displayed, descriptor.IsSigned()) {
+			hasChanged = true
+		}
+	}
+	return group, hasChanged
+}
+
+// noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
+func (p *Peer) noteGroup(f *feed, level uint8) bool {
+	own := &f.root.enrollment
+	if f.sumWeights() > 0 {
+		own.unwatchedAt = 0
+	} else if own.unwatchedAt == 0 {
+		own.unwatchedAt = p.now
+	}
+	// A group that has not answered several enrollments gives way to any other.
+	if own.level == 0 || own.enrollCount > 2 || (own.enrollCount > 0 && level > own.level) {
+		own.level = level
+	}
+	if level != own.level || (own.unwatchedAt != 0 && p.now-own.unwatchedAt > withdrawalDelay) {
+		p.sendWithdrawal(p.computeGroupID(f.descriptor, f.id, level), f.id)
+		if level == own.level {
+			own.enrollAt = p.now
+		}
+		return false
+	}
+	return true
+}
+
+// noteGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
+func (p *Peer) noteGroupAnswer(f *feed, dueAt Time) {
+	own := &f.root.enrollment
+	own.enrollAt, own.enrollCount = min(max(dueAt, p.now), p.now+maxRepairInterval+f.descriptor.Contract.Period)+3*p.getBackupDelay(), 0
+	f.root.actAt = min(f.root.actAt, own.enrollAt)
+}
+
+// noteItemPublication follows a fetcher's publication of a batched feed.
+func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
+	if f.root == nil || n.group.level == 0 || !f.descriptor.IsBatched() {
+		return
+	}
+	if p.isLiteral() && published.HasContent {
+		f.root.stored, f.root.storedNotice = published, n
+	}
+	// The next enrollment asks for content that is missing, and tells the group of a later record.
+	if p.noteGroup(f, n.group.level) && f.findContent(published) != nil && published.Compare(f.record) >= 0 {
+		p.noteGroupAnswer(f, n.dueAt)
+	}
+}
+
+// announceStoredItem announces the last publication of a batched feed, in the literal order.
+func (p *Peer) announceStoredItem(f *feed) {
+	stored := f.root.stored
+	if f.root.stored = nil; stored.Compare(f.record) == 0 {
+		// The root may have fetched the version itself, and has then not forwarded it.
+		f.proof = nil
+	}
+	p.acceptAnnouncement(f, stored, f.root.storedNotice, OriginPeer)
+}
+
+// itemMessage is what a group tells the root of one of its feeds besides versions. The zero value confirms an enrollment.
+type itemMessage struct {
+	groupNotice
+	// isCall asks for a call for volunteers, to a shortlist of memberCount.
+	isCall                           bool
+	memberCount, unansweredCallCount int
+	// failure is set if the feed's request failed. The next is due after retryDelay.
+	failure    Status
+	retryDelay time.Duration
+}
+
+func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
+	if group.isLocalGroup() {
+		if f := p.feeds.get(id); f != nil {
+			p.spreadItemFailure(f, &sent)
+		}
+		return
+	}
+	sent.level = group.descriptor.Batch.GroupLevel
+	w := newWriter()
+	w.PutUint64(uint64(group.id))
+	sent.groupNotice.encode(&w)
+	w.PutFlags(sent.isCall)
+	w.PutRaw([]byte{byte(sent.memberCount), byte(min(sent.unansweredCallCount, 100)), byte(sent.failure)})
+	w.PutDuration(sent.retryDelay)
+	p.forwardRouted(p.newRouted(msgItem, id, w.Bytes))
+}
+
+func (p *Peer) handleItem(m *routed, r *wire.Reader) {
+	group, received := FeedID(r.GetUint64()), itemMessage{groupNotice: decodeGroupNotice(r)}
+	r.GetFlags(&received.isCall)
+	received.memberCount, received.unansweredCallCount, received.failure = int(r.GetByte()), int(r.GetByte()), getFailure(r)
+	received.retryDelay = min(max(r.GetDuration(), 0), batch.IdleInterval)
+	f := p.feeds.getPublic(m.feed)
+	switch {
+	case r.HasFailed || received.level == 0 || m.mode != routeToKey:
+		return
+	case f == nil || f.root == nil || !f.descriptor.IsBatched():
+		p.sendWithdrawal(group, m.feed)
+		return
+	case !p.noteGroup(f, received.level):
+		return
+	}
+	f.notice.group.level = received.level
+	if received.isCall {
+		watcherCount := p.distortEstimate(float64(f.sumWeights())) * calledItemCount
+		if f.sumWeights() <= election.ShortlistSize {
+			watcherCount = 1
+		}
+		p.spreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.notice.failure)
+	} else if received.failure != StatusLive {
+		p.noteGroupAnswer(f, p.now+received.retryDelay)
+		p.spreadItemFailure(f, &received)
+	}
+	p.scheduleFeed(f)
+}
+
+// spreadItemFailure tells f's watchers why it has no new version, and when the next request is due.
+func (p *Peer) spreadItemFailure(f *feed, received *itemMessage) {
+	f.notice.group.itemError = received.itemError
+	if f.proof == nil {
+		p.spreadCall(f, 0, received.failure)
+		return
+	}
+	n := f.notice
+	n.failure, n.dueAt = received.failure, max(p.now+received.retryDelay, n.dueAt+3*confirmationSpacing)
+	p.acceptAnnouncement(f, f.proof, n, OriginPeer)
+}
+
+// GetItemError returns why a watched, batched feed has StatusProviderRejected or StatusProviderFailed,
+// or ItemErrorNone if the whole request failed. A driver may call it from Host.SetStatus and Host.Display.
+func (p *Peer) GetItemError(id FeedID) ItemError {
+	if f := p.feeds.get(id); f != nil && f.status >= StatusProviderFailed {
+		return f.notice.group.itemError
+	}
+	return ItemErrorNone
+}

@@ -1,0 +1,211 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// A group of batched feeds is a feed with an election, and with no versions and no tree. A batched feed has a tree and no election.
+
+const (
+	// calledItemCount feeds carry each of a group's calls for volunteers to their watchers.
+	calledItemCount = 2
+	// maxVacancyCallInterval bounds the backoff of calls that fill a shortlist which still has a member.
+	maxVacancyCallInterval = time.Minute
+	// gatherDelay lets an application subscribe to a list of feeds before the tab's own group requests the first.
+	gatherDelay = 20 * time.Millisecond
+)
+
+// groupState is the part of an electionState that only groups have.
+type groupState struct {
+	table batch.Table
+	// ownLedger counts this peer's own requests against the updates in its own responses, so no message affects it.
+	ownLedger schedule.Ledger
+	// resultAt is when this peer sent its last result.
+	resultAt Time
+}
+
+func (f *feed) isGroup() bool { return f.descriptor.Batch.GroupLevel != 0 }
+
+func (f *feed) isLocalGroup() bool { return f.descriptor.Batch.GroupLevel == batch.LocalLevel }
+
+// getTable returns the table of a group that has an election, and otherwise nil.
+func (f *feed) getTable() *batch.Table {
+	if f.election == nil || f.election.group == nil {
+		return nil
+	}
+	return &f.election.group.table
+}
+
+func (f *feed) hasWatchedItems() bool { return f.getTable() != nil && f.getTable().CountWatched() > 0 }
+
+// validateBatch checks the part of a subscription that declares its batches.
+func (p *Peer) validateBatch(descriptor *Descriptor, options *SubscribeOptions) error {
+	switch {
+	case descriptor.Batch.GroupLevel != 0:
+		return errors.New("Batch.GroupLevel is " + strconv.Itoa(int(descriptor.Batch.GroupLevel)) + ", expected 0")
+	case !descriptor.IsBatched():
+		return nil
+	case options.ResolveItem == nil:
+		return errors.New("ResolveItem is nil, expected a function for the batched source " + strconv.Quote(descriptor.Source))
+	}
+	if resolved := options.ResolveItem(descriptor.GetParameter()); resolved == nil || resolved.ComputeID(p.options.Namespace) != descriptor.ComputeID(p.options.Namespace) {
+		return errors.New("the batch declaration of source " + strconv.Quote(descriptor.Source) + " does not allow feed " + strconv.Quote(descriptor.Name))
+	}
+	return nil
+}
+
+// findSourceFeed returns a watched feed whose declaration lets this peer request the feeds of group, or nil.
+func (p *Peer) findSourceFeed(group *feed) *feed {
+	for _, entry := range p.feeds.entries {
+		if f := entry.feed; f.isWatched && f.isPrivate == group.isPrivate && batch.IsSameSource(f.descriptor, group.descriptor) {
+			return f
+		}
+	}
+	return nil
+}
+
+// leaveGroups resigns from the groups of every source that the application no longer watches.
+func (p *Peer) leaveGroups() {
+	for _, entry := range p.feeds.entries {
+		if group := entry.feed; group.isGroup() && group.membership != nil && p.findSourceFeed(group) == nil {
+			p.resign(group)
+			p.scheduleFeed(group)
+		}
+	}
+}
+
+// openGroup returns the group with descriptor, or nil if the peer has its limit of feeds.
+func (p *Peer) openGroup(descriptor *Descriptor, isPrivate bool) *feed {
+	id := descriptor.ComputeID(p.options.Namespace)
+	if group := p.feeds.get(id); group != nil || len(p.feeds.entries) >= maxFeedCount {
+		return group
+	}
+	return p.addFeed(id, descriptor, isPrivate)
+}
+
+// openElectionFeed returns the feed whose election pays for the watched feed f: f itself, its group, or nil if that is unknown.
+func (p *Peer) openElectionFeed(f *feed) *feed {
+	if !f.descriptor.IsBatched() {
+		return f
+	}
+	if f.notice.group.level == 0 {
+		return nil
+	}
+	group := p.openGroup(batch.DescribeGroup(f.descriptor, f.id, f.notice.group.level), false)
+	if group != nil {
+		group.maxRequestsPerMinute = f.maxRequestsPerMinute
+	}
+	return group
+}
+
+// reviewLocalGroup keeps a batched feed in one of the tab's own groups exactly while the tab buys it alone.
+func (p *Peer) reviewLocalGroup(f *feed) {
+	group := f.localGroup
+	switch isAlone := f.isWatched && p.isBuyingAlone(f); {
+	case isAlone && group == nil:
+		group = p.enrollLocally(f)
+		f.localGroup = group
+	case !isAlone && group != nil:
+		if f.localGroup = nil; group.election != nil {
+			group.getTable().Withdraw(f.id, p.now)
+		}
+	default:
+		return
+	}
+	if group == nil {
+		return
+	}
+	if p.reviewMembership(group); group.membership != nil {
+		group.membership.notBefore = max(group.membership.notBefore, p.now+gatherDelay)
+		p.reviewGroup(group)
+	}
+}
+
+// enrollLocally returns the first of the tab's own groups that lists f or has a vacancy, or nil.
+func (p *Peer) enrollLocally(f *feed) *feed {
+	for index := 0; ; index++ {
+		group := p.openGroup(batch.DescribeLocalGroup(f.descriptor, index), f.isPrivate)
+		if group == nil {
+			return nil
+		}
+		group.maxRequestsPerMinute = f.maxRequestsPerMinute
+		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.GetCapacity(group.descriptor), p.now); item != nil {
+			item.Adopt(f.record, f.descriptor.IsSigned())
+			return group
+		}
+	}
+}
+
+// getTableDueTime returns when a group's table calls for a request, if the peer has share.
+func (p *Peer) getTableDueTime(group *feed, share float64) Time {
+	return group.getTable().GetDueTime(p.now, share, batch.GetSpacing(group.descriptor))
+}
+
+// reviewGroup moves the round's due time forward after a change of the table, unless the group is backing off.
+func (p *Peer) reviewGroup(group *feed) {
+	e := group.election
+	if dueAt := p.getTableDueTime(group, 1); e.hasRound() && e.failure == StatusLive && max(dueAt, p.now) < e.getDueTime()-p.getStep()/2 {
+		e.plan.SetDueTime(max(dueAt, p.now))
+		e.blockedUntil = min(e.blockedUntil, p.now)
+		p.startRound(group, e.round)
+	}
+	p.reviewElection(group)
+}
+
+// getAllowedTime returns when the ledger allows the next request. For a group, this peer's own table and its own ledger must allow it too.
+func (p *Peer) getAllowedTime(f *feed) Time {
+	e, contract, share := f.election, &f.descriptor.Contract, p.getElectionShare(f)
+	allowedAt := e.ledger.GetNextRequestTime(p.now, contract, share)
+	if e.group == nil {
+		return allowedAt
+	}
+	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance {
+		allowedAt = max(allowedAt, dueAt-p.getLead(f))
+	}
+	if f.membership != nil {
+		allowedAt = max(allowedAt, e.group.ownLedger.GetNextRequestTime(p.now, contract, 1))
+	}
+	return allowedAt
+}
+
+// mergeTable takes in the table of a result or a reply, which is nil unless the sender takes f for a group.
+func (p *Peer) mergeTable(f *feed, received *batch.Table) {
+	if table := f.getTable(); table != nil && received != nil {
+		table.Merge(received, p.now)
+	}
+}
+
+// runGroupCalls calls for volunteers while a group's shortlist has a vacancy, because no update of the group could carry the call.
+// It returns when to look again.
+func (p *Peer) runGroupCalls(group *feed) Time {
+	actAt, e, root := p.runCalls(group), group.election, group.root
+	if count := e.shortlist.CountAvailable(p.now); count == 0 || count >= election.ShortlistSize {
+		return actAt
+	}
+	if p.now >= root.vacancyCallAt {
+		root.vacancyCallAt = p.now + min(2*callInterval<<min(e.unansweredCallCount, 8), maxVacancyCallInterval)
+		e.unansweredCallCount = min(e.unansweredCallCount+1, 2*calledItemCount)
+		p.callThroughItems(group)
+	}
+	return min(actAt, root.vacancyCallAt)
+}
+
+// callThroughItems asks the roots of random feeds of group to call for volunteers among their watchers.
+func (p *Peer) callThroughItems(group *feed) {
+	e := group.election
+	items := slices.DeleteFunc(slices.Clone(e.group.table.ListItems()), func(i *batch.Item) bool { return !i.IsWatched() })
+	for range min(calledItemCount, len(items)) {
+		index := p.drawIndex(len(items))
+		p.sendItemMessage(group, items[index].Feed, itemMessage{
+			isCall: true, memberCount: e.shortlist.CountAvailable(p.now), unansweredCallCount: max(e.unansweredCallCount-1, 0) / calledItemCount,
+		})
+		items = slices.Delete(items, index, index+1)
+	}
+}
