@@ -155,6 +155,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
 	p.updateCooldown(q, &o)
 	p.publishItems(q, outcomes, &o)
+	p.moveSurplusItems(group, outcomes)
 	p.publishResult(group, &o, nil, q.isOvertaken)
 	if o.hasFailed() && (e.failure != StatusLive || group.isLocalGroup()) {
 		for _, item := range q.batch.items {
@@ -271,6 +272,20 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	}
 	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {
 		p.acceptAnnouncement(f, current, n, OriginProvider)
+	}
+}
+
+// moveSurplusItems sends feeds on to the next level if the group is too large, as after two tables have merged.
+// It takes those with a new version, because the count of a version's requests stays behind.
+func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
+	table, capacity := group.getTable(), batch.GetCapacity(group.descriptor)
+	if group.isLocalGroup() || table.CountWatched() <= capacity+capacity/8 {
+		return
+	}
+	for _, outcome := range slices.Backward(outcomes) {
+		if table.CountWatched() > capacity && outcome.isNew && table.Withdraw(outcome.item.Feed, p.now) {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{isMoved: true})
+		}
 	}
 }
 

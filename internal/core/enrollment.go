@@ -211,6 +211,8 @@ type itemMessage struct {
 	// isCall asks for a call for volunteers, to a shortlist of memberCount.
 	isCall                           bool
 	memberCount, unansweredCallCount int
+	// isMoved means that the group is too large, and has withdrawn the feed.
+	isMoved bool
 	// failure is set if the feed's request failed. The next is due after retryDelay.
 	failure    Status
 	retryDelay time.Duration
@@ -227,7 +229,7 @@ func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 	w := newWriter()
 	w.PutUint64(uint64(group.id))
 	sent.groupNotice.encode(&w)
-	w.PutFlags(sent.isCall)
+	w.PutFlags(sent.isCall, sent.isMoved)
 	w.PutRaw([]byte{byte(sent.memberCount), byte(min(sent.unansweredCallCount, 100)), byte(sent.failure)})
 	w.PutDuration(sent.retryDelay)
 	p.forwardRouted(p.newRouted(msgItem, id, w.Bytes))
@@ -235,7 +237,7 @@ func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 
 func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 	group, received := FeedID(r.GetUint64()), itemMessage{groupNotice: decodeGroupNotice(r)}
-	r.GetFlags(&received.isCall)
+	r.GetFlags(&received.isCall, &received.isMoved)
 	received.memberCount, received.unansweredCallCount, received.failure = int(r.GetByte()), int(r.GetByte()), getFailure(r)
 	received.retryDelay = min(max(r.GetDuration(), 0), batch.IdleInterval)
 	f := p.feeds.getPublic(m.feed)
@@ -249,13 +251,16 @@ func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 		return
 	}
 	f.notice.group.level = received.level
-	if received.isCall {
+	switch {
+	case received.isMoved:
+		f.root.level, f.root.enrollAt, f.root.actAt = min(received.level+1, batch.MaxLevel), p.now, p.now
+	case received.isCall:
 		watcherCount := p.distortEstimate(float64(f.sumWeights())) * calledItemCount
 		if f.sumWeights() <= election.ShortlistSize {
 			watcherCount = 1
 		}
 		p.spreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.notice.failure)
-	} else if received.failure != StatusLive {
+	case received.failure != StatusLive:
 		p.noteGroupAnswer(f, p.now+received.retryDelay)
 		p.spreadItemFailure(f, &received)
 	}

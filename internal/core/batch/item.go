@@ -60,7 +60,7 @@ type State struct {
 	suspectLimit uint16
 	hasFailed    bool
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
-	hasPaused bool
+	hasPaused, hasEarlyPolls bool
 }
 
 // IsWatched reports whether the feed's root has enrolled it and not withdrawn it since.
@@ -154,6 +154,7 @@ func (i *Item) Succeed(a *Answer, isAccepted bool) {
 	i.noteAnswer(a)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	i.hasPaused = i.hasPaused || (isAccepted && i.Plan.GetOverdueTime() <= a.At)
+	i.hasEarlyPolls = i.hasEarlyPolls && !i.hasPaused
 	contract, remainingCount := &i.Contract, i.Ledger.CountRemainingRequests(a.At, &i.Contract, a.Share)
 	switch {
 	case contract.Timing == record.TimingSampled:
@@ -168,7 +169,7 @@ func (i *Item) Succeed(a *Answer, isAccepted bool) {
 	// The polls cover the contract's intervals evenly, if the group has enough updates to pay for that rate.
 	gap := max((contract.MaxInterval-contract.MinInterval)/earlyPollCount, a.Spacing)
 	if pollAt := max(i.Evidence.LeaseAt, a.At+gap); pollAt < i.dueAt && gap*time.Duration(a.WatchedCount) >= (contract.MinInterval+contract.MaxInterval)*3/4 {
-		i.readyAt, i.dueAt = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt
+		i.readyAt, i.dueAt, i.hasEarlyPolls = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt, true
 	}
 }
 

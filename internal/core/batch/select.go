@@ -20,6 +20,16 @@ const (
 	IdleInterval = limitWindow
 )
 
+// getLimitEnd returns the time from which the limit of the feed's version allows a request.
+// Early polls that duplicates or a split have brought up to the limit count only until the contract says that the version is replaced.
+func (i *Item) getLimitEnd(share float64) wire.Time {
+	end, overdueAt := i.Ledger.GetVersionLimitEnd(&i.Contract, share), i.Plan.GetOverdueTime()
+	if i.hasEarlyPolls && end != wire.Never && i.Ledger.GetLastRequestTime() < overdueAt-TimeTolerance {
+		return min(end, overdueAt)
+	}
+	return end
+}
+
 // getDueTime returns when the feed calls for a request that the limit of its version allows.
 func (i *Item) getDueTime(share float64) wire.Time {
 	dueAt := i.dueAt
@@ -27,7 +37,7 @@ func (i *Item) getDueTime(share float64) wire.Time {
 		// An early poll would be the version's last request.
 		dueAt = i.Plan.GetDueTime()
 	}
-	return max(dueAt, i.Ledger.GetVersionLimitEnd(&i.Contract, share))
+	return max(dueAt, i.getLimitEnd(share))
 }
 
 // GetDueTime returns when the group's next request should reach the provider: when half of its
@@ -73,7 +83,7 @@ func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) 
 
 // PredictRequestTime returns when the feed will be requested if the group's next request is at groupDueAt.
 func (i *Item) PredictRequestTime(groupDueAt wire.Time, share float64, spacing time.Duration) wire.Time {
-	if limitEnd := i.Ledger.GetVersionLimitEnd(&i.Contract, share); max(i.readyAt, limitEnd) <= groupDueAt+TimeTolerance {
+	if limitEnd := i.getLimitEnd(share); max(i.readyAt, limitEnd) <= groupDueAt+TimeTolerance {
 		return groupDueAt
 	}
 	return min(max(i.getDueTime(share), groupDueAt+spacing), groupDueAt+IdleInterval)
@@ -93,7 +103,7 @@ type Request struct {
 func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
-	case !i.isActive() || i.readyAt > at || i.Ledger.GetVersionLimitEnd(&i.Contract, r.Share) > r.SentAt:
+	case !i.isActive() || i.readyAt > at || i.getLimitEnd(r.Share) > r.SentAt:
 		return false
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
 		return true

@@ -36,6 +36,16 @@ func (l *Ledger) GetVersionLimitEnd(contract *record.Contract, share float64) wi
 	return l.getVersionLimitEnd(contract, computeVersionLimit(share))
 }
 
+// GetLastRequestTime returns the time of the last request that may have returned a version, or zero.
+func (l *Ledger) GetLastRequestTime() (at wire.Time) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind != AnswerFailed {
+			at = max(at, e.at)
+		}
+	}
+	return at
+}
+
 // CountRemainingRequests returns how many more requests may return the current version.
 func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract, share float64) int {
 	return l.getQuota(now, contract, share).remainingCount
