@@ -27,8 +27,8 @@ type batchObservation struct {
 	updateCount int
 	// digest is that of the table after the response, and is never zero.
 	digest uint64
-	// publishedBytes is what the fetcher uploads before its result. It does not travel.
-	publishedBytes int
+	// asOf is the provider's time in the response, or zero.
+	asOf int64
 }
 
 // selectBatch returns what this member would request for group now, or nil if nothing.
@@ -119,13 +119,13 @@ type itemOutcome struct {
 	itemError      ItemError
 }
 
-// completeBatch is completeFetch for a group. It sends each feed's record to its root, and then the next round to the holders and the other members.
+// completeBatch is completeFetch for a group. It sends the next round to the holders and the other members, each feed's record to its root, and then the table.
 func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	group, e := q.feed, q.feed.election
 	o := p.buildObservation(q, result)
 	p.endRequest(q)
 	answer := &batch.Answer{
-		RequestID: q.ledgerID, At: o.readAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
+		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
@@ -147,16 +147,18 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		if !o.hasFailed() || o.outcome > OutcomeRejected {
 			o.outcome = OutcomeFailed
 		}
-		if !o.hasTimedOut {
-			batch.FailRequest(q.batch.items, answer)
-		}
+		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
 	}
 	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
 	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
 	p.updateCooldown(q, &o)
-	p.publishItems(q, outcomes, &o)
-	p.moveSurplusItems(group, outcomes)
+	// The result is one packet, which the other members wait for.
 	p.publishResult(group, &o, nil, q.isOvertaken)
+	p.publishItems(group, outcomes)
+	if !group.isLocalGroup() {
+		p.moveSurplusItems(group, outcomes)
+		p.sendTable(group, &o)
+	}
 	if o.hasFailed() && (e.failure != StatusLive || group.isLocalGroup()) {
 		for _, item := range q.batch.items {
 			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.getDueTime() - p.now})
@@ -214,6 +216,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	}
 	outcome := itemOutcome{item: item, view: view, isNew: current.Compare(previous.record) > 0, isFirst: item.NeedsContent}
 	item.SetKnown(current)
+	whole.batch.asOf = max(whole.batch.asOf, current.AsOf)
 	item.NeedsContent, view.election.record, view.election.evidence = false, current, o.evidence
 	return outcome
 }
@@ -229,8 +232,7 @@ func (p *Peer) failItem(group *feed, item *batch.Item, part *FetchResult, answer
 }
 
 // publishItems sends each feed's outcome to its root: new versions first, and the smallest of those first.
-func (p *Peer) publishItems(q *request, outcomes []itemOutcome, o *observation) {
-	group := q.feed
+func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
 	getRank := func(outcome *itemOutcome) int {
 		if outcome.isNew || outcome.isFirst {
 			return len(outcome.view.election.record.Encoded)
@@ -238,15 +240,6 @@ func (p *Peer) publishItems(q *request, outcomes []itemOutcome, o *observation) 
 		return maxBodyBytes << 16
 	}
 	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
-	for _, outcome := range outcomes {
-		if outcome.view != nil {
-			o.batch.publishedBytes += len(outcome.view.encodeRecord(outcome.view.election.record, outcome.isNew || outcome.isFirst))
-		}
-	}
-	if len(outcomes) > 0 {
-		// The result leaves after the records, and the other members must wait for that long.
-		p.broadcastClaim(group, claim{kind: claimRequest, requestID: q.ledgerID, duration: p.getDeliveryTimeout(o.batch.publishedBytes), elapsed: p.now - q.sentAt, tags: q.batch.listTags()})
-	}
 	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.descriptor)
 	groupDueAt := max(p.getTableDueTime(group, share), p.now)
 	for _, outcome := range outcomes {
@@ -279,7 +272,7 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 // It takes those with a new version, because the count of a version's requests stays behind.
 func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
 	table, capacity := group.getTable(), batch.GetCapacity(group.descriptor)
-	if group.isLocalGroup() || table.CountWatched() <= capacity+capacity/8 {
+	if table.CountWatched() <= capacity+capacity/8 {
 		return
 	}
 	for _, outcome := range slices.Backward(outcomes) {
@@ -295,11 +288,4 @@ func (p *Peer) isOwnItem(id FeedID) bool {
 		group := entry.feed
 		return group.membership != nil && !group.membership.isAlone && group.getTable() != nil && group.getTable().Find(id) != nil
 	})
-}
-
-// sampleGroupClock adds what another member's request shows about the provider's clock.
-func (p *Peer) sampleGroupClock(group *feed, o *observation) {
-	if asOf := group.getTable().GetLatestAsOf(o.requestID); asOf != 0 && !o.hasFailed() {
-		p.changeClock(group.clock, func(c *providerClock) { c.addTimingSample(asOf, o.readAt, p.now) })
-	}
 }

@@ -103,7 +103,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && !f.isGroup())) && sender != p.id {
+	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && (!f.isGroup() || f.lacksTable()))) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
 	switch c.kind {
@@ -117,7 +117,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		}
 	case claimRead:
 		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
-			p.sendRound(f, m.origin, roundReply{hasState: true}, c.needsContent)
+			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}
 	case claimJoin:
 		if p.hearMember(f, m); isFirstHolder && c.needsReply {
@@ -210,7 +210,9 @@ type roundReply struct {
 	members []election.Member
 	round   round
 	ledger  schedule.Ledger
-	table   *batch.Table
+	// hasTable asks for the table of a group, which is then table.
+	hasTable bool
+	table    *batch.Table
 }
 
 func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool) {
@@ -230,7 +232,7 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 		state.encode(&w, p.now)
 		encoded = f.encodeRecord(e.record, hasContent)
 	}
-	if e.group != nil && reply.hasState && reply.confirmedID == 0 {
+	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
 		e.group.table.Encode(&w, p.now)
 	}
 	p.sendToPeer(to, msgRound, f.id, w.Bytes, encoded)
@@ -281,10 +283,8 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 		e.holderView = reply.holderView
 	}
 	if !m.isLocal && (own != nil || e.isHolder) {
+		p.mergeReply(f, &reply)
 		p.mergeTable(f, reply.table)
-		if p.mergeReply(f, &reply); f.isGroup() {
-			p.reviewGroup(f)
-		}
 	}
 	switch {
 	case own == nil || own.isAlone:

@@ -108,7 +108,10 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 	if !hasChanged {
 		return
 	}
-	p.reviewGroup(group)
+	if p.reviewGroup(group); group.lacksTable() && group.getTable().Find(id).IsWatched() {
+		// The members that have the table go first.
+		p.advanceDueTime(group, p.now+batch.GetSpacing(group.descriptor))
+	}
 	if m.mode == routeToKey && group.root != nil {
 		p.getHolderView(group)
 		replicas, members := p.listRecipients(group)
@@ -255,9 +258,10 @@ func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 	case received.isMoved:
 		f.root.level, f.root.enrollAt, f.root.actAt = min(received.level+1, batch.MaxLevel), p.now, p.now
 	case received.isCall:
-		watcherCount := p.distortEstimate(float64(f.sumWeights())) * calledItemCount
-		if f.sumWeights() <= election.ShortlistSize {
-			watcherCount = 1
+		// Only a shortlist that is nearly empty takes any watcher of a small tree.
+		watcherCount := p.distortEstimate(float64(f.sumWeights()))
+		if received.memberCount >= minGroupMemberCount {
+			watcherCount = max(watcherCount, election.ShortlistSize+1)
 		}
 		p.spreadCall(f, election.ComputeCallLevel(watcherCount, received.memberCount, received.unansweredCallCount), f.notice.failure)
 	case received.failure != StatusLive:

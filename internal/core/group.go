@@ -2,13 +2,16 @@ package core
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // A group of batched feeds is a feed with an election, and with no versions and no tree. A batched feed has a tree and no election.
@@ -18,6 +21,10 @@ const (
 	calledItemCount = 2
 	// maxVacancyCallInterval bounds the backoff of calls that fill a shortlist which still has a member.
 	maxVacancyCallInterval = time.Minute
+	// tableRecipientCount members get a group's table with each result.
+	tableRecipientCount = 2
+	// A member whose load exceeds maxGroupLoad leaves a group that keeps minGroupMemberCount members without it.
+	maxGroupLoad, leafGroupLoad, minGroupMemberCount = 2, 2, 2
 	// gatherDelay lets an application subscribe to a list of feeds before the tab's own group requests the first.
 	gatherDelay = 20 * time.Millisecond
 )
@@ -148,10 +155,21 @@ func (p *Peer) getTableDueTime(group *feed, share float64) Time {
 	return group.getTable().GetDueTime(p.now, share, batch.GetSpacing(group.descriptor))
 }
 
-// reviewGroup moves the round's due time forward after a change of the table, unless the group is backing off.
+// lacksTable reports whether f is a group whose table lacks the outcome of the round's request.
+func (f *feed) lacksTable() bool {
+	return f.getTable() != nil && f.getTable().GetLastAnswerTime() < f.election.answeredAt-confirmationSpacing
+}
+
+// reviewGroup moves the round's due time forward if the table calls for an earlier request.
 func (p *Peer) reviewGroup(group *feed) {
-	e := group.election
-	if dueAt := p.getTableDueTime(group, 1); e.hasRound() && e.failure == StatusLive && max(dueAt, p.now) < e.getDueTime()-p.getStep()/2 {
+	if !group.lacksTable() {
+		p.advanceDueTime(group, p.getTableDueTime(group, 1))
+	}
+}
+
+// advanceDueTime makes a group's round due at dueAt, unless it is due earlier or the group is backing off.
+func (p *Peer) advanceDueTime(group *feed, dueAt Time) {
+	if e := group.election; e.hasRound() && e.failure == StatusLive && max(dueAt, p.now) < e.getDueTime()-p.getStep()/2 {
 		e.plan.SetDueTime(max(dueAt, p.now))
 		e.blockedUntil = min(e.blockedUntil, p.now)
 		p.startRound(group, e.round)
@@ -175,11 +193,82 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 	return allowedAt
 }
 
-// mergeTable takes in the table of a result or a reply, which is nil unless the sender takes f for a group.
-func (p *Peer) mergeTable(f *feed, received *batch.Table) {
-	if table := f.getTable(); table != nil && received != nil {
-		table.Merge(received, p.now)
+// sendTable sends a group's table to its root and to the members that are first in the next round. The others read it from a holder if they need it.
+func (p *Peer) sendTable(group *feed, o *observation) {
+	w := wire.Writer{Bytes: make([]byte, 0, 4096)}
+	w.PutUvarint(uint64(o.batch.asOf))
+	w.PutDuration(p.now - o.readAt)
+	group.getTable().Encode(&w, p.now)
+	members := group.election.shortlist.ListMembers()
+	for _, m := range members[:min(tableRecipientCount, len(members))] {
+		if m.Peer != p.id {
+			p.sendToPeer(m.Address, msgTable, group.id, w.Bytes, nil)
+		}
 	}
+	p.sendToRoot(group, msgTable, w.Bytes, nil)
+}
+
+func (p *Peer) handleTable(m *routed, r *wire.Reader) {
+	group, stamp := p.feeds.getPublic(m.feed), m.getUnbiasedStamp()
+	if group == nil || group.getTable() == nil || group.isLocalGroup() || m.isLocal {
+		return
+	}
+	asOf, readAt := r.GetUvarint(), stamp-max(r.GetDuration(), 0)
+	if received := batch.DecodeTable(r, stamp, m.stampUncertainty); !r.HasFailed {
+		if asOf != 0 && asOf <= record.MaxUnixMilliseconds {
+			p.changeClock(group.clock, func(c *providerClock) { c.addTimingSample(int64(asOf), readAt, p.now) })
+		}
+		p.mergeTable(group, received)
+	}
+}
+
+// mergeTable takes in another peer's table. received may be nil.
+func (p *Peer) mergeTable(group *feed, received *batch.Table) {
+	if group.getTable() == nil || received == nil {
+		return
+	}
+	wasLacking := group.lacksTable()
+	group.getTable().Merge(received, p.now)
+	if own := group.membership; own != nil && wasLacking && !group.lacksTable() && own.hasRead {
+		// The member has been waiting for it, and so may others that must still be a step apart.
+		own.notBefore = 0
+		p.startRound(group, group.election.round)
+	}
+	p.reviewGroup(group)
+	p.reviewElection(group)
+}
+
+// computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A tab that is
+// no router counts more, because all its records would wait for the congestion windows of two links.
+func (p *Peer) computeGroupLoad() (load int) {
+	for _, entry := range p.feeds.entries {
+		if f := entry.feed; f.isGroup() && f.membership != nil && !f.membership.isAlone {
+			load++
+		}
+	}
+	if p.role != roleRouter {
+		load += leafGroupLoad
+	}
+	return load
+}
+
+// penalizeGroupTicket leaves a group's vacancies to the tabs with the least load, unless the call is for everyone.
+func (p *Peer) penalizeGroupTicket(ticket float64, level election.CallLevel) float64 {
+	load := p.computeGroupLoad()
+	if level == election.CallEveryone {
+		return min(ticket/ticketPenalty+float64(load)/(maxGroupLoad+2), 1)
+	}
+	return ticket * math.Pow(ticketPenalty, float64(load))
+}
+
+// shouldLeaveGroup reports whether the group has no use for this member, or can spare it while the tab has too much load.
+func (p *Peer) shouldLeaveGroup(group *feed) bool {
+	if !group.hasWatchedItems() && !group.lacksTable() {
+		return p.now >= group.membership.termEnd
+	}
+	// Only the last of the ranked members leaves, so that they do not all leave together.
+	ranked := slices.DeleteFunc(slices.Clone(group.election.shortlist.ListMembers()), func(m election.Member) bool { return !m.IsRanked })
+	return len(ranked) > minGroupMemberCount && ranked[len(ranked)-1].Peer == p.id && p.computeGroupLoad() > maxGroupLoad
 }
 
 // runGroupCalls calls for volunteers while a group's shortlist has a vacancy, because no update of the group could carry the call.

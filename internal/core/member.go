@@ -132,7 +132,7 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case list.IsSurplus(p.id):
 		return true
-	case f.isGroup() && p.now >= own.termEnd && !f.hasWatchedItems():
+	case f.isGroup() && p.shouldLeaveGroup(f):
 		return true
 	case int(f.countWatchers()) <= len(members) && !f.isGroup():
 		return false
@@ -197,7 +197,7 @@ func (p *Peer) isBehind(f *feed) bool {
 		// The fetchers may not know of this member.
 		return true
 	}
-	return e.pending != nil || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
+	return e.pending != nil || f.lacksTable() || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
 }
 
 // restartFromTree continues from the displayed version when no holder has its round.

@@ -30,6 +30,7 @@ const (
 	msgResult
 	msgEnroll
 	msgItem
+	msgTable
 	msgInventory
 	msgWant
 	msgCopy
@@ -44,7 +45,7 @@ func MessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "inventory", "want", "copy", "get", "got", "shortcut",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "shortcut",
 	}
 }
 
@@ -120,6 +121,8 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleResult(m, r)
 	case msgEnroll:
 		p.handleEnroll(m, r)
+	case msgTable:
+		p.handleTable(m, r)
 	case msgItem:
 		p.handleItem(m, r)
 	case msgInventory:

@@ -29,6 +29,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	isCopied := isRetry || f.isCopiedToReplicas(len(m.record))
 	replicas, _ := p.listRecipients(f)
 	first := *m
+	first.isInBurst = f.descriptor.IsBatched()
 	p.forwardRouted(&first)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {

@@ -32,7 +32,6 @@ type result struct {
 	round        round
 	members      []election.Member
 	ledger       schedule.Ledger
-	table        *batch.Table // Nil unless the feed is a group.
 }
 
 // outgoingResult is a result that the fetcher repeats until a holder has it and its content.
@@ -51,9 +50,8 @@ func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	sent.round.encode(&w, stamp)
 	list.Encode(&w)
 	sent.ledger.Encode(&w, stamp)
-	if sent.table != nil {
+	if sent.batch.updateCount > 0 {
 		w.PutUvarint(uint64(sent.batch.updateCount))
-		sent.table.Encode(&w, stamp)
 	}
 	return w.Bytes
 }
@@ -66,8 +64,7 @@ func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result
 	received.observation.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
 	if received.ledger.Decode(r, stamp); len(r.Bytes) > 0 {
-		received.batch = batchObservation{updateCount: r.GetCount(batch.MaxItemCount), digest: received.round.digest}
-		received.table = batch.DecodeTable(r, stamp, uncertainty)
+		received.batch.updateCount = r.GetCount(batch.MaxItemCount)
 	}
 	return received
 }
@@ -80,8 +77,8 @@ func (p *Peer) getDeliveryTimeout(contentBytes int) time.Duration {
 func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertaken bool) {
 	e, own := f.election, f.membership
 	isNew := current.Compare(e.record) > 0
-	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.now, 0), round: e.round, table: f.getTable()}
-	if sent.contentBytes = o.batch.publishedBytes; isNew {
+	sent := result{observation: *o, isOvertaken: isOvertaken && !isNew, deferral: max(f.cooldown.until-p.now, 0), round: e.round}
+	if isNew {
 		sent.contentBytes = len(current.Content)
 	}
 	isSlow := isOvertaken && o.responseTime > minHedgeDelay
@@ -205,9 +202,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		return
 	}
 	if !e.observationIDs.contains(received.id) || isNew {
-		p.mergeTable(f, received.table)
 		if p.applyResult(f, m, received); f.isGroup() {
-			p.sampleGroupClock(f, &received.observation)
 			p.reviewGroup(f)
 		}
 	}

@@ -27,13 +27,15 @@ type routed struct {
 	// isScattered picks a random closer neighbor at each hop, so that a retry takes another route.
 	isScattered bool
 	// isLocal marks a message that never left this peer.
-	isLocal  bool
-	hopCount uint8
-	key      uint64
-	target   PeerID
-	origin   address
-	excluded PeerID // A router that the route must not pass, or zero.
-	feed     FeedID
+	isLocal bool
+	// isInBurst marks one of many publications that the origin sends at once, and so without a second copy. It does not travel.
+	isInBurst bool
+	hopCount  uint8
+	key       uint64
+	target    PeerID
+	origin    address
+	excluded  PeerID // A router that the route must not pass, or zero.
+	feed      FeedID
 	// stamp is when the origin sent the message, converted to each peer's clock.
 	// Times in the payload are relative to it. It errs early, and is unbiased with stampUncertainty added.
 	stamp            Time
@@ -250,7 +252,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 		}
 	}
 	switch encoded := hop.encode(); {
-	case m.kind == msgPublish && m.mode == routeToKey && encoded.size() <= maxBodyBytes && p.transport.HasRoom():
+	case m.kind == msgPublish && m.mode == routeToKey && !m.isInBurst && encoded.size() <= maxBodyBytes && p.transport.HasRoom():
 		// Every watcher waits for this packet, so it is sent twice.
 		p.transport.SendDuplicate(&l.Link, encoded.toTransport(), p.sendNow(l, encoded))
 	default:

@@ -42,6 +42,9 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	if p.areTimersThrottled || p.options.IsMobile {
 		ticket *= ticketPenalty
 	}
+	if f.isGroup() {
+		ticket = p.penalizeGroupTicket(ticket, level)
+	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.
 	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !watched.isOverdue(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {

@@ -136,16 +136,16 @@ func (i *Item) NoteOwnResponse(fetched *record.Record, now wire.Time) (isNew boo
 // Answer is the context of one request, for the feeds that it named.
 type Answer struct {
 	RequestID uint32
-	// At is when the provider read the feeds.
-	At    wire.Time
-	Share float64
+	// At is when the provider read the feeds, erring early, and ServedAt when it most likely answered.
+	At, ServedAt wire.Time
+	Share        float64
 	// Spacing is GetSpacing of the group, and WatchedCount its number of watched feeds.
 	Spacing      time.Duration
 	WatchedCount int
 }
 
 func (i *Item) noteAnswer(a *Answer) {
-	i.requestID, i.answeredAt = a.RequestID, a.At
+	i.requestID, i.answeredAt = a.RequestID, a.ServedAt
 	i.readyAt, i.dueAt = i.Plan.GetDueTime(), i.Plan.GetDueTime()
 }
 
@@ -196,9 +196,8 @@ func Bisect(items []*Item, a *Answer) (culprit *Item) {
 			unknownCount++
 		}
 	}
+	FailRequest(items, a, false)
 	for _, i := range items {
-		i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
-		i.requestID, i.answeredAt = a.RequestID, a.At
 		if unknownCount == 0 || unknownCount == len(items) {
 			i.suspectLimit = uint16(len(items)+1) / 2
 		} else if i.known == nil {

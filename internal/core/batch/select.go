@@ -45,10 +45,10 @@ func (i *Item) getDueTime(share float64) wire.Time {
 func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) wire.Time {
 	var buffer, timedBuffer [MaxItemCount]wire.Time
 	dueTimes, timedDueTimes := buffer[:0], timedBuffer[:0]
-	var lastAt, lastSettledAt wire.Time
+	var lastSettledAt wire.Time
 	firstAt, firstUrgentAt := now+IdleInterval, now+IdleInterval
 	for _, i := range t.items {
-		if lastAt = max(lastAt, i.answeredAt); i.answerCount > settledAnswerCount {
+		if i.answerCount > settledAnswerCount {
 			lastSettledAt = max(lastSettledAt, i.answeredAt)
 		}
 		if !i.isActive() {
@@ -65,7 +65,7 @@ func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) 
 			timedDueTimes = append(timedDueTimes, dueAt)
 		}
 	}
-	at := min(max(firstAt, lastSettledAt+spacing), max(firstUrgentAt, lastAt+spacing/urgentSpacingDivisor))
+	at := min(max(firstAt, lastSettledAt+spacing), max(firstUrgentAt, t.GetLastAnswerTime()+spacing/urgentSpacingDivisor))
 	if slices.Sort(dueTimes); len(dueTimes) > 0 {
 		// A request shortly before the one for most feeds would delay that one.
 		if majorityAt := dueTimes[(len(dueTimes)-1)/2]; majorityAt < at+spacing/3 {

@@ -94,11 +94,13 @@ func (t *Table) AddRequest(id uint32, tags []Tag, at wire.Time, share float64) {
 	}
 }
 
-// FailRequest takes in that the request for items returned no version at all.
-func FailRequest(items []*Item, a *Answer) {
+// FailRequest takes in that the request for items failed as a whole. One that has timed out may still have returned versions.
+func FailRequest(items []*Item, a *Answer, hasTimedOut bool) {
 	for _, i := range items {
-		i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
-		i.requestID, i.answeredAt = a.RequestID, a.At
+		if !hasTimedOut {
+			i.Ledger.Settle(a.RequestID, a.At, schedule.Answer{Kind: schedule.AnswerFailed})
+		}
+		i.requestID, i.answeredAt = a.RequestID, a.ServedAt
 	}
 }
 
@@ -146,14 +148,12 @@ func (t *Table) ComputeDigest() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// GetLatestAsOf returns the highest AsOf among the records that the request with id returned, or zero.
-func (t *Table) GetLatestAsOf(id uint32) (asOf int64) {
+// GetLastAnswerTime returns the Answer.ServedAt of the last request whose outcome the table has, or zero.
+func (t *Table) GetLastAnswerTime() (at wire.Time) {
 	for _, i := range t.items {
-		if i.requestID == id && i.known != nil && i.Evidence.CheckedAt > i.answeredAt-maxUpdateSpacing {
-			asOf = max(asOf, i.known.AsOf)
-		}
+		at = max(at, i.answeredAt)
 	}
-	return asOf
+	return at
 }
 
 // Wake makes the overdue feeds due, because another has ended a pause that began at pausedAt.
