@@ -308,6 +308,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 
 // checkDueTime replaces a received round with this peer's own computation if their due times differ too much.
 func (p *Peer) checkDueTime(f *feed, received *result) {
+	if f.isGroup() {
+		// The table follows the result. No member pays before its own copy calls for a request.
+		return
+	}
 	e, current := f.election, received.round.record
 	computed := p.advanceRound(f, &e.round, current, &received.observation)
 	isConsecutive := current.Compare(e.record) == 0 || received.servedAt-e.getDueTime() < FreshnessBound
@@ -321,6 +325,10 @@ func (p *Peer) checkDueTime(f *feed, received *result) {
 func (p *Peer) mergeConcurrentRound(f *feed, received *result) {
 	e, step := f.election, p.getStep()
 	isConcurrent := !received.isOvertaken && received.round.record.Compare(e.record) == 0 && (received.servedAt-e.answeredAt).Abs() < maxTransitSteps*step
+	if isConcurrent && received.round.digest > e.digest {
+		e.digest = received.round.digest
+		p.startRound(f, e.round)
+	}
 	if excess := received.round.getDueTime() - e.getDueTime(); isConcurrent && excess > step/2 {
 		e.plan.SetDueTime(e.getDueTime() + min(excess, maxDueTimeExcess))
 		p.startRound(f, e.round)
