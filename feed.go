@@ -24,6 +24,7 @@ type FeedOptions[T any] struct {
 	Parse func(content []byte) (T, error)
 	// Validate checks every value, whichever peer bought it. A response that fails
 	// Parse or Validate is not shared; a value from a peer that fails is not shown.
+	// In a batch, only the feeds that this peer watches are checked before they are shared.
 	Validate func(data T) error
 }
 

@@ -156,7 +156,11 @@ func (d *driver) reportFreshness() {
 			continue
 		}
 		s.isReported, s.reportedStaleTime = true, staleTime-leaseTolerance
-		hostReportFreshness(s.handle, s.status.String(), toMilliseconds(s.reportedStaleTime))
+		var reason string
+		if err := provider.DescribeItemError(d.peer.GetItemError(s.id)); err != nil {
+			reason = err.Error()
+		}
+		hostReportFreshness(s.handle, s.status.String(), reason, toMilliseconds(s.reportedStaleTime))
 	}
 }
 
@@ -166,7 +170,7 @@ func (d *driver) reportFreshness() {
 func hostDeliverRecord(handle uint32, epoch float64, version, revision uint64, publishedAt float64, origin uint32, content, encoded string)
 
 //go:wasmimport fetchmesh reportFreshness
-func hostReportFreshness(handle uint32, status string, staleTimeMs float64)
+func hostReportFreshness(handle uint32, status, itemError string, staleTimeMs float64)
 
 //go:wasmimport fetchmesh failSubscription
 func hostFailSubscription(handle uint32, message string)

@@ -17,6 +17,9 @@ type request struct {
 	stream *provider.Stream
 	// unchecked is the result whose content the page is checking.
 	unchecked *core.FetchResult
+	// items is set for a batch, and checkedIndexes has those of its items that the page is checking.
+	items          []*provider.Feed
+	checkedIndexes []int
 }
 
 // Preconnect implements core.Host.
@@ -32,8 +35,12 @@ func (d *driver) Fetch(fetch core.FetchRequest) {
 	if s == nil {
 		panic("the core fetched a feed that is not subscribed")
 	}
-	d.requests[fetch.ID] = &request{feed: s.feed}
-	sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch))
+	r := &request{feed: s.feed, items: s.feed.ResolveItems(fetch)}
+	if d.requests[fetch.ID] = r; len(r.items) > 0 {
+		sendRequest(uint32(fetch.ID), s.handle, provider.BuildBatchRequest(r.items, fetch))
+	} else {
+		sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch))
+	}
 }
 
 func sendRequest(id, handle uint32, built provider.Request) {
@@ -81,8 +88,14 @@ func parseHeaders(text []byte) []provider.Header {
 //
 //go:wasmexport handleResponse
 func HandleResponse(nowMs float64, id, status uint32) {
-	beginCall(nowMs).advanceRequest(id, func(r *request) (core.FetchResult, error) {
-		result, err := r.feed.ParseResponse(provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]})
+	d := beginCall(nowMs)
+	response := provider.Response{Status: int(status), Headers: parseHeaders(arguments[0]), Body: arguments[1]}
+	if r := d.requests[core.RequestID(id)]; r != nil && len(r.items) > 0 {
+		d.handleBatchResponse(id, r, response)
+		return
+	}
+	d.advanceRequest(id, func(r *request) (core.FetchResult, error) {
+		result, err := r.feed.ParseResponse(response)
 		return verifyProof(r.feed, result, err)
 	})
 }
@@ -130,11 +143,14 @@ func AcceptContent(nowMs float64, id uint32) {
 	}
 }
 
-// FailRequest reports a network error or invalid content. Its argument is the message.
+// FailRequest reports a network error, an oversized response or invalid content. Its argument is the message.
 //
 //go:wasmexport failRequest
-func FailRequest(nowMs float64, id uint32) {
-	if d := beginCall(nowMs); d.requests[core.RequestID(id)] != nil {
+func FailRequest(nowMs float64, id uint32, isOversized bool) {
+	d := beginCall(nowMs)
+	if r := d.requests[core.RequestID(id)]; r != nil && len(r.items) > 0 && isOversized {
+		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeRejected, ItemError: core.ItemErrorOversized}, string(arguments[0]))
+	} else if r != nil {
 		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, string(arguments[0]))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
@@ -19,7 +20,7 @@ const (
 )
 
 // Bill estimates one source's requests in 30 days. The figures after are the ceiling of
-// the cost promise or, for a private source, the tabs' polling.
+// the cost promise, applied to each group of a batched source, or, for a private source, the tabs' polling.
 type Bill struct {
 	Source         string  `json:"source"`
 	FeedCount      int     `json:"feedCount"`
@@ -30,24 +31,46 @@ type Bill struct {
 }
 
 // estimateBill uses the declared cadence if meanGap is 0, and reports false if a public source has none.
-func estimateBill(source *provider.Source, feedCount int, meanGap time.Duration, options *Options) (Bill, bool) {
-	contract, feeds, tabs := source.Contract, float64(feedCount), float64(options.TabCount)
+// feed is one of feedCount feeds that have the same source and, if it is batched, can share requests.
+func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, options *Options) (Bill, bool) {
+	source, tabs := feed.Source, float64(options.TabCount)
+	// A tab that polls by itself, today or for a private source, can fill each of its requests.
+	contract, pollRequestCount := source.Contract, math.Ceil(float64(feedCount)/float64(max(feed.Descriptor.Batch.Limit, 1)))
 	var requestsPerSecond float64
 	if source.IsPrivate {
 		// Each tab polls, however often the feed changes.
-		requestsPerSecond = tabs * min(feeds/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
+		requestsPerSecond = tabs * min(pollRequestCount/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
 	} else if meanGap = cmp.Or(meanGap, contract.Period, (contract.MinInterval+contract.MaxInterval)/2); meanGap > 0 {
-		requestsPerSecond = feeds * max(maxRequestsPerUpdate/meanGap.Seconds(), 1/quietRequestInterval.Seconds())
+		requestsPerSecond = estimateMeshRate(feed, feedCount, meanGap)
 	} else {
 		return Bill{}, false
 	}
 	bill := Bill{
 		Source: source.Key, FeedCount: feedCount,
-		RequestsBefore: math.Round(month.Seconds() * feeds * tabs / options.PollInterval.Seconds()),
+		RequestsBefore: math.Round(month.Seconds() * pollRequestCount * tabs / options.PollInterval.Seconds()),
 		RequestsAfter:  math.Round(month.Seconds() * requestsPerSecond),
 	}
 	bill.CostBefore, bill.CostAfter = bill.RequestsBefore*options.PricePerMillion/1e6, bill.RequestsAfter*options.PricePerMillion/1e6
 	return bill, true
+}
+
+// estimateMeshRate returns the requests per second of the whole mesh.
+func estimateMeshRate(feed *provider.Feed, feedCount int, meanGap time.Duration) float64 {
+	feedRate := max(maxRequestsPerUpdate/meanGap.Seconds(), 1/quietRequestInterval.Seconds())
+	if !feed.Descriptor.IsBatched() {
+		return float64(feedCount) * feedRate
+	}
+	group := batch.DescribeGroup(feed.Descriptor, 0, batch.TopLevel)
+	// Feeds that do not fit into the full levels spread by hash over the next, which has twice as many groups as the last.
+	groupCount, capacity := 0, batch.GetCapacity(group)
+	for levelSize, remaining := 1, feedCount; remaining > 0; levelSize, remaining = 2*levelSize, remaining-levelSize*capacity {
+		groupCount += min(levelSize, remaining)
+	}
+	groupRate := feedRate
+	if !feed.Source.HasAlignedUpdates() {
+		groupRate = max(feedRate, 1/batch.GetSpacing(group).Seconds())
+	}
+	return min(float64(groupCount)*groupRate, float64(feedCount)*feedRate)
 }
 
 // getPollInterval returns the time between a tab's own requests, as js/src/sources/feed-definition.ts computes it.

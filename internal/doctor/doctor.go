@@ -73,6 +73,14 @@ func (c *check) add(level Level, format string, arguments ...any) {
 	c.Findings = append(c.Findings, Finding{Level: level, Subject: c.subject, Message: fmt.Sprintf(format, arguments...)})
 }
 
+// getBillKey is equal for the unbatched feeds of one source, and for feeds that can share requests.
+func getBillKey(feed *provider.Feed) any {
+	if d := feed.Descriptor; d.IsBatched() {
+		return [...]any{d.Source, d.Provider, d.Endpoint, d.Batch.Limit, feed.Source.IsPrivate}
+	}
+	return feed.Source
+}
+
 // Run performs all checks concurrently. It does not join the mesh.
 func Run(ctx context.Context, options Options) Report {
 	var checks []*check
@@ -86,15 +94,15 @@ func Run(ctx context.Context, options Options) Report {
 		start("tracker "+address, func(c *check) { c.checkTracker(ctx, address, options.Origin) })
 	}
 	start("iceServers", func(c *check) { c.checkICEServers(ctx, options.Network) })
-	feedCounts := map[*provider.Source]int{}
+	feedCounts := map[any]int{}
 	var observed []*provider.Feed
 	for _, feed := range options.Feeds {
-		if feedCounts[feed.Source]++; feedCounts[feed.Source] == 1 {
+		if feedCounts[getBillKey(feed)]++; feedCounts[getBillKey(feed)] == 1 {
 			observed = append(observed, feed)
 		}
 	}
 	for _, feed := range observed {
-		start("source "+feed.Source.Key, func(c *check) { c.checkSource(ctx, feed, feedCounts[feed.Source], &options) })
+		start("source "+feed.Source.Key, func(c *check) { c.checkSource(ctx, feed, feedCounts[getBillKey(feed)], &options) })
 	}
 	group.Wait()
 	var report Report

@@ -167,7 +167,7 @@ func TestBillHasOneBuyerForPublicSourcesAndPollingForPrivateOnes(t *testing.T) {
 	} {
 		feed := newFeed(t, `"url":"http://api.test/p","scope":`+members)
 		expected := Bill{"k", 2, 103_680_000, expectedCount, 207.36, expectedCount * 2 / 1e6}
-		if bill, _ := estimateBill(feed.Source, 2, 0, options); bill != expected {
+		if bill, _ := estimateBill(feed, 2, 0, options); bill != expected {
 			t.Errorf("scope %s: got %+v, expected %+v", members, bill, expected)
 		}
 	}

@@ -30,7 +30,7 @@ func (c *check) checkSource(ctx context.Context, feed *provider.Feed, feedCount 
 	} else if samples := c.collectSamples(ctx, feed, options); len(samples) > 0 {
 		meanGap = c.checkCadence(samples, feed.Descriptor.Contract)
 	}
-	if bill, ok := estimateBill(feed.Source, feedCount, meanGap, options); ok {
+	if bill, ok := estimateBill(feed, feedCount, meanGap, options); ok {
 		c.Bills = append(c.Bills, bill)
 	}
 }

@@ -60,8 +60,29 @@ func RemoveURL(err error) error {
 // Request sends one paid request with f.Fetch, which must be set, and passes each heartbeat
 // to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
 func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
+	if len(fetch.Items) > 0 {
+		result, err := f.requestBatch(ctx, fetch)
+		return result.FetchResult, err
+	}
+	result, err := f.sendRequest(ctx, f.BuildRequest(fetch), handleHeartbeat, f.ParseResponse)
+	if result.Outcome != core.OutcomeContent {
+		return result, err
+	}
+	// The core checks the signature too, but cannot explain a failure to the application.
+	if err = f.VerifySignature(result, f.Proofs); err == nil && f.CheckContent != nil {
+		err = f.CheckContent(result.Content)
+	}
+	if err != nil {
+		return core.FetchResult{Outcome: core.OutcomeFailed}, err
+	}
+	return result, nil
+}
+
+// sendRequest passes a complete response to parse, and each heartbeat of a stream to handleHeartbeat.
+func (f Feed) sendRequest(
+	ctx context.Context, request provider.Request, handleHeartbeat func(core.FetchResult), parse func(provider.Response) (core.FetchResult, error),
+) (core.FetchResult, error) {
 	failed := core.FetchResult{Outcome: core.OutcomeFailed}
-	request := f.BuildRequest(fetch)
 	httpRequest, err := NewHTTPRequest(ctx, request)
 	if err != nil {
 		return core.FetchResult{Outcome: core.OutcomeRejected}, err
@@ -85,25 +106,13 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 			return failed, fmt.Errorf("read response: %w", err)
 		}
 	}
-	var result core.FetchResult
 	if request.IsStream && response.Status == http.StatusOK {
-		result, err = readStream(f.NewStream(response.Headers), body, handleHeartbeat)
-	} else if response.Body, err = io.ReadAll(io.LimitReader(body, provider.MaxResponseBytes+1)); err != nil {
+		return readStream(f.NewStream(response.Headers), body, handleHeartbeat)
+	}
+	if response.Body, err = io.ReadAll(io.LimitReader(body, provider.MaxResponseBytes+1)); err != nil {
 		return failed, fmt.Errorf("read response: %w", err)
-	} else {
-		result, err = f.ParseResponse(response)
 	}
-	if result.Outcome != core.OutcomeContent {
-		return result, err
-	}
-	// The core checks the signature too, but cannot explain a failure to the application.
-	if err = f.VerifySignature(result, f.Proofs); err == nil && f.CheckContent != nil {
-		err = f.CheckContent(result.Content)
-	}
-	if err != nil {
-		return failed, err
-	}
-	return result, nil
+	return parse(response)
 }
 
 func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
@@ -191,6 +200,10 @@ func (h host) Fetch(request core.FetchRequest) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	h.fetches[request.ID] = cancel
 	h.countRequest(w.feed.Source, false)
+	if len(request.Items) > 0 {
+		h.fetchBatch(ctx, h.applyDefaultFetch(w.feed), request)
+		return
+	}
 	deliver := func(result core.FetchResult, err error) {
 		h.call(func(now core.Time) {
 			if ctx.Err() != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
 const writeRetryInterval = time.Second
@@ -22,7 +24,7 @@ type State struct {
 	// LiveUntil is when a live value turns stale if nothing more arrives.
 	LiveUntil time.Time
 	// Err is ErrClosed, a failure to store a newer version or, if IsProviderErr,
-	// the cause of a provider status, which only the peer that sent the request knows.
+	// the cause of a provider status, which only the peer that sent the request knows in full.
 	Err           error
 	IsProviderErr bool
 	// sequence grows with each change of the other fields but LiveUntil.
@@ -80,7 +82,8 @@ func (n *Node) refreshWatches() core.Time {
 		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
-			state.Err, state.IsProviderErr = w.fetchErr, w.fetchErr != nil
+			state.Err = cmp.Or(w.fetchErr, provider.DescribeItemError(n.peer.GetItemError(id)))
+			state.IsProviderErr = state.Err != nil
 		case w.status != core.StatusLive:
 		case state.Record == nil:
 			state.Status = core.StatusUnconfirmed

@@ -10,8 +10,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-const maxBatchLimit = 1000
-
 // divisibleStatuses are those with which providers refuse a whole batch for one unknown value, or for its size.
 var divisibleStatuses = []int{400, 404, 413, 414, 422, 431}
 
@@ -28,21 +26,48 @@ type batchRules struct {
 	identity []byte
 }
 
-// divisibleError marks the failure of a whole request that one of its feeds may have caused.
-type divisibleError struct{ error }
+// itemError is a failure that one feed has caused or, as the error of a whole request, may have caused.
+type itemError struct {
+	error
+	code core.ItemError
+}
+
+// getItemError returns the code of an itemError, and otherwise fallback.
+func getItemError(err error, fallback core.ItemError) core.ItemError {
+	if typed, ok := err.(itemError); ok { //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
+		return typed.code
+	}
+	return fallback
+}
+
+// InvalidItem is the result of an item whose signature or content has failed a check.
+var InvalidItem = core.FetchResult{Outcome: core.OutcomeFailed, ItemError: core.ItemErrorInvalid}
 
 // itemReader returns the result of the feed at index in a request. With an error, only the result's Outcome counts.
 type itemReader func(index int) (core.FetchResult, error)
 
 // BatchResult is the parsed response to a request for several feeds.
 type BatchResult struct {
-	// FetchResult has the Outcome of the request as a whole, and what its headers say.
+	// FetchResult has Items if the request has succeeded. Otherwise an ItemError means that a smaller batch can succeed.
 	core.FetchResult
-	// IsDivisible means that one feed may have caused the request to fail, so that a smaller batch can succeed.
-	IsDivisible bool
-	// Items has the result of each feed if the request has succeeded. ItemErrors explains each unsuccessful one.
-	Items      []core.FetchResult
+	// ItemErrors explains each unsuccessful element of Items.
 	ItemErrors []error
+}
+
+// GetCoreResult returns the result for a core.FetchRequest with items, in which only OutcomeRejected starts a bisection.
+func (r *BatchResult) GetCoreResult() core.FetchResult {
+	result := r.FetchResult
+	if result.ItemError != core.ItemErrorNone {
+		result.Outcome = core.OutcomeRejected
+	}
+	return result
+}
+
+// FailItem makes the item at index an InvalidItem, unless err is nil.
+func (r *BatchResult) FailItem(index int, err error) {
+	if err != nil {
+		r.Items[index], r.ItemErrors[index] = InvalidItem, err
+	}
 }
 
 func (r *batchRules) readLimit(batch section, fallback, maximum uint64) {
@@ -85,12 +110,14 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	switch status := response.Status; {
 	case status < 200 || status > 299:
 		result.Outcome, err = ClassifyErrorStatus(status), errors.New("provider returned HTTP "+strconv.Itoa(status))
-		result.IsDivisible = slices.Contains(divisibleStatuses, status)
+		if slices.Contains(divisibleStatuses, status) {
+			result.ItemError = core.ItemErrorUnknown
+		}
 	case len(response.Body) > MaxResponseBytes:
-		result.Outcome, result.IsDivisible, err = core.OutcomeFailed, true, errors.New("response has more than 2097152 bytes")
+		result.Outcome, result.ItemError, err = core.OutcomeFailed, core.ItemErrorOversized, errors.New("response has more than 2097152 bytes")
 	default:
 		readItem, result.Outcome, err = feeds[0].Source.format.parseBody(response, feeds)
-		_, result.IsDivisible = err.(divisibleError) //nolint:errorlint // Nothing wraps it, and errors.As needs reflection.
+		result.ItemError = getItemError(err, core.ItemErrorNone)
 	}
 	if err != nil {
 		result.RetryAfter = parseRetryAfter(response.Headers)
@@ -100,14 +127,14 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	for index := range feeds {
 		item, err := readItem(index)
 		if err == nil && len(item.Content) > record.MaxContentBytes {
-			item.Outcome, err = core.OutcomeRejected, errors.New("content has "+strconv.Itoa(len(item.Content))+" bytes, expected at most 262144")
+			item.Outcome, err = core.OutcomeRejected, itemError{errors.New("content has " + strconv.Itoa(len(item.Content)) + " bytes, expected at most 262144"), core.ItemErrorOversized}
 		}
 		if err == nil {
 			item.Age, item.HasAge, item.MaxAge, item.Date = result.Age, result.HasAge, result.MaxAge, result.Date
 		} else if item.Outcome == core.OutcomeRejected {
-			item = core.FetchResult{Outcome: core.OutcomeRejected}
+			item = core.FetchResult{Outcome: core.OutcomeRejected, ItemError: getItemError(err, core.ItemErrorInvalid)}
 		} else {
-			item = core.FetchResult{Outcome: core.OutcomeFailed}
+			item = core.FetchResult{Outcome: core.OutcomeFailed, ItemError: getItemError(err, core.ItemErrorInvalid)}
 		}
 		result.Items, result.ItemErrors = append(result.Items, item), append(result.ItemErrors, err)
 	}

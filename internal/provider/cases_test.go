@@ -184,8 +184,8 @@ func TestBatchesGiveEachFeedItsOwnReading(t *testing.T) {
 		if err != nil || test.Expected.Failure != "" {
 			checkOutcome(t, test.Name, feeds[0], result.FetchResult, err, test.Expected)
 		}
-		if result.IsDivisible != test.IsDivisible {
-			t.Errorf("%s: got IsDivisible %v", test.Name, result.IsDivisible)
+		if (result.ItemError != core.ItemErrorNone) != test.IsDivisible {
+			t.Errorf("%s: got ItemError %q, expected isDivisible %v", test.Name, result.ItemError, test.IsDivisible)
 		}
 		for index, item := range result.Items {
 			checkOutcome(t, test.Name, feeds[index], item, result.ItemErrors[index], test.Feeds[index].Expected)

@@ -67,7 +67,7 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 
 	tags := []string{"latest", "safe", "finalized"}
 	f.blockTag = tags[root.getChoice("blockTag", tags...)]
-	f.name = strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + f.blockTag
+	f.name = f.getNamePrefix()
 	if f.query != queryBlock {
 		f.name += "/" + hashName(f.readCalls(root))
 		if multicall := root.getString("multicall", multicall3Address); multicall != "deployless" {
@@ -75,6 +75,11 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 		}
 	}
 	return f
+}
+
+// getNamePrefix returns the feed's name without its calls.
+func (f *ethereumFormat) getNamePrefix() string {
+	return strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + f.blockTag
 }
 
 // readBlockTiming reads timing, or derives it from blockTimeMs.
@@ -164,9 +169,12 @@ func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
 		outcome, text := classifyRPCError(failure), string(failure.appendJSON(nil, nil))
-		// The words are those of a call that exceeds a limit on its gas, its code or its output.
-		if err = errors.New("node returned the error " + quote(text)); outcome != core.OutcomeThrottled && containsAny(text, "gas revert size length") {
-			err = divisibleError{err}
+		switch err = errors.New("node returned the error " + quote(text)); {
+		case outcome == core.OutcomeThrottled:
+		case containsAny(text, "size length"):
+			err = itemError{err, core.ItemErrorOversized}
+		case containsAny(text, "gas revert"):
+			err = itemError{err, core.ItemErrorReverted}
 		}
 		return nil, outcome, err
 	}
@@ -254,7 +262,7 @@ func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error
 	rejected := core.FetchResult{Outcome: core.OutcomeRejected}
 	for index, result := range output.results {
 		if !result.isSuccess {
-			return rejected, errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data))
+			return rejected, itemError{errors.New("call to " + formatHexData(f.batch.calls[index].to) + " reverted" + describeRevert(result.data)), core.ItemErrorReverted}
 		}
 	}
 	members := `,"result":"` + formatHexData(output.results[0].data) + `"`

@@ -106,6 +106,7 @@ func (s *Source) NewFeed(parameters map[string]string) (*Feed, error) {
 	}
 	feed := &Feed{Source: s, Descriptor: s.buildDescriptor(name), parameters: maps.Clone(s.secrets)}
 	maps.Copy(feed.parameters, parameters)
+	feed.setBatch()
 	if err := feed.Descriptor.Validate(); err != nil {
 		return nil, errors.New("source " + quote(s.Key) + ": " + err.Error())
 	}
@@ -120,7 +121,16 @@ func hashName(name string) string {
 
 // BuildSubscribeOptions returns the options for core.Peer.Subscribe.
 func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
-	return core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute}
+	options := core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute}
+	if f.Descriptor.IsBatched() {
+		options.ResolveItem = func(parameter string) *core.Descriptor {
+			if resolved := f.ResolveItem(parameter); resolved != nil {
+				return resolved.Descriptor
+			}
+			return nil
+		}
+	}
+	return options
 }
 
 // BuildRequest returns the HTTP request for fetch. The zero fetch asks for the current version.

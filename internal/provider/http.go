@@ -225,9 +225,9 @@ func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, co
 	}
 	parameter := feeds[0].Source.batch.parameter
 	if err := f.checkFailure(response, document, feeds[0].parameters); err != nil && !f.hasErrorPerItem(parameter) {
-		// No value of a batch causes a rate limit.
-		if !containsAny(err.Error(), "limit many 429") {
-			err = divisibleError{err}
+		// Bisection must not multiply the requests of an outage, a rate limit or a bad credential.
+		if containsAny(err.Error(), "unknown invalid found support exist") && !containsAny(err.Error(), "limit key auth") {
+			err = itemError{err, core.ItemErrorUnknown}
 		}
 		return nil, core.OutcomeFailed, err
 	}
@@ -262,6 +262,9 @@ func (f *httpFormat) parseItem(response Response, whole *node, parameters map[st
 	if err != nil {
 		// The provider reports success, so the mapping does not fit it, and a retry does not help.
 		result.Outcome, err = core.OutcomeRejected, errors.New(err.Error()+describeMembers(whole))
+		if document.find(f.content.expand(parameters)...).isAbsent() {
+			err = itemError{err, core.ItemErrorUnknown}
+		}
 	}
 	return result, err
 }

@@ -35,7 +35,7 @@ func (f *httpFormat) readBatch(root section, s *Source) {
 	if !isInRequest || s.secrets[rules.parameter] != "" {
 		batch.fail("parameter", "is "+quote(rules.parameter)+", expected the name of a parameter in url or body")
 	}
-	rules.readLimit(batch, 0, maxBatchLimit)
+	rules.readLimit(batch, 0, record.MaxBatchLimit)
 	separator := batch.getString("separator", ",")
 	if separator == "" || strings.ContainsFunc(separator, func(character rune) bool { return character <= ' ' || character > '~' }) || strings.ContainsAny(separator, "#{}") {
 		batch.fail("separator", "is invalid, expected printable ASCII without spaces, # and braces")

@@ -119,7 +119,7 @@ func (f *oracleFormat) readBatch(root section, s *Source) {
 	batch := root.getSection("batch")
 	batch.checkKeys("limit allowedValues")
 	s.batch.parameter = oracleParameter
-	s.batch.readLimit(batch, 0, maxBatchLimit)
+	s.batch.readLimit(batch, 0, record.MaxBatchLimit)
 	names := batch.getStrings("allowedValues")
 	for index, id := range names {
 		var err error
@@ -195,5 +195,5 @@ func (f *oracleFormat) parseItem(items []proof.Item, name string) (core.FetchRes
 			}, nil
 		}
 	}
-	return core.FetchResult{Outcome: core.OutcomeRejected}, errors.New("response has no proof for the feed " + name)
+	return core.FetchResult{Outcome: core.OutcomeRejected}, itemError{errors.New("response has no proof for the feed " + name), core.ItemErrorUnknown}
 }

@@ -30,7 +30,7 @@ type Source struct {
 	// MaxRequestsPerMinute may be a fraction. Zero means no cap; a declared zero is the smallest positive number.
 	MaxRequestsPerMinute float64
 	Contract             core.Contract
-	// Endpoint is the core.Descriptor.Endpoint of every feed of the source.
+	// Endpoint is the core.Descriptor.Endpoint of every unbatched feed of the source.
 	Endpoint [record.EndpointBytes]byte
 	// ParameterNames lists the placeholders of the source's templates, sorted.
 	ParameterNames []string
@@ -60,6 +60,10 @@ type format interface {
 	parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error)
 	// readBatch reads the key "batch".
 	readBatch(root section, s *Source)
+	// describeItem returns an item with no limit for a feed that the declaration does not allow in a batch.
+	describeItem(feed *Feed) item
+	// buildItem returns the feed like feed whose item would have parameter, or nil.
+	buildItem(feed *Feed, parameter string) *Feed
 }
 
 // ParseSource validates a source document. The error names the first invalid key.

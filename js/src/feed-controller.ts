@@ -48,6 +48,8 @@ export class FeedController<T> implements EngineSubscriber {
   private meshCandidate: Candidate<T> | undefined;
   private meshStatus: CoreStatus = 'unconfirmed';
   private meshRequestError: Error | undefined;
+  /** Why the feed has failed in a batch, whichever peer requested it. */
+  private itemError: Error | undefined;
   private sourceError: Error | undefined;
   /** The error when another peer's request was rejected. */
   private readonly rejectedError = new Error('the provider rejected the request');
@@ -165,8 +167,9 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
   }
 
-  handleFreshness(status: CoreStatus, lease: Deadline | undefined): void {
+  handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void {
     this.meshStatus = status;
+    this.itemError = itemError === undefined ? undefined : new Error(itemError);
     if (this.meshCandidate) this.meshCandidate.lease = lease;
     this.update();
   }
@@ -241,7 +244,7 @@ export class FeedController<T> implements EngineSubscriber {
   private getError(): Error | undefined {
     if (this.poller) return this.pollOutcome instanceof Error && this.pollOutcome.kind === 'rejected' ? this.pollOutcome : undefined;
     if (!this.unsubscribeFromEngine) return undefined;
-    const requestError = this.meshStatus === 'provider_rejected' ? (this.meshRequestError ?? this.rejectedError) : undefined;
+    const requestError = this.meshStatus === 'provider_rejected' ? (this.itemError ?? this.meshRequestError ?? this.rejectedError) : undefined;
     return this.sourceError ?? this.context.engine.loadError ?? requestError;
   }
 

@@ -12,8 +12,8 @@ import { ProviderError } from './provider-error.ts';
 const ENVELOPE: ResponseLayout = {
   version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', unchanged: 'unchanged',
 };
-/** An error in a successful response that no value of a batch has caused. */
-const RATE_LIMIT_MESSAGE = /limit|many|429/i;
+/** An error that one value of a batch may have caused. Bisection must not multiply the requests of an outage, a rate limit or a bad credential. */
+const DIVISIBLE_MESSAGE = /^(?!.*(limit|key|auth)).*(unknown|invalid|found|support|exist)/is;
 /** A time outside this range, 1973 to 2109, is in another unit than declared. */
 const MIN_UNIX_MS = 100_000_000_000n;
 const MAX_UNIX_MS = 2n ** 42n;
@@ -147,7 +147,7 @@ export class HttpFormat implements DirectFormat {
     // APIs report success as null, false, 0, "", [] or {}.
     if (failure && (failure.children.length > 0 || !['', 'false', '0'].includes(failure.text))) {
       const text = formatNode(failure).slice(0, 160);
-      throw new ProviderError(`provider returned the error ${text}`, 'failed', 0, !isOwnError && !RATE_LIMIT_MESSAGE.test(text));
+      throw new ProviderError(`provider returned the error ${text}`, 'failed', 0, !isOwnError && DIVISIBLE_MESSAGE.test(text));
     }
   }
 

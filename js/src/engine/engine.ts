@@ -45,8 +45,8 @@ export interface EngineSubscriber extends RequestOwner {
   /** Returns the key under which the Worker stores each record before it delivers it, if it should. */
   getStorageKey(): string | undefined;
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void;
-  /** Applies to the last record. `lease` is set if `status` is `live`. */
-  handleFreshness(status: CoreStatus, lease: Deadline | undefined): void;
+  /** Applies to the last record. `lease` is set if `status` is `live`, and `itemError` if the feed has failed in a batch. */
+  handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void;
   handleInvalidSource(error: Error): void;
 }
 
@@ -331,7 +331,7 @@ export class Engine {
         return subscriber?.handleRecord(message.entry, message.origin, message.isStored ?? false);
       case 'freshness': {
         const lease = message.status === 'live' ? Deadline.afterMessage(message.leaseMs, message.sentAtWallMs) : undefined;
-        return subscriber?.handleFreshness(message.status, lease);
+        return subscriber?.handleFreshness(message.status, lease, message.itemError);
       }
       case 'subscription_failed':
         return subscriber?.handleInvalidSource(new Error(message.message));
@@ -345,6 +345,8 @@ export class Engine {
         return session.requests.addSent(message.request, subscriber);
       case 'check_content':
         return session.requests.checkContent(message.request, message.content);
+      case 'check_items':
+        return void session.requests.checkItems(message.request, message.items);
       case 'finish_fetch':
         return session.requests.finish(message);
       case 'event': {

@@ -50,12 +50,20 @@ export type RequestReport =
   | { type: 'response'; request: number; status: number; headers: string; body: Bytes }
   | { type: 'stream_line'; request: number; headers: string; line: Bytes }
   | { type: 'content_accepted'; request: number }
-  | { type: 'request_failed'; request: number; message: string };
+  | { type: 'items_checked'; request: number; verdicts: boolean[] }
+  | { type: 'request_failed'; request: number; message: string; isOversized?: boolean };
+
+/** One item of a batch, with its value of the batched parameter. */
+export interface ItemCheck {
+  parameter: string;
+  content: Bytes;
+}
 
 export type RequestCommand =
   | { type: 'fetch'; request: number; handle: number; httpRequest: HttpRequest; isStream: boolean }
   | { type: 'fetch_sent'; request: number; handle: number }
   | { type: 'check_content'; request: number; content: Bytes }
+  | { type: 'check_items'; request: number; items: ItemCheck[] }
   | { type: 'finish_fetch'; request: number; message: string; durationMs?: number };
 
 export type PageMessage =
@@ -76,7 +84,7 @@ export type WorkerMessage =
   | LinkCommand
   | RequestCommand
   | { type: 'record'; handle: number; entry: Entry; origin: Origin; isStored?: boolean }
-  | { type: 'freshness'; handle: number; status: CoreStatus; leaseMs: number; sentAtWallMs: number }
+  | { type: 'freshness'; handle: number; status: CoreStatus; itemError?: string; leaseMs: number; sentAtWallMs: number }
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
   | { type: 'preconnect'; handle: number }
   | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint }

@@ -1,10 +1,11 @@
 // The reports on a provider request, used in the Worker and, for a source that needs it, on the main thread.
+import { ProviderError } from '../direct/provider-error.ts';
 import { toError } from '../errors.ts';
 import { readBody } from '../provider-client.ts';
 import type { RequestReport } from './messages.ts';
 
 export function describeFailure(request: number, error: unknown): RequestReport {
-  return { type: 'request_failed', request, message: toError(error).message || 'request failed' };
+  return { type: 'request_failed', request, message: toError(error).message || 'request failed', isOversized: error instanceof ProviderError && error.isDivisible };
 }
 
 /** Passes the body to `report` whole or, if `isStream`, by lines that end with an empty one. */

@@ -1,7 +1,7 @@
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
-import type { RequestCommand, RequestReport } from './messages.ts';
+import type { ItemCheck, RequestCommand, RequestReport } from './messages.ts';
 import { describeFailure, reportResponse } from './request-reports.ts';
 
 /** A browser closes an unused preconnected socket at about this age. */
@@ -39,8 +39,8 @@ export class RequestRunner {
   }
 
   start(command: Extract<RequestCommand, { type: 'fetch' }>, owner: RequestOwner | undefined): void {
-    // With no owner the page has just unsubscribed, and the core cancels the request when it learns of that.
     if (owner) this.run(command, owner).catch((error: unknown) => this.fail(command.request, error));
+    else this.failOwnerless(command.request);
   }
 
   /** Counts a request that the Worker has sent. */
@@ -54,6 +54,13 @@ export class RequestRunner {
       () => this.post({ type: 'content_accepted', request }),
       (error: unknown) => this.fail(request, error),
     );
+  }
+
+  async checkItems(request: number, items: ItemCheck[]): Promise<void> {
+    const feed = this.requests.get(request)?.owner.feed;
+    if (!feed) return this.failOwnerless(request);
+    const results = await Promise.allSettled(items.map(({ parameter, content }) => feed.decode(content, parameter)));
+    this.post({ type: 'items_checked', request, verdicts: results.map(({ status }) => status === 'fulfilled') });
   }
 
   /** `durationMs` is set if the Worker has sent the request. */
@@ -77,6 +84,11 @@ export class RequestRunner {
     open.startedAt = performance.now();
     const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream);
     await reportResponse(request, response, isStream, this.post);
+  }
+
+  /** The page has just unsubscribed. That cancels the request unless it is a batch, which would wait for its timeout. */
+  private failOwnerless(request: number): void {
+    this.post(describeFailure(request, new Error('the feed that declares the source is no longer subscribed')));
   }
 
   private fail(request: number, error: unknown): void {

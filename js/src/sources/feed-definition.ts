@@ -90,8 +90,8 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly hasVerifier: boolean;
   readonly pollIntervalMs: number;
   readonly format: DirectFormat;
-  /** Verifies, parses and validates content. Rejects if it must not be shown or shared. */
-  decode(content: Uint8Array): Promise<T>;
+  /** Verifies, parses and validates content. Rejects if it must not be shown or shared. `batchedValue` names another feed of a batch. */
+  decode(content: Uint8Array, batchedValue?: string): Promise<T>;
 }
 
 export interface FeedDeclaration<T> {
@@ -108,6 +108,8 @@ export interface FeedDeclaration<T> {
   format1Identity: unknown;
   isVersioned: boolean;
   format: DirectFormat;
+  /** The name of the parameter in which the feeds of a batch differ. */
+  batchedParameter?: string | undefined;
   parse(content: Uint8Array): T | Promise<T>;
 }
 
@@ -151,12 +153,13 @@ function getPollIntervalMs({ pollIntervalMs, timing }: CommonSourceOptions): num
 }
 
 export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T> {
-  const { key, parameters, options, isVersioned, format } = declaration;
+  const { key, parameters, options, isVersioned, format, batchedParameter } = declaration;
   const verify = getVerifier(options.trust);
   const sortedParameters = Object.keys(parameters).sort().map((name) => [name, String(parameters[name])]);
   const label = [key, sortedParameters, options.scope, verify ? 'verify' : options.trust];
-  const decode = async (content: Uint8Array): Promise<T> => {
-    if (verify) checkVerdict('trust.verify', await verify(content, parameters));
+  const decode = async (content: Uint8Array, batchedValue: string | undefined): Promise<T> => {
+    const itemParameters = batchedParameter && batchedValue ? { ...parameters, [batchedParameter]: batchedValue } : parameters;
+    if (verify) checkVerdict('trust.verify', await verify(content, itemParameters));
     return declaration.parse(content);
   };
   return {
@@ -171,7 +174,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     hasVerifier: verify !== undefined || ('validate' in options && options.validate !== undefined),
     pollIntervalMs: getPollIntervalMs(options),
     format,
-    decode: (content) => withTimeout('checking the content', DECODE_TIMEOUT_MS, decode(content)),
+    decode: (content, batchedValue) => withTimeout('checking the content', DECODE_TIMEOUT_MS, decode(content, batchedValue)),
   };
 }
 

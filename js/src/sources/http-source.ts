@@ -109,7 +109,7 @@ export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
       throw new TypeError(`source "${key}": Name has ${countBytes(name)} bytes, expected at most ${MAX_LABEL_BYTES}`);
     }
     const format = new HttpFormat(options, parameters);
-    return defineFeed({ key, parameters, options, document, endpoint, identity: options.feed, format1Identity: version, isVersioned: version !== undefined, format, parse: parseContent });
+    return defineFeed({ key, parameters, options, document, endpoint, identity: options.feed, format1Identity: version, isVersioned: version !== undefined, format, batchedParameter: parameter, parse: parseContent });
   };
   return { ...(names.length === 0 ? withParameters({}) : { id: key, key, parameters: {} }), withParameters };
 }

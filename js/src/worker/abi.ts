@@ -34,7 +34,8 @@ export interface WasmCalls {
   handleResponse: [request: number, status: number];
   handleStreamLine: [request: number];
   acceptContent: [request: number];
-  failRequest: [request: number];
+  acceptItems: [request: number];
+  failRequest: [request: number, isOversized: boolean];
   setSigners: [];
   buildDirectRequest: [];
   verifyDirectResponse: [];
@@ -53,7 +54,7 @@ export interface WasmImports {
   startTrackerTimeout(): void;
   cancelTrackerTimeout(): void;
   deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
-  reportFreshness(handle: number, ...statusAndStaleTime: [...Slice, number]): void;
+  reportFreshness(handle: number, ...statusItemErrorAndStaleTime: [...Slice, ...Slice, number]): void;
   failSubscription(handle: number, ...message: Slice): void;
   failGet(handle: number, ...message: Slice): void;
   deleteHeld(...key: Slice): void;
@@ -63,6 +64,9 @@ export interface WasmImports {
   /** The slices are the method, the URL, the headers and the body. */
   fetch(request: number, handle: number, ...slicesAndIsStream: [...Slice, ...Slice, ...Slice, ...Slice, number]): void;
   checkContent(request: number, ...content: Slice): void;
+  addItemCheck(...parameterAndContent: [...Slice, ...Slice]): void;
+  /** Has the page check the items that were added since the last call. */
+  checkItems(request: number): void;
   finishFetch(request: number, ...message: Slice): void;
   /** Reports whether `hashKeccak256` and `recoverAddress` may be called, and otherwise starts to load them. */
   loadCurve(): boolean;

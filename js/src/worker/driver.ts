@@ -1,4 +1,4 @@
-import type { CoreEventKind, CoreStatus, EngineOptions, PageMessage, WorkerMessage } from '../engine/messages.ts';
+import type { CoreEventKind, CoreStatus, EngineOptions, ItemCheck, PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
 import { CurveLoader } from './curve-loader.ts';
@@ -91,8 +91,10 @@ export class Driver {
         return peer.call('handleStreamLine', [message.request], message.headers, message.line);
       case 'content_accepted':
         return peer.call('acceptContent', [message.request]);
+      case 'items_checked':
+        return peer.call('acceptItems', [message.request], Uint8Array.from(message.verdicts, Number));
       case 'request_failed':
-        return peer.call('failRequest', [message.request], message.message);
+        return peer.call('failRequest', [message.request, message.isOversized ?? false], message.message);
       case 'set_request_cap':
         this.requests.isCapped = message.perMinute < Infinity;
         return peer.call('setRequestCap', [message.perMinute]);
@@ -130,6 +132,7 @@ export class Driver {
 
   private createImports(): WasmImports {
     const { peer, links, requests, trackers, heldStore, outbox } = this;
+    const itemChecks: ItemCheck[] = [];
     return {
       send: (link, address, size) => links.send(link, peer.viewBytes(address, size)),
       openLink: (link, ...offer) => links.open(link, peer.readText(...offer) || undefined),
@@ -153,9 +156,10 @@ export class Driver {
         };
         outbox.postFeedMessage({ type: 'record', handle, entry, origin: ORIGINS[origin] ?? 'peer' });
       },
-      reportFreshness: (handle, address, size, staleTimeMs) => {
+      reportFreshness: (handle, address, size, errorAddress, errorSize, staleTimeMs) => {
         const status = peer.readText(address, size) as CoreStatus;
-        outbox.postFeedMessage({ type: 'freshness', handle, status, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
+        const itemError = errorSize > 0 ? peer.readText(errorAddress, errorSize) : undefined;
+        outbox.postFeedMessage({ type: 'freshness', handle, status, itemError, leaseMs: peer.getRemainingMs(staleTimeMs), sentAtWallMs: Date.now() });
       },
       failSubscription: (handle, ...message) => outbox.post({ type: 'subscription_failed', handle, message: peer.readText(...message) }),
       failGet: (handle, ...message) => outbox.post({ type: 'get_failed', handle, message: peer.readText(...message) }),
@@ -167,6 +171,8 @@ export class Driver {
       preconnect: (handle) => outbox.post({ type: 'preconnect', handle }),
       fetch: (request, handle, ...slices) => requests.start({ type: 'fetch', request, handle, httpRequest: peer.readRequest(slices), isStream: slices[8] !== 0 }),
       checkContent: (request, ...content) => outbox.post({ type: 'check_content', request, content: peer.viewBytes(...content).slice() }),
+      addItemCheck: (address, size, ...content) => itemChecks.push({ parameter: peer.readText(address, size), content: peer.viewBytes(...content).slice() }),
+      checkItems: (request) => outbox.post({ type: 'check_items', request, items: itemChecks.splice(0) }),
       finishFetch: (request, ...message) => requests.finish(request, peer.readText(...message)),
 
       ...this.curve.createImports(peer),

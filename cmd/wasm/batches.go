@@ -1,0 +1,58 @@
+//go:build wasip1
+
+package main
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// handleBatchResponse is HandleResponse for a request with items.
+func (d *driver) handleBatchResponse(id uint32, r *request, response provider.Response) {
+	result, err := provider.ParseBatchResponse(r.items, response)
+	if err != nil {
+		d.finishRequest(id, result.GetCoreResult(), err.Error())
+		return
+	}
+	needsCheck := r.feed.Source.HasApplicationContent()
+	for index, feed := range r.items {
+		if item := result.Items[index]; item.Outcome == core.OutcomeContent {
+			_, err := verifyProof(feed, item, nil)
+			if result.FailItem(index, err); needsCheck {
+				hostAddItemCheck(feed.Descriptor.GetParameter(), viewBytes(item.Content))
+				r.checkedIndexes = append(r.checkedIndexes, index)
+			}
+		}
+	}
+	if len(r.checkedIndexes) == 0 {
+		d.finishRequest(id, result.FetchResult, "")
+		return
+	}
+	r.unchecked = &result.FetchResult
+	hostCheckItems(id)
+}
+
+// AcceptItems answers hostCheckItems. Its argument has one byte per item, which is zero if the content is invalid.
+//
+//go:wasmexport acceptItems
+func AcceptItems(nowMs float64, id uint32) {
+	d := beginCall(nowMs)
+	r := d.requests[core.RequestID(id)]
+	if r == nil {
+		return
+	}
+	for position, index := range r.checkedIndexes {
+		if arguments[0][position] == 0 {
+			r.unchecked.Items[index] = provider.InvalidItem
+		}
+	}
+	d.finishRequest(id, *r.unchecked, "")
+}
+
+// hostAddItemCheck adds an item to the next hostCheckItems.
+//
+//go:wasmimport fetchmesh addItemCheck
+func hostAddItemCheck(parameter, content string)
+
+//go:wasmimport fetchmesh checkItems
+func hostCheckItems(id uint32)

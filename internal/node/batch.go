@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+)
+
+// requestBatch is Request for fetch.Items. It calls no CheckContent, because that belongs to one feed.
+func (f Feed) requestBatch(ctx context.Context, fetch core.FetchRequest) (provider.BatchResult, error) {
+	feeds := f.ResolveItems(fetch)
+	var result provider.BatchResult
+	var err error
+	result.FetchResult, err = f.sendRequest(ctx, provider.BuildBatchRequest(feeds, fetch), nil, func(response provider.Response) (core.FetchResult, error) {
+		result, err = provider.ParseBatchResponse(feeds, response)
+		return result.GetCoreResult(), err
+	})
+	for index, item := range result.Items {
+		if item.Outcome == core.OutcomeContent {
+			// The core checks the signature too, but cannot explain a failure to the application.
+			result.FailItem(index, feeds[index].VerifySignature(item, f.Proofs))
+		}
+	}
+	return result, err
+}
+
+// fetchBatch is Fetch for a request with items. The application's functions check only the feeds that it watches.
+func (h host) fetchBatch(ctx context.Context, feed Feed, request core.FetchRequest) {
+	watches := make([]*watch, len(request.Items))
+	for index, item := range request.Items {
+		watches[index] = h.watches[item.Feed]
+	}
+	// Close does not wait for this goroutine, because it runs the application's functions.
+	go func() {
+		result, err := feed.requestBatch(ctx, request)
+		for index, item := range result.Items {
+			if w := watches[index]; w != nil && w.feed.CheckContent != nil && item.Outcome == core.OutcomeContent {
+				result.FailItem(index, w.feed.CheckContent(item.Content))
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			h.options.Logger.Warn("provider request failed", "source", feed.Source.Key, "feedCount", len(request.Items), "error", err)
+		}
+		h.call(func(now core.Time) {
+			if ctx.Err() != nil {
+				return
+			}
+			h.CancelFetch(request.ID)
+			for index, w := range watches {
+				if w != nil && err != nil {
+					w.fetchErr = err
+				} else if w != nil {
+					w.fetchErr = result.ItemErrors[index]
+				}
+			}
+			h.peer.HandleFetchResult(now, request.ID, result.FetchResult)
+		})
+	}()
+}
