@@ -43,10 +43,9 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 		if !item.IsWatched() {
 			continue
 		}
-		descriptor := source.resolveItem(item.Parameter)
-		item.IsRefused = descriptor == nil || !batch.IsSameSource(descriptor, group.descriptor) || descriptor.ComputeID(p.options.Namespace) != item.Feed
-		if !item.IsRefused {
-			descriptors[item.Feed], item.Contract = descriptor, descriptor.Contract
+		descriptor := p.resolveItem(source, item)
+		if item.IsRefused = descriptor == nil; !item.IsRefused {
+			descriptors[item.Feed] = descriptor
 		} else if !item.HasKnownVersion() {
 			// No member has accepted it, so it gives up its slot until its root enrolls it again.
 			table.Withdraw(item.Feed, p.now)
@@ -62,6 +61,20 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 		return nil
 	}
 	return selected
+}
+
+// resolveItem returns the descriptor of item if the declaration of the watched feed source allows its parameter, and otherwise nil.
+func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
+	resolved := source.resolveItem(item.Parameter)
+	if resolved == nil {
+		return nil
+	}
+	// The feed's watchers may declare other intervals. They are part of its id.
+	descriptor := *resolved
+	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.descriptor) || descriptor.ComputeID(p.options.Namespace) != item.Feed {
+		return nil
+	}
+	return &descriptor
 }
 
 // countUnseenRequests returns how many requests other members may be making: one for each silent member

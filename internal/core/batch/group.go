@@ -43,13 +43,29 @@ func describe(feed *record.Descriptor, level uint8, index uint64) *record.Descri
 	return &record.Descriptor{
 		Source: feed.Source, Name: strconv.FormatUint(index, 10), Provider: feed.Provider, PublicKey: feed.PublicKey, Proof: feed.Proof, Endpoint: feed.Endpoint,
 		Contract: record.Contract{MinInterval: spacing, MaxInterval: 2 * lease.FreshnessBound},
-		Batch:    record.Batch{Limit: feed.Batch.Limit, GroupLevel: level},
+		Batch:    record.Batch{Limit: feed.Batch.Limit, Parameter: encodeSharedContract(feed), GroupLevel: level},
 	}
+}
+
+// encodeSharedContract returns the part of the contract in which the feeds of one group agree. Their intervals may
+// differ, except where each sample counts as an update, so that no peer can raise a group's income by declaring shorter ones.
+func encodeSharedContract(d *record.Descriptor) string {
+	if d.Batch.GroupLevel != 0 {
+		return d.Batch.Parameter
+	}
+	shared := record.Contract{Timing: d.Contract.Timing, IsUnversioned: d.Contract.IsUnversioned, HasReorgs: d.Contract.HasReorgs}
+	if shared.Timing == record.TimingSampled {
+		shared.Period = d.Contract.Period
+	}
+	var w wire.Writer
+	shared.Encode(&w, false)
+	return string(w.Bytes)
 }
 
 // IsSameSource reports whether one request can name the feeds of a and b, each of which describes a feed or a group.
 func IsSameSource(a, b *record.Descriptor) bool {
-	return a.Batch.Limit == b.Batch.Limit && a.Endpoint == b.Endpoint && a.Source == b.Source && a.Provider == b.Provider && bytes.Equal(a.EncodeTrust(), b.EncodeTrust())
+	return a.Batch.Limit == b.Batch.Limit && a.Endpoint == b.Endpoint && a.Source == b.Source && a.Provider == b.Provider &&
+		bytes.Equal(a.EncodeTrust(), b.EncodeTrust()) && encodeSharedContract(a) == encodeSharedContract(b)
 }
 
 // GetCapacity returns the number of watched feeds at which group is full.

@@ -15,7 +15,7 @@ const (
 )
 
 // Batch declares that one request can name several feeds. Feeds share requests if their
-// descriptors agree in Source, Provider, PublicKey, Proof, Endpoint and Batch.Limit.
+// descriptors agree in Source, Provider, PublicKey, Proof, Endpoint, Batch.Limit and the kind of their timing.
 type Batch struct {
 	// Limit is the number of feeds that one request may name: 2 to MaxBatchLimit, or zero for a source without batches.
 	Limit int

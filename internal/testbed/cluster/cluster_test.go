@@ -244,7 +244,7 @@ func TestRunFailsIfATabEndsUnexpectedlyOrOnInterrupt(t *testing.T) {
 }
 
 func TestDeclaredFeedsHaveTheWorkloadsIDs(t *testing.T) {
-	for _, text := range []string{"", "provider: {signed: false}"} {
+	for _, text := range []string{"", "provider: {signed: false}", "feeds: {groups: [{count: 3, batch_limit: 100}]}"} {
 		source := buildWorkload(t, "tabs: {count: 1}\n"+text)
 		for index := range source.Feeds {
 			feed, err := mockprovider.DeclareFeed(&source.Feeds[index], "http://127.0.0.1:1", "?tab=0")

@@ -47,6 +47,9 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 	source := options.Workload
 	provider := mockprovider.NewServer(model, mockprovider.ServerOptions{ObserveRequest: func(record mockprovider.RequestRecord) {
 		recorder.addEvent(record.BuildEvent())
+		if record.IsBatchPart {
+			return
+		}
 		if record.Status == http.StatusServiceUnavailable {
 			recorder.countAffected(scenario.EventProviderOutage, 1)
 		} else if record.Status == http.StatusTooManyRequests && findActiveEvent(source, scenario.EventProviderThrottle, record.ArrivedAt) != nil {

@@ -28,6 +28,7 @@ type CatalogFeed struct {
 	MinIntervalMs        int64           `json:"min_interval_ms"`
 	MaxIntervalMs        int64           `json:"max_interval_ms"`
 	MaxVersionsPerSecond uint64          `json:"max_versions_per_second"`
+	BatchLimit           int             `json:"batch_limit,omitempty"`
 }
 
 func (s *Server) serveCatalog(writer http.ResponseWriter, _ *http.Request) {
@@ -52,6 +53,7 @@ func (s *Server) GetCatalog() Catalog {
 			MinIntervalMs:        contract.MinInterval.Milliseconds(),
 			MaxIntervalMs:        contract.MaxInterval.Milliseconds(),
 			MaxVersionsPerSecond: contract.MaxVersionsPerSecond,
+			BatchLimit:           feed.Descriptor.Batch.Limit,
 		})
 	}
 	return catalog

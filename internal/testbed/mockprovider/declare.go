@@ -2,6 +2,8 @@ package mockprovider
 
 import (
 	"encoding/json"
+	"maps"
+	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -20,11 +22,16 @@ func DeclareFeed(feed *workload.Feed, providerURL, query string) (*provider.Feed
 		"mode": feed.Group.Timing, "periodMs": contract.Period.Milliseconds(), "jitterMs": contract.Jitter.Milliseconds(),
 		"minIntervalMs": contract.MinInterval.Milliseconds(), "maxIntervalMs": contract.MaxInterval.Milliseconds(),
 	}
-	document, err := json.Marshal(object{
+	keys := object{
 		"key": descriptor.Source, "provider": descriptor.Provider, "scope": "public", "trust": trust, "timing": timing,
 		"feed": "{name}", "url": providerURL + "/feeds/{name}" + query, "response": "envelope", "endpointGroup": workload.ProviderName,
 		"maxVersionsPerSecond": contract.MaxVersionsPerSecond,
-	})
+	}
+	if descriptor.IsBatched() {
+		maps.Copy(keys, workload.DeclareBatch(feed.Group))
+		keys["url"] = providerURL + "/batch?ids={name}" + strings.Replace(query, "?", "&", 1)
+	}
+	document, err := json.Marshal(keys)
 	if err != nil {
 		return nil, err
 	}

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
 // StatusAbandoned is the status recorded for a request whose client left before the final response.
@@ -36,7 +38,7 @@ type ServerOptions struct {
 	// ObserveArrival is called with the tab query parameter of each request that Stats.RequestCount
 	// has just counted, invalid ones too. It is called concurrently and may be nil.
 	ObserveArrival func(tab string)
-	// ObserveRequest is called once for each paid request, when it ends. It is
+	// ObserveRequest is called once for each feed of a paid request, when that ends. It is
 	// called concurrently and may be nil.
 	ObserveRequest func(RequestRecord)
 }
@@ -51,6 +53,8 @@ type RequestRecord struct {
 	Version uint64
 	// ArrivedAt and EndedAt count from time zero.
 	ArrivedAt, EndedAt time.Duration
+	// IsBatchPart marks the records of a batched request's feeds, except the first.
+	IsBatchPart bool
 }
 
 // Server serves a Model over HTTP in real time. docs/scenarios.md lists its endpoints.
@@ -85,6 +89,7 @@ func NewServer(model *Model, options ServerOptions) *Server {
 		controls: newControls(),
 	}
 	s.routes.HandleFunc("GET /feeds/{name}", s.serveFeed)
+	s.routes.HandleFunc("GET /batch", s.serveFeed)
 	s.routes.HandleFunc("GET /catalog", s.serveCatalog)
 	s.routes.HandleFunc("GET /stats", s.serveStats)
 	s.routes.HandleFunc("POST /control/outage", s.serveOutage)
@@ -155,7 +160,9 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 		http.Error(writer, err.Error(), status)
 		return
 	}
-	s.counters.countRequest(request.Feed, tab)
+	for _, part := range ListParts(&request, Reply{}) {
+		s.counters.countRequest(part.Feed, tab)
+	}
 
 	isInOutage, rateLimit, outageStarted := s.controls.getState(request.ArrivedAt)
 	admission := http.StatusServiceUnavailable
@@ -171,9 +178,7 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 			reply = Reply{Status: StatusAbandoned}
 		}
 		if !reply.IsHeartbeat {
-			s.recordRequest(RequestRecord{
-				Feed: request.Feed, Tab: tab, Status: reply.Status, Version: reply.Version, ArrivedAt: request.ArrivedAt, EndedAt: s.getTime(),
-			})
+			s.recordRequest(&request, tab, reply)
 		}
 		switch {
 		case reply.Version != 0:
@@ -191,11 +196,20 @@ func (s *Server) serveFeed(writer http.ResponseWriter, httpRequest *http.Request
 // parseRequest fills in request, or returns an error with its HTTP status.
 func (s *Server) parseRequest(httpRequest *http.Request, request *Request) (int, error) {
 	feeds, name, query := s.model.workload.Feeds, httpRequest.PathValue("name"), httpRequest.URL.Query()
+	names := strings.Split(query.Get("ids"), ",")
+	isBatch := name == ""
+	if isBatch {
+		name = names[0]
+	}
 	index, err := strconv.Atoi(name)
 	if err != nil || index < 0 || index >= len(feeds) || feeds[index].Descriptor.Name != name {
 		return http.StatusNotFound, fmt.Errorf("feed is %.60q, expected 0 to %d", name, len(feeds)-1)
 	}
-	request.Feed = index
+	if request.Feed = index; isBatch {
+		if request.Batch, err = s.parseBatch(&feeds[index], names); err != nil {
+			return http.StatusBadRequest, err
+		}
+	}
 	if size := len(query.Get("tab")); size > maxTabBytes {
 		return http.StatusBadRequest, fmt.Errorf("tab has %d bytes, expected at most %d", size, maxTabBytes)
 	}
@@ -216,20 +230,35 @@ func (s *Server) parseRequest(httpRequest *http.Request, request *Request) (int,
 	return http.StatusOK, nil
 }
 
-func (s *Server) recordRequest(record RequestRecord) {
-	s.counters.countStatus(record.Status)
-	s.counters.countVersion(record)
-	if s.options.ObserveRequest != nil {
-		s.options.ObserveRequest(record)
+// parseBatch returns the distinct feeds that names stand for, which must all be in the group of first.
+func (s *Server) parseBatch(first *workload.Feed, names []string) (indexes []int, err error) {
+	if len(names) > first.Group.BatchLimit {
+		return nil, fmt.Errorf("ids has %d feeds, expected at most the batch_limit %d", len(names), first.Group.BatchLimit)
+	}
+	for _, name := range names {
+		feed := s.model.workload.FindBatchedFeed(first, name)
+		if feed == nil || slices.Contains(indexes, feed.Index) {
+			return nil, fmt.Errorf("ids has %.60q, expected distinct feeds of group %q", name, first.Group.Name)
+		}
+		indexes = append(indexes, feed.Index)
+	}
+	return indexes, nil
+}
+
+func (s *Server) recordRequest(request *Request, tab string, final Reply) {
+	s.counters.countStatus(final.Status)
+	endedAt := s.getTime()
+	for index, part := range ListParts(request, final) {
+		record := RequestRecord{Feed: part.Feed, Tab: tab, Status: part.Status, Version: part.Version, ArrivedAt: request.ArrivedAt, EndedAt: endedAt, IsBatchPart: index > 0}
+		s.counters.countVersion(record)
+		if s.options.ObserveRequest != nil {
+			s.options.ObserveRequest(record)
+		}
 	}
 }
 
-func (s *Server) writeResult(writer http.ResponseWriter, request Request, result core.FetchResult) {
-	contentType := "application/json"
-	if request.HasKnownVersion {
-		contentType = "application/x-ndjson"
-	}
-	writeJSON(writer, contentType, response{
+func buildResponse(result *core.FetchResult) response {
+	return response{
 		IsUnchanged: result.Outcome == core.OutcomeUnchanged,
 		Version:     result.Version,
 		PublishedAt: result.PublishedAt,
@@ -237,7 +266,23 @@ func (s *Server) writeResult(writer http.ResponseWriter, request Request, result
 		NextAt:      result.NextAt,
 		Content:     result.Content,
 		Signature:   result.Signature,
-	})
+	}
+}
+
+func (s *Server) writeResult(writer http.ResponseWriter, request Request, result core.FetchResult) {
+	if request.Batch != nil {
+		items := map[string]response{}
+		for index, feed := range request.Batch {
+			items[s.model.workload.Feeds[feed].Descriptor.Name] = buildResponse(&result.Items[index])
+		}
+		writeJSON(writer, "application/json", items)
+		return
+	}
+	contentType := "application/json"
+	if request.HasKnownVersion {
+		contentType = "application/x-ndjson"
+	}
+	writeJSON(writer, contentType, buildResponse(&result))
 	if result.IsHeartbeat {
 		_ = http.NewResponseController(writer).Flush() // A failure cancels the request's context.
 	}

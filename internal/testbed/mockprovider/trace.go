@@ -61,6 +61,7 @@ func (r RequestRecord) BuildEvent() check.Event {
 	}
 	return check.Event{
 		Kind: check.KindRequest, Time: r.EndedAt, Elapsed: r.EndedAt - r.ArrivedAt, Feed: r.Feed, Tab: tab, HTTPStatus: r.Status, Version: r.Version,
+		IsBatchPart: r.IsBatchPart,
 	}
 }
 

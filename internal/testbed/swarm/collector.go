@@ -164,9 +164,11 @@ func (c *collector) addRequest(record mockprovider.RequestRecord) {
 	if record.ArrivedAt >= h.workload.MeasureEnd {
 		return
 	}
-	if record.Status == http.StatusServiceUnavailable {
+	switch {
+	case record.IsBatchPart:
+	case record.Status == http.StatusServiceUnavailable:
 		c.addEventCount(scenario.EventProviderOutage, 1)
-	} else if record.Status == http.StatusTooManyRequests && h.isActive(scenario.EventProviderThrottle, record.ArrivedAt) {
+	case record.Status == http.StatusTooManyRequests && h.isActive(scenario.EventProviderThrottle, record.ArrivedAt):
 		c.addEventCount(scenario.EventProviderThrottle, 1)
 	}
 	if record.EndedAt > h.workload.MeasureEnd {

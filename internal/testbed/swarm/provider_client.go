@@ -62,10 +62,7 @@ func (t *tab) Fetch(request core.FetchRequest) {
 		return
 	}
 	h, id, class := t.worker.host, t.id, t.GetClass().Name
-	index, isFound := h.harness.GetFeedIndex(request.Feed)
-	if !isFound {
-		panic(fmt.Errorf("the peer fetched feed %x, which the workload does not have", request.Feed))
-	}
+	index := h.harness.ListFetchedFeeds(&request)[0]
 	if t.provider.requests == nil {
 		t.provider.requests = map[core.RequestID]func(){}
 	}
@@ -76,7 +73,7 @@ func (t *tab) Fetch(request core.FetchRequest) {
 			cancel()
 		}
 	}
-	t.sendToServer(&t.provider.upstream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes, func() {
+	t.sendToServer(&t.provider.upstream, t.UseProviderConnection(), linkmodel.HTTPHeaderBytes+len(request.Items)*linkmodel.BatchNameBytes, func() {
 		go func() {
 			defer cancel()
 			t.performRequest(ctx, id, class, h.feeds[index], request)
@@ -94,7 +91,10 @@ func (t *tab) performRequest(ctx context.Context, id int, class string, feed *pr
 		return t.worker.host.httpClient.Do(httpRequest)
 	}
 	passResult := func(result core.FetchResult) {
-		size := linkmodel.HTTPHeaderBytes + len(result.Content)
+		size := linkmodel.HTTPHeaderBytes + len(result.Content) + max(len(result.Items)-1, 0)*linkmodel.BatchItemBytes
+		for _, item := range result.Items {
+			size += len(item.Content)
+		}
 		t.receiveFromServer(id, &t.provider.downstream, size, modeDeferred, func() { t.receiveResult(request.ID, result, size) })
 	}
 	result, _ := node.Feed{Feed: feed, Fetch: sendRequest}.Request(ctx, request, passResult) // The error only explains result.Outcome.

@@ -2,6 +2,8 @@ package workload
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -87,6 +89,33 @@ var getEndpoint = sync.OnceValue(func() [record.EndpointBytes]byte {
 	return source.Endpoint
 })
 
+// DeclareBatch returns the keys with which a source document declares the batches of group.
+func DeclareBatch(group *scenario.Group) map[string]any {
+	return map[string]any{
+		"batch": map[string]any{"parameter": "name", "limit": min(group.BatchLimit, record.MaxBatchLimit), "allowedPattern": "[0-9]{1,9}"},
+		"response": map[string]string{
+			"version": "{name}.version", "content": "{name}.content", "encoding": "base64", "publishedAt": "{name}.published_at",
+			"asOf": "{name}.as_of", "nextAt": "{name}.next_at", "signature": "{name}.signature",
+		},
+	}
+}
+
+// computeBatchEndpoint is getEndpoint for the feeds of a group with batches.
+func computeBatchEndpoint(group *scenario.Group) [record.EndpointBytes]byte {
+	keys := DeclareBatch(group)
+	maps.Copy(keys, map[string]any{"key": "k", "scope": "private", "feed": "{name}", "url": "/batch?ids={name}", "endpointGroup": ProviderName})
+	document, _ := json.Marshal(keys) // It has only strings and numbers.
+	source, err := provider.ParseSource(document)
+	if err != nil {
+		panic(err)
+	}
+	feed, err := source.NewFeed(map[string]string{"name": "0"})
+	if err != nil {
+		panic(err)
+	}
+	return feed.Descriptor.Endpoint
+}
+
 func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	// The contract bounds the time between versions, which jitter moves either way.
 	contract := core.Contract{MinInterval: feed.Group.Interval.Min - feed.Jitter, MaxInterval: feed.Group.Interval.Max + feed.Jitter}
@@ -103,7 +132,7 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	}
 	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract, Endpoint: getEndpoint()}
 	if feed.Group.BatchLimit > 1 {
-		descriptor.Batch.Limit = min(feed.Group.BatchLimit, record.MaxBatchLimit)
+		descriptor.Batch.Limit, descriptor.Endpoint = min(feed.Group.BatchLimit, record.MaxBatchLimit), computeBatchEndpoint(feed.Group)
 	}
 	if w.ProviderKey != nil {
 		descriptor.PublicKey = w.ProviderKey.Public().(ed25519.PublicKey)
