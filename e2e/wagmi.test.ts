@@ -9,7 +9,7 @@ import { build, type Plugin } from 'esbuild';
 import type { Browser, Page } from 'puppeteer-core';
 import { encodeFunctionData } from 'viem';
 import { token, treasury } from '../examples/wagmi/src/contracts.ts';
-import { startAnvil, type Anvil } from './harness/anvil.ts';
+import { installMulticall3, startAnvil, type Anvil } from './harness/anvil.ts';
 import { createPage, launchChromium } from './harness/browser.ts';
 import { REPOSITORY_ROOT, startTracker } from './harness/commands.ts';
 import { serveDirectories, startHttpServer } from './harness/http.ts';
@@ -23,7 +23,6 @@ const TIMEOUT_MS = 60_000 + 5 * BLOCK_TIME_MS;
 const MAX_REQUESTS_PER_BLOCK = 1.3;
 const NEW_FEED_REQUEST_COUNT = 8;
 const EXAMPLE_DIRECTORY = join(REPOSITORY_ROOT, 'examples/wagmi');
-const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
 const WALLET = '0x70997970c51812dc3a010c7d01b50e0d17dc79c8';
 const WALLET_MINT_AMOUNT = 1000;
 
@@ -108,10 +107,7 @@ async function startProxy(scope: Scope, anvil: Anvil): Promise<RpcProxy> {
 
 /** Installs the contracts and mines a block every BLOCK_TIME_MS. Block N leaves the treasury with N tokens and 2N wei. */
 async function startMining(scope: Scope, anvil: Anvil): Promise<void> {
-  // viem has the creation code of Multicall3, but does not export it.
-  const viemConstants = readFileSync(join(REPOSITORY_ROOT, 'node_modules/viem/constants/contracts.ts'), 'utf8');
-  const multicall3Bytecode = /multicall3Bytecode =\s+'(0x\w+)'/.exec(viemConstants)?.[1] ?? assert.fail('viem has no multicall3Bytecode');
-  await anvil.call('anvil_setCode', MULTICALL3_ADDRESS, await anvil.call('eth_call', { data: multicall3Bytecode }, 'latest'));
+  await installMulticall3(anvil);
   await anvil.call('anvil_setCode', token.address, readFileSync(join(EXAMPLE_DIRECTORY, 'Token.hex'), 'utf8').trim());
   const [sender] = await anvil.call<string[]>('eth_accounts');
   const data = encodeFunctionData({ ...token, functionName: 'mint', args: [treasury, 1n] });

@@ -1,9 +1,14 @@
+import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import type { SourceDocument } from '../page/types.ts';
+import { REPOSITORY_ROOT } from './commands.ts';
 import { startProcess, type ManagedProcess } from './process.ts';
 import type { Scope } from './scope.ts';
 
 export const ANVIL_CHAIN_ID = 31337;
+export const MULTICALL3_ADDRESS = '0xca11bde05977b3631167028862be2a173976ca11';
 
 export interface Anvil {
   url: string;
@@ -29,6 +34,13 @@ export async function startAnvil(scope: Scope, blockTimeSeconds?: number, extraA
     return body.result;
   }
   return { url, process: started, call };
+}
+
+export async function installMulticall3(anvil: Anvil): Promise<void> {
+  // viem has the creation code of Multicall3, but does not export it.
+  const viemConstants = readFileSync(join(REPOSITORY_ROOT, 'node_modules/viem/constants/contracts.ts'), 'utf8');
+  const multicall3Bytecode = /multicall3Bytecode =\s+'(0x\w+)'/.exec(viemConstants)?.[1] ?? assert.fail('viem has no multicall3Bytecode');
+  await anvil.call('anvil_setCode', MULTICALL3_ADDRESS, await anvil.call('eth_call', { data: multicall3Bytecode }, 'latest'));
 }
 
 /** Returns the sources `chain/block` and `chain/balance` for 2 s blocks. Anvil has no Multicall3 contract. */

@@ -3,9 +3,10 @@ import { createMesh, ethereum, httpSource, oracle, type Feed, type MeshEvent } f
 import type { ObservedEvent, ObservedState, PageConfig, SourceDocument } from './types.ts';
 
 function createFeed(source: SourceDocument): Feed<unknown> {
-  if (source.kind === 'http') return httpSource(omitKeys(source, 'kind'));
+  if (source.kind === 'http') return httpSource(omitKeys(source, 'kind', 'parameters')).withParameters(source.parameters ?? {});
   if (source.kind === 'oracle') return oracle(omitKeys(source, 'kind', 'id')).withParameters({ id: source.id });
-  const endpoint = ethereum(omitKeys(source, 'kind', 'query', 'addresses'));
+  const endpoint = ethereum(omitKeys(source, 'kind', 'query', 'addresses', 'to', 'data'));
+  if (source.query === 'call') return endpoint.call({ to: source.to ?? '', data: source.data ?? '' });
   return source.query === 'block' ? endpoint.blocks() : endpoint.balances(source.addresses ?? []);
 }
 

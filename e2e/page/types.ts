@@ -1,10 +1,10 @@
-import type { EthereumOptions, Feed, FeedState, HttpSourceOptions, Mesh, MeshOptions, OracleOptions } from '../../js/src/index.ts';
+import type { EthereumOptions, Feed, FeedParameters, FeedState, HttpSourceOptions, Mesh, MeshOptions, OracleOptions } from '../../js/src/index.ts';
 
-/** A source without placeholders, in the form of `fetchmesh peer`'s configuration, in which an oracle's `id` is a parameter. */
+/** A source in the form of `fetchmesh peer`'s configuration, with `parameters` or an oracle's `id` beside its keys. */
 export type SourceDocument =
-  | ({ kind: 'http' } & HttpSourceOptions<unknown>)
+  | ({ kind: 'http'; parameters?: FeedParameters } & HttpSourceOptions<unknown>)
   | ({ kind: 'oracle'; key: string; id: string } & OracleOptions)
-  | ({ kind: 'ethereum'; key: string; query: 'block' | 'balances'; addresses?: string[] } & EthereumOptions);
+  | ({ kind: 'ethereum'; key: string; query: 'block' | 'balances' | 'call'; addresses?: string[]; to?: string; data?: string } & EthereumOptions);
 
 /** The value of the test page's query parameter `config`. */
 export interface PageConfig {

@@ -217,3 +217,23 @@ func TestHeadersThatCORSHidesAreReported(t *testing.T) {
 		cancel()
 	}
 }
+
+func TestBillCountsOneRequestPerGroupOfABatchedSource(t *testing.T) {
+	options := &Options{TabCount: 100, PollInterval: 5 * time.Second}
+	const periodCount = 259_200 // 10 s periods in 30 days.
+	for members, expectedPerPeriod := range map[string]float64{
+		`"public","timing":{"mode":"sampled","periodMs":10000}`:  3 * 1.5,
+		`"public","timing":{"mode":"declared","periodMs":10000}`: 3 * 6,
+		`"private","timing":{"mode":"sampled","periodMs":10000}`: 100 * 2,
+	} {
+		source, err := provider.ParseSource([]byte(`{"key":"k","trust":"trustPeers","url":"http://api.test/?ids={id}","response":{"content":"{id}"},` +
+			`"batch":{"parameter":"id","limit":50,"allowedPattern":"\\w+"},"scope":` + members + `}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		feed, _ := source.NewFeed(map[string]string{"id": "a"})
+		if bill, _ := estimateBill(feed, 100, 0, options); bill.RequestsAfter != expectedPerPeriod*periodCount || bill.RequestsBefore != 100*2*2*periodCount {
+			t.Errorf("scope %s: got %+v, expected %v requests per period", members, bill, expectedPerPeriod)
+		}
+	}
+}

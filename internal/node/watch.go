@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +81,11 @@ func (n *Node) refreshWatches() core.Time {
 		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
-			state.Err = cmp.Or(w.fetchErr, provider.DescribeItemError(n.peer.GetItemError(id)))
+			if state.Err = provider.DescribeItemError(n.peer.GetItemError(id)); state.Err == nil {
+				state.Err = w.fetchErr
+			} else if w.fetchErr != nil {
+				state.Err = fmt.Errorf("%w; this peer's last request: %w", state.Err, w.fetchErr)
+			}
 			state.IsProviderErr = state.Err != nil
 		case w.status != core.StatusLive:
 		case state.Record == nil:
