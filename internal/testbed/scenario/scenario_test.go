@@ -58,7 +58,7 @@ events:
 `)
 	assertEqual(t, parsed.Tabs.Classes, []Class{{Name: "default", Fraction: 1, UploadKbps: 1000, NAT: NATCone, IsMobile: true}})
 	assertEqual(t, parsed.Feeds.Groups, []Group{{
-		Name: "blocks", Count: 500, Cadence: CadencePeriodic, Timing: TimingDeclared, Jitter: 50 * time.Millisecond,
+		Name: "blocks", Count: 500, BatchLimit: 1, Cadence: CadencePeriodic, Timing: TimingDeclared, Jitter: 50 * time.Millisecond,
 		Interval:     Range[time.Duration]{Min: 2 * time.Second, Max: 12 * time.Second},
 		PayloadBytes: LogNormal[float64]{Median: 100, P99: 4000, Max: 65536},
 		Ranks:        &Range[int]{Min: 1, Max: 600},
