@@ -5,7 +5,7 @@ import { readBody } from '../provider-client.ts';
 import type { RequestReport } from './messages.ts';
 
 export function describeFailure(request: number, error: unknown): RequestReport {
-  return { type: 'request_failed', request, message: toError(error).message || 'request failed', isOversized: error instanceof ProviderError && error.isDivisible };
+  return { type: 'request_failed', request, message: toError(error).message || 'request failed', ...(error instanceof ProviderError && error.isDivisible && { isOversized: true }) };
 }
 
 /** Passes the body to `report` whole or, if `isStream`, by lines that end with an empty one. */
