@@ -3,6 +3,7 @@ package core
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
@@ -10,8 +11,12 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
-const maxItemBudget = schedule.MaxRequestsPerVersion / 2
+const (
+	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
+	maxItemBudget = schedule.MaxRequestsPerVersion / 2
+	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
+	mergeSettleTime = time.Minute
+)
 
 // batchRequest is the part of a request that only groups have.
 type batchRequest struct {
@@ -140,6 +145,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
+	answer.MayHaveDuplicates = !group.isLocalGroup() && (answer.Share < 1 || p.now-p.share.reducedAt < mergeSettleTime)
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
@@ -217,7 +223,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	item.Ledger.CopyBalance(&group.election.ledger)
 	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
 	item.Evidence = o.evidence
-	item.Succeed(answer, o.verdict.IsAccepted())
+	item.Succeed(answer, o.verdict)
 	if item.Ledger.GetFoundTime() != foundAt {
 		whole.batch.updateCount++
 		if previous.record != nil && schedule.IsPause(&item.Contract, p.now-foundAt, 0) {

@@ -59,6 +59,10 @@ func (p *Peer) runEnrollment(f *feed) Time {
 		// The feed has a group, whose level the next watchers to subscribe will tell.
 		own.enrollAt = p.now + p.getBackupDelay()
 	}
+	if p.now >= own.enrollAt && own.level == 0 && own.enrollCount > 0 && !p.isConfirmedRoot(f) {
+		// The group's answers may be going to a closer router, which has the feed in another group.
+		own.enrollAt = p.now + p.getBackupDelay()
+	}
 	if p.now >= own.enrollAt {
 		if own.stored != nil {
 			// The fetcher has crashed after storing it.
@@ -122,6 +126,7 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 }
 
 // enrollItem adds a feed to the group that m is for, or sends it on to the next level if the group is full.
+// It reports whether the members must hear of it.
 func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, hasChanged bool) {
 	level, descriptor, announcement := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
 	if r.HasFailed || level < batch.TopLevel || level > batch.MaxLevel || descriptor == nil || !descriptor.IsBatched() ||
@@ -152,7 +157,8 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 			hasChanged = true
 		}
 	}
-	return group, hasChanged
+	// A member may have missed the enrollment that the root repeats, unless the group cannot pay anyway.
+	return group, hasChanged || (item != nil && e.failure == StatusLive && p.now >= e.blockedUntil+tickInterval)
 }
 
 // noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.

@@ -184,7 +184,7 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 	if e.group == nil {
 		return allowedAt
 	}
-	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance {
+	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance && !f.lacksTable() {
 		allowedAt = max(allowedAt, dueAt-p.getLead(f))
 	}
 	if f.membership != nil {

@@ -182,6 +182,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 	var selected *batchRequest
 	if f.isGroup() {
 		if selected = p.selectBatch(f); selected == nil {
+			own.hasRead = own.hasRead && !f.lacksTable()
 			return p.now + max(timing.Step/2, gatherDelay)
 		}
 	}

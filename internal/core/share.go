@@ -43,6 +43,8 @@ type shareState struct {
 	announced float64
 	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
 	wholeRouterCount float64
+	// reducedAt is the last time after joining at which the share was under 1, or zero.
+	reducedAt Time
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
@@ -310,6 +312,8 @@ func (p *Peer) tickShare() {
 	}
 	if p.getShare() == 1 {
 		s.wholeRouterCount = p.estimatePeerCount()
+	} else if s.wasJoined {
+		s.reducedAt = p.now
 	}
 	p.reviewClaim()
 	p.announceShare()

@@ -142,6 +142,8 @@ type Answer struct {
 	// Spacing is GetSpacing of the group, and WatchedCount its number of watched feeds.
 	Spacing      time.Duration
 	WatchedCount int
+	// MayHaveDuplicates means that the mesh is or has just been split, so that a feed may have a second group or shortlist.
+	MayHaveDuplicates bool
 }
 
 func (i *Item) noteAnswer(a *Answer) {
@@ -150,7 +152,9 @@ func (i *Item) noteAnswer(a *Answer) {
 }
 
 // Succeed sets the time of the next request, after Plan, Evidence and Ledger have taken in a response.
-func (i *Item) Succeed(a *Answer, isAccepted bool) {
+func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
+	// Another group may have used up the requests of the version that a feed is enrolled with.
+	isAccepted, mayPollEarly := verdict.IsAccepted(), i.answerCount > 0 && (i.hasEarlyPolls || verdict == record.VerdictNew)
 	i.noteAnswer(a)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	i.hasPaused = i.hasPaused || (isAccepted && i.Plan.GetOverdueTime() <= a.At)
@@ -163,13 +167,17 @@ func (i *Item) Succeed(a *Answer, isAccepted bool) {
 	case remainingCount > schedule.MaxRequestsPerVersion/2:
 		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing), i.dueAt)
 	}
-	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || i.hasPaused || a.Share < 1 || remainingCount < 2 {
+	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || !mayPollEarly || i.hasPaused || a.MayHaveDuplicates || remainingCount < 2 {
 		return
 	}
 	// The polls cover the contract's intervals evenly, if the group has enough updates to pay for that rate.
 	gap := max((contract.MaxInterval-contract.MinInterval)/earlyPollCount, a.Spacing)
-	if pollAt := max(i.Evidence.LeaseAt, a.At+gap); pollAt < i.dueAt && gap*time.Duration(a.WatchedCount) >= (contract.MinInterval+contract.MaxInterval)*3/4 {
-		i.readyAt, i.dueAt, i.hasEarlyPolls = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt, true
+	if gap*time.Duration(a.WatchedCount) < (contract.MinInterval+contract.MaxInterval)*3/4 {
+		return
+	}
+	i.hasEarlyPolls = true
+	if pollAt := max(i.Evidence.LeaseAt, a.At+gap); pollAt < i.dueAt {
+		i.readyAt, i.dueAt = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt
 	}
 }
 
