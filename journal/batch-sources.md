@@ -1,4 +1,4 @@
-# Declaring batches, and batching within a tab
+# Batches in sources and drivers
 
 ## Problem
 
@@ -28,6 +28,24 @@ Requests are then always full and no group has to be repacked when feeds leave. 
 | anvil with Multicall3, one reverting call per tab | 5.00 |
 
 A provider can refuse a whole request for one value. Halving finds it among 32 feeds in at most 11 requests (fake clock), and it is then retried alone.
+
+## In the mesh
+
+A peer names a feed to its group by one parameter: the value, or a call's address and data. The fetcher rebuilds the feed from its own declaration by the code that
+subscribes, and the core compares the ids, so there is no second list of checks. The core's limit counts feeds and Multicall3's counts calls, so `balances` feeds
+are grouped by their number of addresses, rounded up to a power of two.
+
+`e2e/batches.test.ts`: five Chromium processes, 100 distinct feeds and one that fails, real sockets, one run each on a loaded 32-core machine.
+
+| requests per period | CoinGecko-shaped | anvil with Multicall3 |
+| --- | --- | --- |
+| without `batch`, 3 s period | 99.3 | 119.7 |
+| with `batch`, 3 s period | 2.99 | 4.04 |
+| the same on 2 cores | 2.98 | 3.85 |
+| 12 s period, tabs subscribing 2 s apart | 2.99 | 4.47 |
+
+Feeds were live 100% of the time, except for 97.9% in the last anvil run. A tab that joined running groups had all 28 first values after 0.23 to 0.54 s; the first tab
+had its coins after 1.5 s. Three groups serve the 100 feeds, so with five tabs `direct` mode (5 per period) costs little more: the mesh gains as tabs are added.
 
 ## Wrong guesses
 
