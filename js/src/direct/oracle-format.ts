@@ -37,6 +37,7 @@ class OracleModule {
     };
     const url = getModuleUrl();
     try {
+      // Only a peer calls the other imports.
       await peer.instantiate(await compileModule(url), new Proxy(imports as WasmImports, { get: (target, name): unknown => Reflect.get(target, name) ?? (() => undefined) }));
       return this;
     } catch (cause) {
