@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	memberTerm = 2 * time.Minute
+	memberTerm = 4 * time.Minute
+	// minMemberTerm is that of a poor fetcher.
+	minMemberTerm = 10 * time.Second
 	// minHedgeDelay and hedgeFactor, times the usual response time, bound how long one request holds up the other members.
 	minHedgeDelay = 1300 * time.Millisecond
 	hedgeFactor   = 3
@@ -19,7 +21,7 @@ const (
 	reregistrationDelay = time.Minute
 	// popularWeight is the number of watchers from which a member also links to the replicas.
 	popularWeight  = 32
-	maxPinnedLinks = 12
+	maxPinnedLinks = 24
 	pinInterval    = 30 * time.Second
 )
 
@@ -32,6 +34,8 @@ type membership struct {
 	termEnd Time
 	// renewAt is when the others must hear from this member again.
 	renewAt Time
+	// gateway is that of the address in this member's last message.
+	gateway PeerID
 	// attemptAt is the planned time of its request, and notBefore a delay that it has added.
 	attemptAt, notBefore Time
 	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
@@ -55,6 +59,9 @@ func (p *Peer) reviewMembership(f *feed) {
 	isAlone := (f.isWatched || f.hasWatchedItems()) && p.isBuyingAlone(f)
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
+	}
+	if own := f.membership; own != nil && own.gateway != 0 && p.isAddressOutdated(own.gateway) {
+		own.gateway, own.renewAt, own.actAt = 0, p.now, p.now
 	}
 	if isAlone && f.membership == nil {
 		e := p.openElection(f)
@@ -138,6 +145,8 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case p.now < f.volunteerAt:
 		return len(members) > 1
+	case f.countWatchers() >= popularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.id) && p.isPoorFetcher(f):
+		return p.now-own.confirmedAt > minMemberTerm
 	}
 	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
 }
@@ -241,18 +250,24 @@ func (p *Peer) prepareToFetch(f *feed) {
 	e := f.election
 	p.preconnect(f)
 	holders := e.holders
-	if f.countWatchers() < popularWeight && !f.isStarved(p.now) {
+	if (f.countWatchers() < popularWeight || len(e.tops) > 0) && !f.isStarved(p.now) {
 		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {
-		l := p.links.getByPeer(holder)
-		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks &&
-			p.takeDialTokens(transport.UrgencyIdle) {
-			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{Peer: holder, Gateway: holder}), offerTerms{reserve: reservePinned})
-		}
-		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
-			l.pinnedUntil = max(e.getDueTime(), p.now) + pinInterval
-		}
+		p.pinLink(f, address{Peer: holder, Gateway: holder}, false)
+	}
+	p.linkToTops(f)
+}
+
+// pinLink opens or keeps a link until after f's next request.
+func (p *Peer) pinLink(f *feed, to address, isTop bool) {
+	l := p.links.getByPeer(to.Peer)
+	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < maxPinnedLinks &&
+		p.takeDialTokens(transport.UrgencyIdle) {
+		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(isTop, false))})
+	}
+	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
+		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)
 	}
 }
 

@@ -139,6 +139,9 @@ func (p *Peer) resendResult(f *feed) Time {
 	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
 		own.outbox = nil
 		return never
+	case f.isLarge() && p.transport.GetUsage().TransferCount > 0 && p.now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
+		// A second copy would only delay the first.
+		sent.resendAt = p.now + p.getStep()
 	default:
 		sent.resendCount++
 		sent.resendAt, e.askedAt = p.now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.now
@@ -273,6 +276,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || (f.descriptor.Contract.Timing != record.TimingLongPoll && !f.isGroup()))
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
+		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
+			// Two members that joined together have missed each other's message, and neither ranks a mere name.
+			f.membership.renewAt = p.now
+		}
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.
 		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.now)
 	}

@@ -22,6 +22,8 @@ type rootState struct {
 	probeAt, probedAt Time
 	probeCount        uint8
 	replicas          [replicaCount]replica
+	// reachedTops are the tops that the last fetcher sent to.
+	reachedTops []PeerID
 	// callAt is the earliest time of the next call that no update carries.
 	callAt Time
 	// vacancyCallAt is the same for a group that still has members.
@@ -53,6 +55,9 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
+	if (rootRule&1 != 0 && p.isCongested()) || (rootRule&2 != 0 && len(p.table.routers) >= nearCount && p.now-p.roles.changedAt < establishedAge/2) {
+		return false
+	}
 	return p.getShare() > 0 && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
@@ -60,7 +65,7 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 	key := uint64(f.id)
-	return p.hasLowLinkTarget() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
+	return p.isMeshGrowing() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
 	}))
 }
@@ -88,7 +93,7 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 
 // getRootProbeInterval is short in a join burst, when a closer router appears every few seconds.
 func (p *Peer) getRootProbeInterval() time.Duration {
-	if p.hasLowLinkTarget() {
+	if p.isMeshGrowing() {
 		return burstProbeInterval
 	}
 	return rootProbeInterval
@@ -122,3 +127,5 @@ func (p *Peer) runRootTimer(f *feed) {
 	}
 	root.actAt = min(root.probeAt, callAt)
 }
+
+var rootRule = tune("ROOT", 0)

@@ -76,7 +76,7 @@ func (p *Peer) getNeighborShare() float64 {
 // isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
 func (p *Peer) isJoined() bool {
 	if p.role != roleRouter {
-		return slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare }) &&
+		return p.table.uplink != nil || slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare }) &&
 			!slices.ContainsFunc(p.table.routers, func(r router) bool { return r.link.hasShare && !r.link.isJoined })
 	}
 	return share.Round(p.share.account.GetLevel(p.now)) > 0

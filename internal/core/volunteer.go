@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab.
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a poor fetcher.
 	ticketPenalty = 4
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval         = 900 * time.Millisecond
@@ -39,7 +39,7 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.id, watched.record).DrawTicket(p.id), level.GetThreshold()
-	if p.areTimersThrottled || p.options.IsMobile {
+	if p.areTimersThrottled || p.options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.
@@ -53,6 +53,11 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
 	p.preconnect(f)
 	p.scheduleFeed(f)
+}
+
+// isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
+func (p *Peer) isPoorFetcher(f *feed) bool {
+	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks
 }
 
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
@@ -189,9 +194,9 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 	if f.descriptor.IsBatched() {
 		f.notice.group.encode(&w)
 	}
-	for _, c := range f.children {
-		if c.weight > 0 && c.link.isUsable() {
-			p.send(c.link, message{kind: msgCall, head: w.Bytes})
+	for _, c := range f.node.ListChildren() {
+		if c.Weight > 0 && c.Link.isUsable() {
+			p.send(c.Link, message{kind: msgCall, head: w.Bytes})
 		}
 	}
 	if f.record == nil && f.notice.failure != failure {
@@ -214,7 +219,7 @@ func (p *Peer) renewMembership(f *feed) {
 
 func (p *Peer) handleCall(l *link, r *wire.Reader) {
 	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
-	if !r.HasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
 		if f.descriptor.IsBatched() {
 			f.notice.group = decodeGroupNotice(r)
 		}
