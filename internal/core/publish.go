@@ -39,6 +39,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	isCopied := isRetry || (f.isCopiedToReplicas(len(m.record)) && (len(reached) == 0 || len(m.record) <= maxBodyBytes))
 	replicas, _ := p.listRecipients(f)
 	first := *m
+	first.isInBurst = f.descriptor.IsBatched()
 	p.forwardRouted(&first)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {

@@ -42,6 +42,9 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	if p.areTimersThrottled || p.options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
+	if f.isGroup() {
+		ticket = p.penalizeGroupTicket(ticket, level)
+	}
 	// A tab that has failed or was refused stays out, unless nobody else volunteers.
 	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !watched.isOverdue(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
@@ -57,7 +60,7 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
 func (p *Peer) isPoorFetcher(f *feed) bool {
-	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks
+	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2 && !f.isGroup()) || p.countPinnedLinks() >= maxPinnedLinks
 }
 
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
