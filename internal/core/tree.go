@@ -77,7 +77,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	if !p.isBuyingAlone(f) {
 		route = p.selectNextHop(uint64(f.id), 0)
 	}
-	isCarried := f.isCarried()
+	isCarried := f.hasChildren() || (f.isWatched && (!p.join.isDeferring || p.isBuyingAlone(f)))
 	if p.now < f.holdingUntil && !isCarried && f.countWatchers() >= minReplicaWeight && p.computeTopCount(f) == 0 {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
@@ -179,7 +179,7 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 	if former == nil || former.state == linkClosed {
 		return
 	}
-	if parent != nil && f.backup == nil && !(f.isLarge() && f.isPlaced()) {
+	if parent != nil && f.backup == nil && (!f.isLarge() || !f.isPlaced()) {
 		// The former parent stays while the new one starts to deliver.
 		f.backup, f.backupUntil = former, p.now+2*p.getBackupDelay()
 	} else {
