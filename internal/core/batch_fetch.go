@@ -218,7 +218,9 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 		o.input.freshGap -= answer.Spacing / 2
 	}
 	observed := p.buildPlanObservation(view, &previous, current, &o)
-	observed.Share, observed.Budget = answer.Share, min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
+	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
+		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
+	}
 	foundAt := item.Ledger.GetFoundTime()
 	item.Ledger.CopyBalance(&group.election.ledger)
 	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)

@@ -97,7 +97,7 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w = &sections[1]
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasEarlyPolls)
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasEarlyPolls, i.hasHistory)
 	w.PutByte(i.answerCount)
 	w.PutUint32(i.requestID)
 	for _, t := range i.listTimes() {
@@ -125,7 +125,7 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasEarlyPolls)
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasEarlyPolls, &i.hasHistory)
 	i.answerCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetUint32()
 	for _, t := range i.listTimes() {
 		*t = stamp + min(max(r.GetDuration(), -2*limitWindow), record.MaxContractDuration)

@@ -17,8 +17,10 @@ const (
 	hashPrefixBytes = 8
 	// settledAnswerCount answers end a new feed's exemption from the spacing. A lease can need two.
 	settledAnswerCount = 2
-	// earlyPollCount polls leave one request of a version's limit for the one that found it, and one for its successor.
-	earlyPollCount = schedule.MaxRequestsPerVersion - 2
+	// spareCount requests of a version's limit are not used for early polls: they cover a duplicate, or find the end of a pause.
+	spareCount = 2
+	// earlyPollCount polls follow the request that found a version.
+	earlyPollCount = schedule.MaxRequestsPerVersion - 1 - spareCount
 	// limitWindow is the time for which a request counts toward the limit of its version.
 	limitWindow = 10 * time.Minute
 )
@@ -61,6 +63,8 @@ type State struct {
 	hasFailed    bool
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
 	hasPaused, hasEarlyPolls bool
+	// hasHistory means that the group has seen a version replaced since the feed was enrolled.
+	hasHistory bool
 }
 
 // IsWatched reports whether the feed's root has enrolled it and not withdrawn it since.
@@ -151,10 +155,16 @@ func (i *Item) noteAnswer(a *Answer) {
 	i.readyAt, i.dueAt = i.Plan.GetDueTime(), i.Plan.GetDueTime()
 }
 
+// MayPollOften reports whether the feed may be polled more often than an unbatched one, after a response with verdict.
+// It may not while another group may be using, or have used, the requests of the same version.
+func (i *Item) MayPollOften(a *Answer, verdict record.Verdict) bool {
+	return !a.MayHaveDuplicates && (i.hasHistory || (i.answerCount > 0 && verdict == record.VerdictNew))
+}
+
 // Succeed sets the time of the next request, after Plan, Evidence and Ledger have taken in a response.
 func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
-	// Another group may have used up the requests of the version that a feed is enrolled with.
-	isAccepted, mayPollEarly := verdict.IsAccepted(), i.answerCount > 0 && (i.hasEarlyPolls || verdict == record.VerdictNew)
+	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
+	i.hasHistory = i.hasHistory || mayPollOften
 	i.noteAnswer(a)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	i.hasPaused = i.hasPaused || (isAccepted && i.Plan.GetOverdueTime() <= a.At)
@@ -164,10 +174,12 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	case contract.Timing == record.TimingSampled:
 		// Sampling early once gives a new feed the phase of the others.
 		i.readyAt -= contract.Period / 2
+	case contract.Timing == record.TimingNone && !mayPollOften:
+		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing/2), i.dueAt)
 	case remainingCount > schedule.MaxRequestsPerVersion/2:
 		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing), i.dueAt)
 	}
-	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || !mayPollEarly || i.hasPaused || a.MayHaveDuplicates || remainingCount < 2 {
+	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || !mayPollOften || i.hasPaused || remainingCount <= spareCount {
 		return
 	}
 	// The polls cover the contract's intervals evenly, if the group has enough updates to pay for that rate.

@@ -33,8 +33,8 @@ func (i *Item) getLimitEnd(share float64) wire.Time {
 // getDueTime returns when the feed calls for a request that the limit of its version allows.
 func (i *Item) getDueTime(share float64) wire.Time {
 	dueAt := i.dueAt
-	if dueAt < i.Plan.GetDueTime() && i.Ledger.CountRemainingRequests(dueAt, &i.Contract, share) < 2 {
-		// An early poll would be the version's last request.
+	if dueAt < i.Plan.GetDueTime() && i.Ledger.CountRemainingRequests(dueAt, &i.Contract, share) <= spareCount {
+		// Duplicates have used the early polls.
 		dueAt = i.Plan.GetDueTime()
 	}
 	return max(dueAt, i.getLimitEnd(share))
@@ -108,7 +108,7 @@ func (i *Item) mayName(r *Request) bool {
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
 		return true
 	}
-	return i.Ledger.CountRemainingRequests(r.SentAt, &i.Contract, r.Share) > 1+r.UnseenCount
+	return i.Ledger.CountRemainingRequests(r.SentAt, &i.Contract, r.Share) > max(spareCount, 1+r.UnseenCount)
 }
 
 // Select returns the feeds that a request names, the longest due first. It is empty if none calls for a request.

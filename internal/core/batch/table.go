@@ -63,7 +63,7 @@ func (t *Table) Enroll(feed wire.FeedID, descriptor *record.Descriptor, capacity
 	if !item.IsWatched() {
 		item.generation, item.changedAt = item.generation+1, now
 		if !item.hasFailed {
-			item.readyAt, item.dueAt, item.answerCount = now, now, 0
+			item.readyAt, item.dueAt, item.answerCount, item.hasHistory = now, now, 0, false
 		}
 	}
 	return item, hasChanged
