@@ -54,12 +54,13 @@ type testNetwork struct {
 	extraDelay time.Duration // Added to the latency of each packet between tabs.
 	tabs       []*testTab
 	// isCut drops the packets from one tab to another.
-	isCut         func(from, to *testTab) bool
-	onPacket      func(from, to *testTab, packet []byte)
-	respond       func(descriptor *Descriptor) FetchResult
-	requestTimes  []Time
-	contentBytes  int
-	isTrackerDown bool
+	isCut          func(from, to *testTab) bool
+	onPacket       func(from, to *testTab, packet []byte)
+	respond        func(descriptor *Descriptor) FetchResult
+	respondToBatch func(items []FetchItem) FetchResult
+	requestTimes   []Time
+	contentBytes   int
+	isTrackerDown  bool
 	// keepsStoppedTabs makes the tracker count stopped tabs and give them offers, as it does while their sockets stay open.
 	keepsStoppedTabs bool
 	// allowsNewEpochs lets a displayed version go down, together with a rise of its epoch.
@@ -302,11 +303,18 @@ func (tab *testTab) AnswerThroughTracker(answer Signal) {
 func (tab *testTab) Preconnect(FeedID)     {}
 func (tab *testTab) CancelFetch(RequestID) {}
 
+func (n *testNetwork) respondTo(tab *testTab, request FetchRequest) FetchResult {
+	if request.Items != nil {
+		return n.respondToBatch(request.Items)
+	}
+	return n.respond(tab.descriptors[request.Feed])
+}
+
 func (tab *testTab) Fetch(request FetchRequest) {
 	n := tab.network
 	n.after(testLatency, func() {
 		n.requestTimes = append(n.requestTimes, n.now)
-		result, delay := n.respond(tab.descriptors[request.Feed]), time.Duration(0)
+		result, delay := n.respondTo(tab, request), time.Duration(0)
 		if tab.alterResponse != nil {
 			result, delay = tab.alterResponse(result)
 		}

@@ -3,7 +3,7 @@
 // Groups form a binary trie over the bits of the feed ids. A feed stays in the first group on its path that had a vacancy.
 //
 // Invariant: Table.Select names at most the declared limit of feeds, only watched ones that this peer's own declaration
-// allows, and none whose current version may already have been returned floor(8 × share) times in 10 minutes.
+// allows, and none whose schedule.Ledger has reached the limit of one version.
 // The one exception is a single request after a version that was polled early has outlived its contract.
 // Table.Merge and Table.Enroll never make a table forget a request that may have returned a feed's current version.
 package batch

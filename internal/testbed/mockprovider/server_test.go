@@ -146,3 +146,18 @@ func TestLongPollStreamsHeartbeatsUntilAbandonedOrOutage(t *testing.T) {
 	server.send(t.Context(), "POST", "/control/outage?for=0s", http.StatusNoContent)
 	server.send(t.Context(), "GET", "/feeds/0", http.StatusOK)
 }
+
+func TestServerBillsABatchOnceAndCountsItForEachFeed(t *testing.T) {
+	server := startServer(t, "feeds: {groups: [{name: a, count: 4, batch_limit: 3}, {name: b, count: 1}]}", ServerOptions{})
+	var body map[string]response
+	server.getJSON("/batch?ids=2,0", &body)
+	for index, name := range []string{"2", "0"} {
+		record := <-server.records
+		if item := body[name]; record.IsBatchPart != (index > 0) || item.Version != record.Version || !bytes.Equal(item.Content, server.model.BuildContent(record.Feed, item.Version)) {
+			t.Errorf("feed %s: got the record %+v for version %d, expected that version's content and only the first feed paid", name, record, item.Version)
+		}
+	}
+	for _, ids := range []string{"0,1,2,3", "0,4", "0,0", "0,x"} {
+		server.send(t.Context(), "GET", "/batch?ids="+ids, http.StatusBadRequest)
+	}
+}
