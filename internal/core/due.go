@@ -94,6 +94,8 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
+	} else if current != nil && current.PublishedAt != 0 {
+		observed.Phase = o.evidence.GetPhase()
 	}
 	return observed
 }
