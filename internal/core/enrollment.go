@@ -103,16 +103,17 @@ func (p *Peer) sendWithdrawal(group, id FeedID) {
 // handleEnroll changes a group's table. The router closest to the group passes the change on to the members and the other holders.
 func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 	id, group := FeedID(r.GetUint64()), p.feeds.getPublic(m.feed)
-	hasChanged := false
-	if len(r.Bytes) > 0 {
-		group, hasChanged = p.enrollItem(m, id, r)
-	} else if group != nil && group.getTable() != nil && !group.isLocalGroup() {
-		hasChanged = group.getTable().Withdraw(id, p.now)
+	isEnrollment, isNews := len(r.Bytes) > 0, false
+	if isEnrollment {
+		group, isNews = p.enrollItem(m, id, r)
+	} else if isNews = group != nil && group.getTable() != nil && !group.isLocalGroup(); isNews {
+		// A withdrawal answers a request, so some member lists the feed even if this peer does not.
+		group.getTable().Withdraw(id, p.now)
 	}
-	if !hasChanged {
+	if !isNews {
 		return
 	}
-	if p.reviewGroup(group); group.lacksTable() && group.getTable().Find(id).IsWatched() {
+	if p.reviewGroup(group); isEnrollment && group.lacksTable() {
 		// The members that have the table go first.
 		p.advanceDueTime(group, p.now+batch.GetSpacing(group.descriptor))
 	}
