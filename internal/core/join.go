@@ -22,11 +22,10 @@ const (
 	delegatePrefixBits = 5
 	// A newcomer that sees over minBacklogCount tabs wait defers its subscriptions for at most maxDeferral.
 	minBacklogCount = 100
+	maxDeferral     = 20 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 )
-
-var firstOffers = tune("OFFERS", 2)
 
 // joinState is the state of first contact through the tracker.
 type joinState struct {
@@ -82,7 +81,7 @@ func (p *Peer) runJoin() {
 		p.host.ConnectTracker()
 		if j.attempts = (bootstrap.Attempts{}); j.joinedAt == 0 && !j.tracker.HasFailed() {
 			// Gathering candidates takes a round trip, which the connection hides.
-			p.createTrackerOffers(firstOffers)
+			p.createTrackerOffers(bootstrap.FirstOfferCount)
 		}
 	case j.tracker.HasTimedOut(p.now):
 		p.noteTrackerFailure()

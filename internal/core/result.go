@@ -269,6 +269,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	isAnnounced := e.announcedIDs.contains(o.requestID)
 	// A long poll is answered whenever the provider chooses, and a group's fetcher may know of a new feed.
 	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || (f.descriptor.Contract.Timing != record.TimingLongPoll && !f.isGroup()))
+	if !isAnnounced && f.descriptor.Contract.Timing == record.TimingLongPoll && (!o.isHeartbeat || e.shortlist.HasOpenRequest(m.origin.Peer, p.now)) {
+		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
+		isPremature = true
+	}
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
