@@ -238,7 +238,7 @@ func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 	sent.level = group.descriptor.Batch.GroupLevel
 	w := newWriter()
 	w.PutUint64(uint64(group.id))
-	sent.groupNotice.encode(&w)
+	sent.encode(&w)
 	w.PutFlags(sent.isCall, sent.isMoved)
 	w.PutRaw([]byte{byte(sent.memberCount), byte(min(sent.unansweredCallCount, 100)), byte(sent.failure)})
 	w.PutDuration(sent.retryDelay)

@@ -15,8 +15,10 @@ const (
 	TLSHandshakeBytes = 2800
 	// HTTPHeaderBytes is the size of a request, and of a response without its content.
 	HTTPHeaderBytes = 400
-	// BatchNameBytes is the size of one name in a batched request, and BatchItemBytes that of the fields around one content in its response.
-	BatchNameBytes, BatchItemBytes = 8, 200
+	// BatchNameBytes is the size of one name in a batched request.
+	BatchNameBytes = 8
+	// BatchItemBytes is the size of the fields around one content in the response to a batched request.
+	BatchItemBytes = 200
 )
 
 // WebSocketRoundTripCount is the cost of a tracker connection: TCP, TLS and the upgrade.
