@@ -238,8 +238,8 @@ func (p *Peer) mergeTable(group *feed, received *batch.Table) {
 	p.reviewElection(group)
 }
 
-// computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A tab that is
-// no router counts more, because all its records would wait for the congestion windows of two links.
+// computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A congested tab counts
+// more, and so does one that is no router, because all its records would wait for the congestion windows of two links.
 func (p *Peer) computeGroupLoad() (load int) {
 	for _, entry := range p.feeds.entries {
 		if f := entry.feed; f.isGroup() && f.membership != nil && !f.membership.isAlone {
@@ -248,6 +248,9 @@ func (p *Peer) computeGroupLoad() (load int) {
 	}
 	if p.role != roleRouter {
 		load += leafGroupLoad
+	}
+	if p.isCongested() {
+		load += maxGroupLoad
 	}
 	return load
 }

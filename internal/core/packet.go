@@ -40,7 +40,7 @@ func getClass(kind messageType) transport.Class {
 	switch kind {
 	case msgFind, msgFound, msgOffer, msgAnswer, msgSubscribe, msgUnsubscribe:
 		return transport.ClassOverlay
-	case msgGet, msgGot:
+	case msgGet, msgGot, msgTable:
 		return transport.ClassInteractive
 	case msgCopy:
 		return transport.ClassBackground
