@@ -167,7 +167,8 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	i.hasHistory = i.hasHistory || mayPollOften
 	i.noteAnswer(a)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
-	i.hasPaused = i.hasPaused || (isAccepted && i.Plan.GetOverdueTime() <= a.At)
+	// The margin covers the error of the estimate of the provider's clock.
+	i.hasPaused = i.hasPaused || (verdict == record.VerdictSame && i.Plan.GetOverdueTime() <= a.At-a.Spacing)
 	i.hasEarlyPolls = i.hasEarlyPolls && !i.hasPaused
 	contract, remainingCount := &i.Contract, i.Ledger.CountRemainingRequests(a.At, &i.Contract, a.Share)
 	switch {
