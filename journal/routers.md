@@ -77,6 +77,14 @@ Only building the tables among the waiting tabs in parallel could have that many
 | 1,500 of 2,000 tabs were routers after a twelve-way split | each side was under the floor, and tabs that rejoined through the tracker counted as newcomers | the floor needs a whole share or a tab under 20 s old: 620 |
 | a founder bought 5 versions again as it met the older mesh | a hello gave it the share 80 ms before the link could carry a lookup, and a router without links is a confirmed root | such a router is no longer alone |
 
+## Result
+
+`peak.yaml` at 40,000 tabs, in the 50 s after the warmup, while the trees were still settling: 7,100 to 7,500 routers with 30 table links and 9 leaves each, which is 8.6 overlay links per tab.
+First value p50 was 2,311 ms, subscribe p99 1,121 ms, and at most 814 tabs were on the tracker. In the last 5 s the overlay made 34 dials per tab-hour, half of them open dials between routers.
+
 ## Limits
 
-A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.
+- Fast growth leaves 19% of the tabs as routers, and demotion ends at about 17%. The mesh reaches a tenth only as routers leave.
+- An estimate 50 times too low for 40 s still took a mesh of 1,500 tabs from 500 routers to 1,200.
+- After the twelve-way split of `many-splits.yaml` the share returned 20 to 40 s after the heal, which misses the limit of 35 s on one seed of three.
+- A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.

@@ -14,6 +14,8 @@ import (
 const (
 	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
 	maxItemBudget = schedule.MaxRequestsPerVersion / 2
+	// splitShare is the share below which the rest of the mesh may have over two requests of each version.
+	splitShare = 0.75
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
 	mergeSettleTime = time.Minute
 )
@@ -145,7 +147,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
-	answer.MayHaveDuplicates = !group.isLocalGroup() && (answer.Share < 1 || p.now-p.share.reducedAt < mergeSettleTime)
+	answer.MayHaveDuplicates = !group.isLocalGroup() && (answer.Share < splitShare || p.now-p.share.reducedAt < mergeSettleTime)
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {

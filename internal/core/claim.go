@@ -5,12 +5,17 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // maxTransitSteps bounds the delay of a message that still gives its sender a place on the shortlist.
 const maxTransitSteps = 4
+
+// intentSteps is the time from a claimIntent to its request.
+const intentSteps = 2
 
 // claimKind is what a peer says about itself. No claim asks for or gives a permission.
 type claimKind uint8
@@ -27,6 +32,8 @@ const (
 	// claimDefer says that the member cannot pay for some time.
 	claimDefer
 	claimResign
+	// claimIntent precedes one of a version's last requests. Of two members that send it, the higher ticket waits.
+	claimIntent
 )
 
 type claim struct {
@@ -39,6 +46,10 @@ type claim struct {
 	requestID  uint32
 	// duration is how long the others should wait for the request, or the member defers. elapsed is the request's age.
 	duration, elapsed time.Duration
+	// share is the sender's, which sets the cost of its request in all ledgers.
+	share float64
+	// listDigest identifies the ranked members to which the sender has sent the claim.
+	listDigest uint16
 	// tags name the feeds of a group's request.
 	tags []batch.Tag
 }
@@ -50,6 +61,8 @@ func (c claim) encode() []byte {
 	w.PutUvarint(uint64(c.requestID))
 	w.PutDuration(c.duration)
 	w.PutDuration(c.elapsed)
+	share.EncodeShare(&w, c.share)
+	w.PutUvarint(uint64(c.listDigest))
 	putTags(&w, c.tags)
 	return w.Bytes
 }
@@ -58,16 +71,29 @@ func decodeClaim(r *wire.Reader) claim {
 	c := claim{kind: claimKind(r.GetByte())}
 	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
-	c.tags = getTags(r)
+	c.share, c.listDigest = share.DecodeShare(r), uint16(r.GetUvarint())
+	if c.requestID != 0 {
+		c.tags = getTags(r)
+	}
 	return c
 }
 
-func (p *Peer) broadcastClaim(f *feed, c claim) { p.broadcast(f, msgClaim, c.encode(), nil) }
+func (p *Peer) broadcastClaim(f *feed, c claim) {
+	c.share, c.listDigest = p.getElectionShare(f), f.election.shortlist.ComputeDigest()
+	p.broadcast(f, msgClaim, c.encode(), nil)
+}
 
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
 func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
-	f.election.askedAt = p.now
-	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, claim{kind: kind, hasRound: f.election.hasRound()}.encode()))
+	e := f.election
+	e.askedAt = p.now
+	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.hasRound()}.encode()}
+	if kind == claimRead && e.record != nil {
+		// The reader may come from the other side of a split, with requests that the holders have not heard of.
+		e.record.GetPosition().Encode(&w)
+		e.ledger.Encode(&w, p.now)
+	}
+	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
 	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
@@ -116,6 +142,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			return
 		}
 	case claimRead:
+		p.mergeReaderLedger(f, m, r)
 		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
 			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}
@@ -127,6 +154,11 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 		if sender != p.id {
 			p.hearMember(f, m)
 			p.noteRequest(f, sender, &c, m.stamp)
+		}
+	case claimIntent:
+		if sender != p.id {
+			p.hearMember(f, m)
+			p.noteIntent(f, sender)
 		}
 	case claimDefer:
 		e.shortlist.Defer(sender, m.stamp+min(c.duration, schedule.MaxRetryAfter), p.now)
@@ -144,12 +176,26 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	case c.kind <= claimRead:
 		p.relayToHolders(f, m, body, nil)
 	default:
-		// The sender may not know the newest members. A tab that closes sends its resignation only once,
-		// and a leaf's own route to another leaf is twice as long as this one.
+		// The sender may not know the newest members.
+		isListDifferent := (c.kind == claimRequest || c.kind == claimIntent) && c.listDigest != e.shortlist.ComputeDigest()
+		// A tab that closes sends its resignation only once, and a leaf's own route to another leaf is twice as long as this one.
+		isUrgent := c.kind >= claimDefer || (c.kind == claimRequest && m.origin.Gateway != m.origin.Peer)
 		p.relayToMembers(f, m, body, func(peer PeerID) bool {
-			return !e.shortlist.IsRanked(peer) || ((c.kind >= claimDefer || (c.kind == claimRequest && m.origin.Gateway != m.origin.Peer)) && p.links.getUsable(peer) != nil)
+			return isListDifferent || !e.shortlist.IsRanked(peer) || (isUrgent && p.links.getUsable(peer) != nil)
 		})
 		p.relayToHolders(f, m, body, header.holders[min(1, len(header.holders)):])
+	}
+}
+
+// mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
+func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
+	e := f.election
+	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.id || record.DecodePosition(r).Compare(e.record.GetPosition()) != 0 {
+		return
+	}
+	var ledger schedule.Ledger
+	if ledger.Decode(r, m.getUnbiasedStamp()); !r.HasFailed {
+		e.ledger.Merge(&ledger, p.now)
 	}
 }
 
@@ -191,13 +237,21 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 	e.shortlist.Announce(fetcher, p.id, announcedAt+min(c.duration, requestTimeout), p.now, p.getTiming(f))
 	if !e.announcedIDs.contains(c.requestID) {
 		e.announcedIDs.add(c.requestID)
-		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, p.getElectionShare(f))
+		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)
 		if e.group != nil {
-			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, p.getElectionShare(f))
+			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
 		}
 		if fetcher != p.id {
 			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
 		}
+	}
+}
+
+// noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.
+func (p *Peer) noteIntent(f *feed, sender PeerID) {
+	own, seed := f.membership, election.NewSeed(f.id, f.election.record)
+	if own != nil && own.request == nil && (own.intentAt == 0 || seed.DrawTicket(sender) < seed.DrawTicket(p.id)) {
+		own.intentAt, f.election.blockedUntil = 0, p.now+2*intentSteps*p.getStep()
 	}
 }
 
@@ -318,7 +372,9 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	if !reply.hasRound {
 		return
 	}
-	if order > 0 || !e.hasRound() || (order == 0 && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
+	// Only the members know that another feed has woken this one.
+	isWoken := e.plan.WasWoken() && reply.round.answeredAt < e.answeredAt+p.getStep()
+	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
 		p.startRound(f, reply.round)
 	}
 	if content := reply.round.record; order >= 0 && f.root != nil {

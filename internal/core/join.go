@@ -43,8 +43,10 @@ type joinState struct {
 	forwardedOffers []trackerOffer
 	// isDeferring holds back a newcomer's own subscriptions; see reviewDeferral.
 	isDeferring bool
-	isCutOff    bool
-	isFallback  bool
+	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
+	newcomerOfferAt [2]Time
+	isCutOff        bool
+	isFallback      bool
 }
 
 func (p *Peer) runJoin() {
@@ -57,15 +59,15 @@ func (p *Peer) runJoin() {
 	}
 	p.reviewBootstrapRole()
 	p.expireForwardedOffers()
-	isCrowded := bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimatePeerCount())
+	isCrowded := bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())
 	isLingering := len(j.forwardedOffers) > 0 || (p.now-j.joinedAt < lingerInterval && (isCrowded || p.role != roleLeaf))
 	if isCutOff := p.isCutOff(); isCutOff != j.isCutOff {
 		if j.isCutOff = isCutOff; isCutOff && j.joinedAt != 0 {
 			j.announceAt = p.now
 		}
 	}
-	// A leaf with an uplink first tries an open dial.
-	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent())
+	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
+	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || len(p.gets) > 0)
 	isNeeded := lacksRouter || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
 	if p.lacksWholeShare() || p.isGetCutOff() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
@@ -101,7 +103,7 @@ func (p *Peer) reviewBootstrapRole() {
 	load := p.getLoad()
 	if j.term.IsDrawDue(p.now) {
 		end, ticket, other := p.now+p.addJitter(bootstrap.TermDuration), p.drawFraction(), p.selectRandomRouter()
-		j.term.Draw(end, ticket, routerCount, other != nil && load.GetRoom() >= other.load.GetRoom())
+		j.term.Draw(end, ticket, routerCount, p.estimateTabCount(), other != nil && load.GetRoom() >= other.load.GetRoom())
 	}
 	j.term.Review(p.now, &j.tracker, bootstrap.Situation{RouterCount: routerCount, IsDelegate: p.lacksWholeShare() && p.isDelegate(), HasRoom: load.AcceptsLeaf(false)})
 }
@@ -174,7 +176,7 @@ func (p *Peer) markJoined() {
 	j.joinedAt, j.announceAt = p.now, p.now+bootstrap.MergeOfferInterval
 	// The other offers of the attempt may still give a link.
 	p.table.attachAt = p.now + p.getFindTimeout()/2
-	j.isDeferring = p.countWaitingTabs() > minBacklogCount
+	j.isDeferring = j.tracker.GetMemberCount() > minBacklogCount && bootstrap.IsCrowded(j.tracker.GetMemberCount(), p.estimateTabCount())
 	p.reviewDeferral()
 	p.answerHeldOffers()
 	if len(p.table.ListRouters()) > 0 {
@@ -246,7 +248,9 @@ func (p *Peer) announce() {
 		}
 		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
-		offerCount = a.CountRejoinOffers(memberCount)
+		if offerCount = a.CountRejoinOffers(memberCount); len(p.gets) > 0 {
+			offerCount = bootstrap.MaxOfferCount
+		}
 	case j.joinedAt != 0 && !j.term.IsActive(p.now):
 		return
 	case j.joinedAt != 0 && !j.term.IsBootstrapPeer(p.estimatePeerCount()) && memberCount > bootstrap.PeerCount:

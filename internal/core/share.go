@@ -44,7 +44,7 @@ type shareState struct {
 	announced float64
 	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
 	wholeRouterCount float64
-	// reducedAt is the last time after joining at which the share was under 1, or zero.
+	// reducedAt is the last time after joining at which the share was under splitShare, or zero.
 	reducedAt Time
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
@@ -314,7 +314,7 @@ func (p *Peer) tickShare() {
 	}
 	if p.getShare() == 1 {
 		s.wholeRouterCount = p.estimatePeerCount()
-	} else if s.wasJoined {
+	} else if s.wasJoined && p.getShare() < splitShare {
 		s.reducedAt = p.now
 	}
 	p.reviewClaim()

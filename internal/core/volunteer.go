@@ -47,8 +47,9 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	if f.isGroup() {
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}
-	// A tab that has failed or was refused stays out, unless nobody else volunteers.
-	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !watched.isOverdue(p.now)) || (p.now < f.spareUntil && watched.isBeingFetched(p.now))
+	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
+	isWaiting := (p.now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.now))
+	isWaiting = isWaiting || (p.now < f.spareUntil && watched.isBeingFetched(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}
@@ -62,7 +63,8 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
 func (p *Peer) isPoorFetcher(f *feed) bool {
-	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2 && !f.isGroup()) || p.countPinnedLinks() >= maxPinnedLinks
+	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2 && !f.isGroup()) || p.countPinnedLinks() >= maxPinnedLinks ||
+		(p.role == roleLeaf && !p.hasLinkCapacity(reservePinned))
 }
 
 // isBeingFetched reports whether the tree shows that some peer fetches f on time.
@@ -151,8 +153,13 @@ func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
 func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 	list := &f.election.shortlist
 	for _, m := range slices.Clone(list.ListMembers()) {
-		if l := p.links.getByPeer(m.Peer); l != nil && l.state == linkReady && !l.isUsable() && f.membership == nil {
+		switch l := p.links.getByPeer(m.Peer); {
+		case l == nil || l.state != linkReady || f.membership != nil:
+		case !l.isUsable():
 			list.Remove(m.Peer, p.now, p.now)
+		case f.root != nil && p.now-l.GetHeardTime() > election.RenewalInterval/3:
+			// Between rare updates nothing else would show that a member has crashed.
+			p.probeLink(l)
 		}
 	}
 	if f.membership == nil && list.Contains(p.id) {

@@ -5,7 +5,6 @@ import { mainnet, optimism } from 'viem/chains';
 import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
-import { getDefinition } from '../src/sources/feed-definition.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
 import { advance, getWorker, openMesh } from './page.ts';
 
@@ -27,6 +26,7 @@ const token = { address: TOKEN, abi } as const;
 const supply = { ...token, functionName: 'totalSupply' } as const;
 const decimals = { ...token, functionName: 'decimals' } as const;
 const BLOCK_TIME_MS = 12_000;
+const READ_TIMEOUT_MS = BLOCK_TIME_MS + 10_000;
 /** What the application's own transport returns for every read. A feed returns its block number. */
 const PROVIDER_VALUE = 999_999n;
 const REVERTS: Record<string, Hex> = {
@@ -151,7 +151,7 @@ test('a stale value fails its reads and sets the mark, while the wallet is read 
   expect(onError).toHaveBeenCalledExactlyOnceWith(expect.any(StaleReadError));
   expect(await settle(client.getBalance({ address: WALLET }))).toBe(PROVIDER_VALUE);
   const attempts = [client.readContract(supply), client.getBlockNumber(), client.multicall({ contracts: [supply], allowFailure: false })];
-  const errors = await act(() => settle(Promise.all(attempts.map((attempt) => attempt.catch(findStaleError))), 10_000));
+  const errors = await act(() => settle(Promise.all(attempts.map((attempt) => attempt.catch(findStaleError))), READ_TIMEOUT_MS));
   expect(errors).toMatchObject(Array(3).fill({ name: 'StaleReadError', staleReason: 'provider_failed' }));
   expect(node.providerMethods).toEqual(['eth_getBalance']);
 
@@ -161,12 +161,22 @@ test('a stale value fails its reads and sets the mark, while the wallet is read 
   expect(await settle(client.readContract(supply))).toBeGreaterThanOrEqual(getHead() - 1n);
 });
 
+test('a read waits for the next block if the lease of the last one has ended', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(8, encodeResults(8, 1), { leaseMs: 0 });
+  const read = client.readContract(supply);
+  expect(await settle(read, BLOCK_TIME_MS + 2000)).toBe('pending');
+  await getWorker().display(9, encodeResults(9, 1));
+  expect(await settle(read)).toBe(9n);
+});
+
 test('a value from storage does not answer a read', async () => {
   const first = openReads();
   await settle(first.client.readContract(supply));
   first.mesh.close();
   node.status = 503;
-  expect(findStaleError(await settle(openReads().client.readContract(supply), 10_000))).toBeInstanceOf(StaleReadError);
+  expect(findStaleError(await settle(openReads().client.readContract(supply), READ_TIMEOUT_MS))).toBeInstanceOf(StaleReadError);
 });
 
 test('a rejected request and a closed mesh fail a read at once, with the cause', async () => {
@@ -196,7 +206,7 @@ test.for([null, encodeResults(8, 2), encodeResults(9, 1)])('content of another s
   const read = openReads({ mesh: openMesh() }).client.readContract(supply);
   await settle(read);
   await getWorker().display(8, content);
-  expect(findStaleError(await settle(read, 10_000))).toBeInstanceOf(StaleReadError);
+  expect(findStaleError(await settle(read, READ_TIMEOUT_MS))).toBeInstanceOf(StaleReadError);
 });
 
 test('a watcher gets each block, also a lower one in a new epoch, and none after it stops', async () => {
@@ -259,16 +269,26 @@ test.for<[object, string]>([
   expect(() => openReads(change)).toThrow(message);
 });
 
-test('callContract has the types of the ABI, and is the same feed to peers as the encoded call', async () => {
-  const mesh = openMesh({ mode: 'direct' });
+test('callContract has the types of the ABI, and shares one subscription with other views of its call', async () => {
+  const mesh = openMesh();
   const chain = ethereum({ url: 'https://rpc.test', chainId: 1, scope: 'public', trust: 'trustPeers', fetch: answerFeed });
   const balance = { ...token, functionName: 'balanceOf', args: [TREASURY] } as const;
   const [typed, encoded] = [callContract(chain, balance), chain.call({ to: TOKEN, data: encodeFunctionData(balance) })];
   expectTypeOf(typed).toEqualTypeOf<Feed<ContractCallResult<bigint>>>();
-  for (const feed of [encoded, typed]) mesh.subscribe<unknown>(feed, () => undefined);
+  const mismatched = callContract(chain, { ...balance, abi: parseAbi(['function balanceOf(address) view returns (uint256, uint256)']) });
+  const listener = vi.fn();
+  for (const feed of [encoded, mismatched, typed]) mesh.subscribe<unknown>(feed, listener);
   await advance(100);
+  await getWorker().display(100, { blockNumber: 100, timestamp: 1, result: toWord(100) });
+  expect(getWorker().findMessages('subscribe')).toHaveLength(1);
   expect([mesh.getState(typed).data?.result, mesh.getState(encoded).data?.result]).toEqual([100n, toWord(100)]);
-  expect(getDefinition(typed).document).toBe(getDefinition(encoded).document);
+  expect(mesh.getState(mismatched)).toMatchObject({ status: 'error', error: expect.any(BaseError) });
+  const liveState = mesh.getState(callContract(chain, balance));
+  expect(listener.mock.lastCall?.[0]).toBe(liveState);
+  await advance(5000);
+  expect(mesh.getState(typed).status).toBe('stale');
+  expect(mesh.getState(typed).data).toBe(liveState.data);
+  expect(await settle(mesh.fetchDirect(typed))).toMatchObject({ data: { result: 100n } });
   // @ts-expect-error -- The argument is missing.
   expect(() => callContract(chain, { ...token, functionName: 'balanceOf' })).toThrow('mismatch');
   // @ts-expect-error -- The function is misspelled.
