@@ -70,7 +70,7 @@ type providerClock struct {
 	hasOwnSample bool
 	// timingSamples are estimates of the offset from recent requests. They never affect a lease.
 	timingSamples []time.Duration
-	sampledAt     Time // When the provider read the last of them. All feeds of a batch give one sample.
+	sampledAt     Time // When the provider read the last of them.
 	// lagSeenAt is when some feed last met a lagging replica that reports no time, or zero.
 	lagSeenAt Time
 }
@@ -123,9 +123,6 @@ func (p *Peer) sampleUpdateClock(f *feed, received *Record, checkedAt Time) {
 
 // addTimingSample notes that the provider's clock read asOf at about readAt, unless the bounds show that the response lagged.
 func (c *providerClock) addTimingSample(asOf int64, readAt, now Time) {
-	if readAt == c.sampledAt {
-		return
-	}
 	c.sampledAt = readAt
 	offset := time.Duration(asOf)*time.Millisecond - readAt
 	low, _ := c.bounds.GetSampledLow(now)

@@ -40,6 +40,10 @@ func (p *Peer) isSignedTimeCorroborated(f *feed, c *providerClock) bool {
 
 // verifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
 func (p *Peer) verifyRecord(f *feed, encoded []byte, sender PeerID) *Record {
+	if f.isGroup() {
+		// A group has no versions.
+		return nil
+	}
 	received, err := p.options.VerifyRecord(f.id, f.descriptor, encoded)
 	if err != nil && p.prepareVerifier(f) {
 		p.host.ReportEvent(Event{Kind: EventRejected, Feed: f.id, Peer: sender})
@@ -130,7 +134,9 @@ func (p *Peer) raiseAboveDisplayed(f *feed, fetched *Record, verdict record.Verd
 func (p *Peer) sampleObservation(f *feed, current *Record, o *observation) {
 	p.changeClock(f.clock, func(c *providerClock) {
 		c.lagSeenAt = max(c.lagSeenAt, min(o.evidence.LagSeenAt, p.now))
-		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 {
+		// All feeds of a batch give one sample.
+		isRepeated := f.descriptor.IsBatched() && c.sampledAt == o.readAt
+		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
 			c.addTimingSample(current.AsOf, o.readAt, p.now)
 		}
 	})

@@ -57,8 +57,9 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	// The lowest tickets register first, and so get the places.
 	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
-	p.preconnect(f)
-	p.scheduleFeed(f)
+	if p.preconnect(f); f != watched {
+		p.scheduleFeed(f)
+	}
 }
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
