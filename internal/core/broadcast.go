@@ -26,7 +26,7 @@ func (p *Peer) broadcast(f *feed, kind messageType, body, announcement []byte) {
 	if f.membership.isAlone {
 		return
 	}
-	f.membership.renewAt = p.now + p.addJitter(election.RenewalInterval*3/4)
+	f.membership.renewAt, f.membership.gateway = p.now+p.addJitter(election.RenewalInterval*3/4), p.getAddress(uint64(f.id)).Gateway
 	forHolder, forMember := p.buildEnvelope(f, envelope{isForHolder: true}, body), p.buildEnvelope(f, envelope{}, body)
 	replicas, members := p.listRecipients(f)
 	p.sendToRoot(f, kind, forHolder, announcement)
@@ -54,7 +54,11 @@ func (p *Peer) buildEnvelope(f *feed, header envelope, body []byte) []byte {
 		putDescriptor(&w, f.descriptor)
 	}
 	if header.isForHolder || header.isRelayed {
-		p.getHolderView(f).encode(&w)
+		view := *p.getHolderView(f)
+		if header.isForHolder && !header.isRelayed {
+			view.tops = nil
+		}
+		view.encode(&w)
 	}
 	return append(w.Bytes, body...)
 }
@@ -83,7 +87,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 		p.reviewFeed(f)
 	}
 	if header.isRelayed {
-		e.holderView = header.holderView
+		p.setHolderView(f, header.holderView)
 	} else if header.isForHolder && f.membership == nil {
 		e.watcherCount = header.watcherCount
 	}
@@ -94,7 +98,7 @@ func (p *Peer) openEnvelope(m *routed, r *wire.Reader) (*feed, envelope) {
 func (p *Peer) getHolderView(f *feed) *holderView {
 	e := f.election
 	if f.root != nil {
-		e.holderView = holderView{holders: append([]PeerID{p.id}, p.listOtherHolders(f)...), watcherCount: f.sumWeights()}
+		p.setHolderView(f, holderView{append([]PeerID{p.id}, p.listOtherHolders(f)...), f.sumWeights(), f.listTops(), e.unansweredCallCount})
 	}
 	return &e.holderView
 }
@@ -106,8 +110,8 @@ func (p *Peer) listOtherHolders(f *feed) (peers []PeerID) {
 			peers = append(peers, r.link.peer)
 		}
 	}
-	if closest := p.listClosest(uint64(f.id), 1); len(peers) == 0 && len(closest) > 0 {
-		peers = append(peers, closest[0].peer)
+	if closest := p.table.ListClosest(uint64(f.id), 1); len(peers) == 0 && len(closest) > 0 {
+		peers = append(peers, closest[0].Peer)
 	}
 	return peers
 }

@@ -204,7 +204,7 @@ func TestCorruptLargeUpdateIsNotCompletedPastTheFirstRelay(t *testing.T) {
 	descriptor.Contract.Period = 10 * time.Second
 	id := n.subscribeAll(descriptor)
 	n.run(30 * time.Second)
-	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).children[0].link.peer)
+	relay := n.findTab(n.listRoots(id)[0].peer.feeds.get(id).node.ListChildren()[0].Peer)
 	relay.peer.SetFaults(Faults{RewriteRecord: func(_ FeedID, encoded []byte) []byte {
 		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
 	}})
@@ -244,9 +244,10 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 		record.Version, record.Content, record.Hash = version, []byte("forged"), sha256.Sum256([]byte("forged"))
 		p.signRecord(f, &record)
 		w := wire.Writer{}
-		putDescriptor(&w, f.descriptor)
 		w.PutUint32(toStamp(p.now))
 		putNotice(&w, &f.notice)
+		w.PutPeers(nil)
+		putDescriptor(&w, f.descriptor)
 		p.sendToRoot(f, msgPublish, w.Bytes, record.Encode())
 		p.finishCall()
 	})
@@ -260,8 +261,10 @@ func TestTrustPeersAbandonsAForgedVersionFarAhead(t *testing.T) {
 	publishForgery(n.tabs[3], id, n.getVersion(descriptor)+1000)
 	n.run(6 * time.Second)
 	n.requireLive(n.tabs, descriptor)
-	if version := n.tabs[0].values[id].Record.Version; version > n.getVersion(descriptor) {
-		t.Errorf("the mesh shows forged version %d", version)
+	for _, tab := range n.tabs {
+		if version := tab.values[id].Record.Version; version > n.getVersion(descriptor) {
+			t.Errorf("tab %d shows forged version %d", tab.index, version)
+		}
 	}
 }
 

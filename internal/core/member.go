@@ -5,11 +5,14 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
 const (
-	memberTerm = 2 * time.Minute
+	memberTerm = 4 * time.Minute
+	// minMemberTerm is that of a poor fetcher.
+	minMemberTerm = 10 * time.Second
 	// minHedgeDelay and hedgeFactor, times the usual response time, bound how long one request holds up the other members.
 	minHedgeDelay = 1300 * time.Millisecond
 	hedgeFactor   = 3
@@ -17,9 +20,11 @@ const (
 	firstResponseTime = time.Second
 	// reregistrationDelay keeps a member that failed or was too slow from volunteering for its own vacancy.
 	reregistrationDelay = time.Minute
+	// maxCongestedMembershipCount keeps the shortlists of large content filled, whose watchers can all be congested.
+	maxCongestedMembershipCount = 8
 	// popularWeight is the number of watchers from which a member also links to the replicas.
 	popularWeight  = 32
-	maxPinnedLinks = 12
+	maxPinnedLinks = 24
 	pinInterval    = 30 * time.Second
 )
 
@@ -32,14 +37,20 @@ type membership struct {
 	termEnd Time
 	// renewAt is when the others must hear from this member again.
 	renewAt Time
+	// gateway is that of the address in this member's last message.
+	gateway PeerID
 	// attemptAt is the planned time of its request, and notBefore a delay that it has added.
 	attemptAt, notBefore Time
 	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
 	hasRead, wasLate bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil Time
-	request       *request
-	progressAt    Time
+	// intentAt is when it sent a claimIntent in this round, or zero.
+	intentAt Time
+	// missingShare is the most that its share lacked while its version was polled or refused, since it last registered.
+	missingShare float64
+	request      *request
+	progressAt   Time
 	// outbox is its last result, until a holder has confirmed it.
 	outbox *outgoingResult
 }
@@ -55,6 +66,9 @@ func (p *Peer) reviewMembership(f *feed) {
 	isAlone := (f.isWatched || f.hasWatchedItems()) && p.isBuyingAlone(f)
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
+	}
+	if own := f.membership; own != nil && own.gateway != 0 && p.isAddressOutdated(own.gateway) {
+		own.gateway, own.renewAt, own.actAt = 0, p.now, p.now
 	}
 	if isAlone && f.membership == nil {
 		e := p.openElection(f)
@@ -112,6 +126,11 @@ func (p *Peer) runMember(f *feed) {
 		own.actAt = min(own.actAt, own.progressAt)
 	case !own.isConfirmed:
 		p.runRegistration(f)
+	case own.missingShare > 1-p.getElectionShare(f)+share.Min:
+		// The share that has returned was another side's, which has its own members and requests.
+		own.missingShare = 0
+		p.askHolders(f, claimRead, 0)
+		p.suspendMembership(f)
 	case own.outbox == nil && p.shouldResign(f):
 		p.resign(f)
 	default:
@@ -120,6 +139,18 @@ func (p *Peer) runMember(f *feed) {
 			p.broadcastClaim(f, claim{kind: claimJoin, hasRound: f.election.hasRound(), needsReply: true})
 		}
 		own.actAt = min(own.actAt, own.renewAt, p.runAttempt(f))
+		p.noteMissingShare(f)
+	}
+}
+
+// noteMissingShare makes a member whose version is overdue during a split watch for the return of its share.
+func (p *Peer) noteMissingShare(f *feed) {
+	own, e := f.membership, f.election
+	if p.now < e.blockedUntil || e.ledger.HasRepeatedRequest() {
+		own.missingShare = max(own.missingShare, 1-p.getElectionShare(f))
+	}
+	if own.missingShare > share.Min {
+		own.actAt = min(own.actAt, p.now+tickInterval)
 	}
 }
 
@@ -132,14 +163,33 @@ func (p *Peer) shouldResign(f *feed) bool {
 		return false
 	case list.IsSurplus(p.id):
 		return true
+	case p.isOverloaded() && !list.IsFirst(p.id) && list.CountAvailable(p.now) > 1:
+		f.volunteerAt = max(f.volunteerAt, p.now+reregistrationDelay)
+		return true
 	case f.isGroup() && p.shouldLeaveGroup(f):
 		return true
 	case int(f.countWatchers()) <= len(members) && !f.isGroup():
 		return false
 	case p.now < f.volunteerAt:
 		return len(members) > 1
+	case f.countWatchers() >= popularWeight && len(members) >= election.ShortlistSize && !isListed(members[:election.ShortlistSize-2], p.id) && p.isPoorFetcher(f):
+		return p.now-own.confirmedAt > minMemberTerm
 	}
 	return p.now >= own.termEnd && len(members) >= election.ShortlistSize-1 && members[len(members)-1].Peer == p.id
+}
+
+// isOverloaded reports whether the peer's uplink is congested while it is on many shortlists.
+func (p *Peer) isOverloaded() bool {
+	if !p.isCongested() {
+		return false
+	}
+	count := 0
+	for _, entry := range p.feeds.entries {
+		if own := entry.feed.membership; own != nil && !own.isAlone {
+			count++
+		}
+	}
+	return count > maxCongestedMembershipCount
 }
 
 // runAttempt pays if the member's ticket, the contract, the ledger and its own limits allow it now. It returns when to look again.
@@ -150,6 +200,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 	}
 	timing := p.getTiming(f)
 	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
+	if !own.isAlone && !e.shortlist.IsRanked(p.id) && f.status == StatusLive && f.notice.dueAt != 0 {
+		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
+		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+FreshnessBound))
+	}
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
 	switch cooldownEnd := p.getCooldownEnd(f); {
@@ -178,6 +232,12 @@ func (p *Peer) runAttempt(f *feed) Time {
 	case f.record.Compare(e.record) > 0:
 		p.restartFromTree(f)
 		return p.now + time.Millisecond
+	case own.intentAt == 0 && !own.isAlone && e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract):
+		// Members with different lists, as after a split, can each rank first.
+		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
+		p.broadcastClaim(f, claim{kind: claimIntent})
+		p.askHolders(f, claimRead, 0)
+		return own.notBefore
 	}
 	var selected *batchRequest
 	if f.isGroup() {
@@ -186,6 +246,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 			return p.now + max(timing.Step/2, gatherDelay)
 		}
 	}
+	own.intentAt = 0
 	p.takeRequestToken(f)
 	p.startFetch(f, selected)
 	return own.progressAt
@@ -232,7 +293,7 @@ func (p *Peer) announceRequest(f *feed) {
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
-	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, tags: q.batch.listTags()}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
 	p.noteRequest(f, p.id, &c, p.now)
 	p.broadcastClaim(f, c)
 }
@@ -242,18 +303,24 @@ func (p *Peer) prepareToFetch(f *feed) {
 	e := f.election
 	p.preconnect(f)
 	holders := e.holders
-	if f.countWatchers() < popularWeight && !f.isStarved(p.now) {
+	if (f.countWatchers() < popularWeight || len(e.tops) > 0) && !f.isStarved(p.now) {
 		holders = holders[:min(1, len(holders))]
 	}
 	for _, holder := range holders {
-		l := p.links.getByPeer(holder)
-		if l == nil && holder != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(holder) == nil && p.countPinnedLinks() < maxPinnedLinks &&
-			p.takeDialTokens(transport.UrgencyIdle) {
-			l = p.dial(holder, p.newRouted(msgOffer, 0, nil).addressTo(address{Peer: holder, Gateway: holder}), offerTerms{reserve: reservePinned})
-		}
-		if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
-			l.pinnedUntil = max(e.getDueTime(), p.now) + pinInterval
-		}
+		p.pinLink(f, address{Peer: holder, Gateway: holder}, false)
+	}
+	p.linkToTops(f)
+}
+
+// pinLink opens or keeps a link until after f's next request.
+func (p *Peer) pinLink(f *feed, to address, isTop bool) {
+	l := p.links.getByPeer(to.Peer)
+	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < maxPinnedLinks &&
+		p.takeDialTokens(transport.UrgencyIdle) {
+		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(isTop, false))})
+	}
+	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
+		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -21,10 +22,6 @@ const (
 	scatterHopCount = 3
 )
 
-func isInRegion(peer PeerID, key uint64, prefixBits int) bool {
-	return bits.LeadingZeros64(uint64(peer)^key) >= prefixBits
-}
-
 // countPopulousBits returns the longest prefix whose region is expected to hold minOpenDialRouters.
 func (p *Peer) countPopulousBits() int {
 	return bits.Len64(uint64(p.estimatePeerCount()/minOpenDialRouters)) - 1
@@ -32,19 +29,26 @@ func (p *Peer) countPopulousBits() int {
 
 // dialRegion offers a link to any router that shares prefixBits with key.
 func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
+	m := p.newOpenOffer()
+	m.key = key
+	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits}).setup.firstHop = firstHop
+}
+
+// newOpenOffer returns an offer that names no recipient. Its answer returns along its path.
+func (p *Peer) newOpenOffer() *routed {
 	m := p.newRouted(msgOffer, 0, nil)
-	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
-	p.dial(0, m, offerTerms{reserve: reserveSlot, prefixBits: prefixBits, role: p.role}).setup.firstHop = firstHop
+	m.origin.Gateway = p.id
+	return m
 }
 
 // acceptsNewLink reports whether this router volunteers for a link that any router of its region could supply.
-func (p *Peer) acceptsNewLink(peer PeerID, peerRole role, hopCount uint8) bool {
+func (p *Peer) acceptsNewLink(peer PeerID, hopCount uint8) bool {
 	if p.role != roleRouter || p.table.isFull || !p.hasLinkCapacity(reserveFind) || p.links.getByPeer(peer) != nil {
 		return false
 	}
 	// Newcomers of one neighbor all reach the same first routers, which pass on what their own slots cannot use.
 	_, slotLinkCount := p.rateNeed(peer)
-	return peerRole == roleLeaf || slotLinkCount < 2 || hopCount >= scatterHopCount
+	return slotLinkCount < 2 || hopCount >= scatterHopCount
 }
 
 // routeOpenDial answers an open dial or passes it on.
@@ -54,15 +58,19 @@ func (p *Peer) routeOpenDial(m *routed) {
 	if r.HasFailed || len(m.path) == 0 {
 		return
 	}
-	isInside := p.role == roleRouter && isInRegion(p.id, m.key, terms.prefixBits)
-	if isInside && p.acceptsNewLink(m.origin.Peer, terms.role, m.hopCount) {
+	if terms.purpose == purposeAttachment {
+		p.routeAttachment(m, terms)
+		return
+	}
+	isInside := p.role == roleRouter && overlay.IsInRegion(p.id, m.key, terms.prefixBits)
+	if isInside && p.acceptsNewLink(m.origin.Peer, m.hopCount) {
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
 		return
 	}
 	var candidates []*link
-	for _, r := range p.table.routers {
-		if isInRegion(r.peer, m.key, terms.prefixBits) && !r.isAvoided && !r.link.isFull && !slices.Contains(m.path, r.peer) {
-			candidates = append(candidates, r.link)
+	for _, r := range p.table.ListRouters() {
+		if overlay.IsInRegion(r.Peer, m.key, terms.prefixBits) && !r.IsAvoided && !r.Link.isFull && !slices.Contains(m.path, r.Peer) {
+			candidates = append(candidates, r.Link)
 		}
 	}
 	switch next, _ := p.selectRoute(m); {

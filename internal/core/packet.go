@@ -40,12 +40,17 @@ func getClass(kind messageType) transport.Class {
 	switch kind {
 	case msgFind, msgFound, msgOffer, msgAnswer, msgSubscribe, msgUnsubscribe:
 		return transport.ClassOverlay
-	case msgGet, msgGot:
+	case msgGet, msgGot, msgTable:
 		return transport.ClassInteractive
 	case msgCopy:
 		return transport.ClassBackground
 	}
 	return transport.ClassControl
+}
+
+// mayDuplicate reports whether m is one packet, and the uplink so idle that a second copy delays nothing.
+func (p *Peer) mayDuplicate(m message) bool {
+	return m.size() <= maxBodyBytes && p.transport.GetUsage().InFlightBytes < 3*MaxPacketBytes && !p.isCongested()
 }
 
 func (p *Peer) probeLink(l *link) { p.transport.Probe(&l.Link) }
@@ -119,8 +124,11 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 }
 
 func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind messageType, a *transport.Assembly) {
-	if kind == msgUpdate {
-		(*Peer)(h).startStream(getOwner(from), a)
+	switch kind {
+	case msgUpdate:
+		(*Peer)(h).streamUpdate(getOwner(from), a)
+	case msgPublish:
+		(*Peer)(h).streamPublication(getOwner(from), a)
 	}
 }
 
@@ -135,6 +143,7 @@ func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transp
 		p.noteSilentLink(l)
 	case transport.EventDegraded, transport.EventRecovered:
 		p.handleHealthChange(l, event == transport.EventDegraded)
+		p.reviewChild(l)
 	case transport.EventSpeedChanged:
 		p.handleSpeedChange(l)
 	case transport.EventTimedOut:

@@ -17,10 +17,16 @@ const (
 	// minOutlierDelay is the floor of the delivery delay from which an update teaches nothing about the next.
 	minOutlierDelay = 3 * time.Second
 
+	// transferCopyCount copies may be ahead in the uplinks on the way.
+	transferCopyCount = 4
+
 	maxRepairInterval = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
-	backupInterval   = 15 * time.Second
-	distrustInterval = 60 * time.Second
+	backupInterval    = 15 * time.Second
+	maxBackupWinCount = 2
+	// firstValueRepairCount timeouts pass before a fast-growing mesh repeats the subscription to a feed without a version.
+	firstValueRepairCount = 3
+	distrustInterval      = 60 * time.Second
 )
 
 // getOverdueMargin returns how much later than usual an update may arrive before its parent is probed.
@@ -33,9 +39,17 @@ func (p *Peer) getBackupDelay() time.Duration {
 	return max(minBackupDelay, 5*p.transport.GetTypicalRoundTrip())
 }
 
+// getTransferTime returns what the size of f's content may add to its delivery.
+func (p *Peer) getTransferTime(f *feed) time.Duration {
+	if !f.isLarge() {
+		return 0
+	}
+	return p.transport.EstimateSlowStart(len(f.record.Encoded)) + transferCopyCount*f.getCopyTime(transport.AssumedUplinkRate)
+}
+
 // scheduleRepair learns from the arrival of an update and sets the time at which the next is overdue.
 func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
-	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay()) {
+	if delay := p.now - previousDueAt; previousDueAt != 0 && delay > 0 && delay < max(minOutlierDelay, 2*p.getBackupDelay())+2*p.getTransferTime(f) {
 		if delay < f.deliveryDelay {
 			f.deliveryDelay += (delay - f.deliveryDelay) / 2
 		} else {
@@ -65,9 +79,15 @@ func (p *Peer) repairFeed(f *feed) {
 		if margin := p.getOverdueMargin(); p.now-l.GetAckTime() > margin && (p.now-l.GetHeardTime() > margin || p.now-l.GetAckTime() > FreshnessBound) {
 			p.probeLink(l)
 		}
+	case f.isLarge() && l.IsReceivingFragments(p.now) && p.now < f.notice.dueAt+2*FreshnessBound:
+		// A backup would send the content a second time.
+		f.repairAt = p.now + p.getBackupDelay()
+		return
 	case p.isCongested() || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
 		return
+	case f.record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.now):
+		// In a fast-growing mesh such a feed is probably waiting for its first fetcher, which more subscriptions would only delay.
 	default:
 		p.sendSubscribe(f, l)
 		f.starvedAt = p.now
@@ -75,7 +95,7 @@ func (p *Peer) repairFeed(f *feed) {
 			p.setBackup(f, p.selectBackup(f), p.now+maxRepairInterval)
 		}
 	}
-	f.repairAt = p.now + min(p.getBackupDelay()<<min(f.repairCount, 4), maxRepairInterval)
+	f.repairAt = p.now + min((p.getBackupDelay()+p.getTransferTime(f))<<min(f.repairCount, 4), maxRepairInterval)
 	f.repairCount = min(f.repairCount+1, 100)
 }
 
@@ -90,11 +110,11 @@ func (p *Peer) takeParentChangeToken(f *feed) bool {
 // selectBackup starts with the next closest neighbor, and later tries others. One that is
 // not closer than this peer helps too: it may be a holder, which the fetcher sends to directly.
 func (p *Peer) selectBackup(f *feed) *link {
-	candidates := slices.DeleteFunc(p.listClosest(uint64(f.id), 4), func(r router) bool { return r.link == f.parent || r.isAvoided })
+	candidates := slices.DeleteFunc(p.table.ListClosest(uint64(f.id), 4), func(r router) bool { return r.Link == f.parent || r.IsAvoided })
 	if len(candidates) == 0 {
 		return nil
 	}
-	return candidates[int(f.repairCount)/4%len(candidates)].link
+	return candidates[int(f.repairCount)/4%len(candidates)].Link
 }
 
 func (f *feed) isStarved(now Time) bool { return now-f.starvedAt < distrustInterval }
@@ -104,9 +124,19 @@ func (p *Peer) noteDelivery(f *feed, l *link, isFirst bool) {
 	switch {
 	case f.backup == nil:
 	case l == f.parent:
+		if isFirst {
+			f.backupWinCount = 0
+		}
 		p.setBackup(f, nil, 0)
+	case f.isPlaced() && isFirst && f.repairCount > 1 && f.backupWinCount > 0:
+		// The placed parent withholds, or gets its updates from this peer's own subtree.
+		p.dropPlacement(f, true)
+	case f.isPlaced() && isFirst && f.repairCount <= 1:
+		if f.backupWinCount++; f.backupWinCount > maxBackupWinCount {
+			p.dropPlacement(f, true)
+		}
 	case isFirst && (f.sumWeights() > 0 || uint64(l.peer)^uint64(f.id) < p.getProgressLimit(uint64(f.id))):
-		f.backupUntil = p.now + backupInterval
+		f.backupUntil, f.backupWinCount = p.now+backupInterval, f.backupWinCount+1
 		f.starvedAt = p.now
 	}
 }

@@ -43,7 +43,7 @@ type outgoingResult struct {
 
 func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
-	sent.observation.encode(&w, stamp)
+	sent.encode(&w, stamp)
 	w.PutFlags(sent.isOvertaken)
 	w.PutDuration(sent.deferral)
 	w.PutUvarint(uint64(sent.contentBytes))
@@ -61,7 +61,7 @@ func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result
 	r.GetFlags(&received.isOvertaken)
 	received.deferral, received.contentBytes = min(r.GetDuration(), schedule.MaxRetryAfter), r.GetCount(1<<20)
 	received.round.decode(r, stamp, uncertainty)
-	received.observation.evidence = received.round.evidence
+	received.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
 	if received.ledger.Decode(r, stamp); len(r.Bytes) > 0 {
 		received.batch.updateCount = r.GetCount(batch.MaxItemCount)
@@ -136,6 +136,9 @@ func (p *Peer) resendResult(f *feed) Time {
 	case sent.resendCount == maxResendCount || e.answeredAt != sent.round.answeredAt:
 		own.outbox = nil
 		return never
+	case f.isLarge() && p.transport.GetUsage().TransferCount > 0 && p.now < sent.servedAt+p.getDeliveryTimeout(sent.contentBytes):
+		// A second copy would only delay the first.
+		sent.resendAt = p.now + p.getStep()
 	default:
 		sent.resendCount++
 		sent.resendAt, e.askedAt = p.now+p.getDeliveryTimeout(sent.contentBytes)*time.Duration(sent.resendCount)/2, p.now
@@ -264,18 +267,23 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
 	isAnnounced := e.announcedIDs.contains(o.requestID)
-	// A long poll is answered whenever the provider chooses, and a group's fetcher may know of a new feed.
-	isPremature := o.servedAt < e.getDueTime()-step && (!isAnnounced || (f.descriptor.Contract.Timing != record.TimingLongPoll && !f.isGroup()))
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
+		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
+			// Two members that joined together have missed each other's message, and neither ranks a mere name.
+			f.membership.renewAt = p.now
+		}
 		// The new members are ranked after the fetcher's place in the old ranking has been judged.
 		defer e.shortlist.Merge(received.members, f.isConfirmedMember(), p.now)
 	}
-	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || isPremature || o.servedAt < e.answeredAt)) {
+	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || p.isPremature(f, m.origin.Peer, o) || o.servedAt < e.answeredAt)) {
 		if isAnnounced {
 			p.hearMember(f, m)
 			p.releaseRequest(f, m.origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
+			if order == 0 {
+				e.ledger.Merge(&received.ledger, p.now)
+			}
 		}
 		return
 	}
@@ -304,6 +312,19 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		}
 	}
 	p.overspend(f)
+}
+
+// isPremature reports whether a result came too early to end the round. A long poll is answered
+// whenever the provider chooses, and a provider that keeps failing may have renewed its Retry-After. A group's fetcher may know of a new feed.
+func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
+	e := f.election
+	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.announcedIDs.contains(o.requestID)
+	if isLongPoll && !isAnnounced && (!o.isHeartbeat || e.shortlist.HasOpenRequest(fetcher, p.now)) {
+		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
+		return true
+	}
+	isExempt := isLongPoll || f.isGroup() || (o.hasFailed() && e.failure != StatusLive)
+	return o.servedAt < e.getDueTime()-p.getStep() && (!isExempt || !isAnnounced)
 }
 
 // checkDueTime replaces a received round with this peer's own computation if their due times differ too much.

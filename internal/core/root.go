@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 )
 
 const (
@@ -22,6 +24,8 @@ type rootState struct {
 	probeAt, probedAt Time
 	probeCount        uint8
 	replicas          [replicaCount]replica
+	// reachedTops are the tops that the last fetcher sent to.
+	reachedTops []PeerID
 	// callAt is the earliest time of the next call that no update carries.
 	callAt Time
 	// vacancyCallAt is the same for a group that still has members.
@@ -53,14 +57,20 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	return p.getShare() > 0 && (len(p.table.routers) == 0 || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
+	// A router's hello brings its share before the link can carry a lookup.
+	isAlone := len(p.table.ListRouters()) == 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.state == linkOpen && l.declaredRole == roleRouter })
+	return p.getShare() > 0 && (isAlone || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
 // mayHaveCompetingRoot reports whether a root of a merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
-	key := uint64(f.id)
-	return p.hasLowLinkTarget() && (p.lacksRouteTo(key) || getBucket(uint64(p.id)^key) < getBucket(p.table.nearDistance) || len(p.table.routers) < 2*nearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
+	key, routers := uint64(f.id), p.table.ListRouters()
+	if len(routers) < overlay.NearCount && slices.ContainsFunc(routers, func(r router) bool { return r.Link.routerCount > 4*overlay.NearCount }) {
+		// This router has only just met a larger overlay.
+		return true
+	}
+	return p.isMeshGrowing() && (p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(p.table.ListRouters()) < 2*overlay.NearCount || slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.setup != nil && l.isOfferer && l.peer != 0 && uint64(l.peer)^key < uint64(p.id)^key
 	}))
 }
@@ -86,9 +96,9 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 	p.scheduleFeed(f)
 }
 
-// getRootProbeInterval is short in a join burst, when a closer router appears every few seconds.
+// getRootProbeInterval is short in a fast-growing mesh, when a closer router appears every few seconds.
 func (p *Peer) getRootProbeInterval() time.Duration {
-	if p.hasLowLinkTarget() {
+	if p.isMeshGrowing() {
 		return burstProbeInterval
 	}
 	return rootProbeInterval

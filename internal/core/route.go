@@ -48,7 +48,7 @@ type routed struct {
 
 // isSearch reports whether m looks for a router to link to. It records its path for the reply, and never returns to its origin.
 func (m *routed) isSearch() bool {
-	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer || m.kind == msgShortcut)
+	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer)
 }
 
 // getUnbiasedStamp returns the stamp for state that travels on from peer to peer, in which a bias would accumulate.
@@ -125,6 +125,14 @@ func (p *Peer) getAddress(key uint64) address {
 	return address{Peer: p.id, Gateway: p.id}
 }
 
+// isAddressOutdated reports whether this peer can no longer rely on an address with gateway, and has another.
+func (p *Peer) isAddressOutdated(gateway PeerID) bool {
+	if p.role == roleRouter {
+		return gateway != p.id
+	}
+	return len(p.table.ListRouters()) > 0 && !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Peer == gateway })
+}
+
 func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {
 	return &routed{
 		kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)),
@@ -170,8 +178,13 @@ func (p *Peer) receiveRouted(m *routed) {
 	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
 	case m.kind == msgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
-	case m.kind == msgShortcut && m.mode == routeToKey:
-		p.routeShortcutQuery(m)
+	case m.kind == msgSearch && p.isCongested():
+		// A search is an optimization, which its origin repeats.
+	case m.kind == msgSearch:
+		p.routeSearch(m)
+	case m.kind == msgPublish && p.isDestination(m):
+		// Its stream can be accepted only while the transport delivers it.
+		p.deliverRouted(m)
 	default:
 		p.forwardRouted(m)
 	}
@@ -197,6 +210,11 @@ func (p *Peer) forwardRouted(m *routed) {
 	}
 }
 
+func (p *Peer) isDestination(m *routed) bool {
+	_, isDestination := p.selectRoute(m)
+	return isDestination
+}
+
 func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 	switch m.mode {
 	case routeAlongPath:
@@ -215,6 +233,10 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 		}
 		if l := p.links.getUsable(m.target); l != nil {
 			return l, false
+		}
+		if m.key == uint64(p.id) {
+			// The target has left this gateway, perhaps to become a router.
+			m.key = uint64(m.target)
 		}
 	}
 	excluded := m.excluded
@@ -264,7 +286,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 func (p *Peer) rerouteUnacknowledged(l *link) {
 	var messages []*routed
 	p.transport.Reclaim(&l.Link, func(kind messageType, body []byte) bool {
-		if kind < msgFind {
+		if kind < msgFind || kind == msgSearch {
 			return false
 		}
 		if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, nil); m != nil {

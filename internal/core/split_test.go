@@ -80,7 +80,7 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 		if n.run(10 * time.Second); isTrackerDown {
 			n.stopTracker()
 		}
-		group := []*testTab{n.tabs[19], n.tabs[59], n.tabs[99]}
+		group := []*testTab{n.tabs[19], n.tabs[39], n.tabs[59], n.tabs[79], n.tabs[99]}
 		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(group, tab), false) })
 		countGroupRequests := func() (count uint64) {
 			for _, tab := range group {
@@ -89,8 +89,7 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 			return count
 		}
 		previousCount := countGroupRequests()
-		// A watcher notices the split only when its next update is overdue.
-		n.run(6 * time.Second)
+		n.run(4 * time.Second)
 		for range 60 {
 			n.requireShare(group, 0, 0)
 			n.run(time.Second)
@@ -286,7 +285,7 @@ func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
 
 func TestRouterWhoseOnlyNeighborLeavesHasNoShare(t *testing.T) {
 	n := newTestNetwork(t, 40)
-	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.routers[0].peer)
+	tab, neighbor := n.tabs[20], n.findTab(n.tabs[20].peer.table.ListRouters()[0].Peer)
 	n.isCut = func(from, to *testTab) bool { return (from == tab || to == tab) && from != neighbor && to != neighbor }
 	n.run(time.Minute)
 	n.requireShare(n.tabs, 1, 1)

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,8 +12,12 @@ import (
 // signalHeader precedes the description in the payload of a tracker signal.
 type signalHeader struct {
 	isFromRouter, isFromReceiveOnly bool
+	// hasSeenOutage is the sender's bootstrap.Tracker.IsRecovering.
+	hasSeenOutage bool
 	// component is present in the signals of routers.
 	component share.Advertisement
+	// answerer is the router that made an answer, if the sender only passed it on.
+	answerer PeerID
 }
 
 type trackerOffer struct {
@@ -23,9 +28,10 @@ type trackerOffer struct {
 	receivedAt  Time
 }
 
-func (p *Peer) encodeSignal(description []byte) []byte {
+func (p *Peer) encodeSignal(answerer PeerID, description []byte) []byte {
 	w := newWriter()
-	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly); p.role == roleRouter {
+	w.PutUvarint(uint64(answerer))
+	if w.PutFlags(p.role == roleRouter, p.options.IsReceiveOnly, p.join.tracker.IsRecovering(p.now)); p.role == roleRouter {
 		p.share.account.Advertise(p.getComponentSize()).Encode(&w)
 	}
 	w.PutRaw(description)
@@ -35,26 +41,31 @@ func (p *Peer) encodeSignal(description []byte) []byte {
 // decodeSignal returns a zero header and no description if the signal is invalid.
 func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []byte) {
 	r := &wire.Reader{Bytes: signal.Payload}
-	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly); header.isFromRouter {
+	header.answerer = PeerID(r.GetUvarint())
+	if r.GetFlags(&header.isFromRouter, &header.isFromReceiveOnly, &header.hasSeenOutage); header.isFromRouter {
 		header.component = share.DecodeAdvertisement(r)
 	}
-	if p.join.tracker != trackerConnected || signal.Peer == 0 || signal.Peer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
+	if !p.join.tracker.IsConnected() || signal.Peer == 0 || signal.Peer == p.id || header.answerer == p.id || r.HasFailed || len(r.Bytes) > MaxDescriptionBytes {
 		return signalHeader{}, nil
 	}
 	return header, r.Bytes
 }
 
-func (p *Peer) observeComponent(component share.Advertisement) {
+func (p *Peer) observeComponent(header signalHeader) {
+	if header.hasSeenOutage {
+		// A founder that opened after the outage cannot know by itself that an older mesh may return.
+		p.share.account.NoteDisruption(p.now)
+	}
 	previous := p.share.account.GetState()
-	if p.share.account.Observe(p.now, component, p.getComponentSize()); p.share.account.GetState() != previous {
+	if p.share.account.Observe(p.now, header.component, p.getComponentSize()); p.share.account.GetState() != previous {
 		p.spreadShare()
 	}
 }
 
 func (p *Peer) sendTrackerDescription(l *link, description []byte) {
-	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(description)}
+	signal := Signal{Peer: l.peer, OfferID: l.setup.offerID, Payload: p.encodeSignal(0, description)}
 	switch {
-	case p.join.tracker != trackerConnected:
+	case p.join.tracker.IsDisconnected():
 		p.closeLink(l)
 	case l.isOfferer:
 		l.setup.expiresAt = p.now + heldOfferTimeout + 2*time.Second
@@ -68,7 +79,7 @@ func (p *Peer) sendTrackerDescription(l *link, description []byte) {
 // flushOffers announces the finished offers together, so that the tracker gives them to different peers.
 func (p *Peer) flushOffers(isOverdue bool) {
 	j := &p.join
-	if len(j.offers) == 0 {
+	if len(j.offers) == 0 || !j.tracker.IsConnected() {
 		return
 	}
 	if isOverdue || !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isFromTracker && l.peer == 0 && l.state == linkDescribing }) {
@@ -77,51 +88,93 @@ func (p *Peer) flushOffers(isOverdue bool) {
 	}
 }
 
+func (p *Peer) sendAnnounce(offers []Signal) {
+	p.join.tracker.NoteAnnounce(p.now)
+	p.host.AnnounceToTracker(offers)
+}
+
 // HandleTrackerOffer passes in another peer's offer.
 func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
 	if !p.beginCall(now) {
 		return
 	}
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
-		p.observeComponent(header.component)
+		p.observeComponent(header)
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
 	}
 	p.finishCall()
 }
 
-// acceptTrackerOffer answers an offer, or holds it until this peer is a router.
+// acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
 func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
-	j := &p.join
+	if j := &p.join; !offer.isFromRouter {
+		j.newcomerOfferAt = [2]Time{p.now, j.newcomerOfferAt[0]}
+	}
 	if !offer.isFromReceiveOnly {
-		j.attempts.candidateOfferCount++
+		p.join.attempts.NoteCandidateOffer()
 	}
-	if !offer.isFromRouter {
-		j.newcomerSeenAt = p.now
-	}
-	if p.role == roleRouter || (offer.isFromRouter && len(p.table.routers) == 0) {
+	if p.role == roleRouter || len(p.table.ListRouters()) > 0 || offer.isFromRouter {
 		p.answerTrackerOffer(offer)
 		return
 	}
 	offer.description = slices.Clone(offer.description)
-	j.heldOffers = appendBounded(j.heldOffers, offer, maxHeldOffers)
+	p.join.heldOffers = appendBounded(p.join.heldOffers, offer, maxHeldOffers)
 }
 
 func (p *Peer) answerTrackerOffer(offer trackerOffer) {
+	p.noteWaitingTabs(p.countWaitingTabs())
 	existing := p.links.getByPeer(offer.peer)
 	isLinked := existing != nil && (existing.state < linkReady || (offer.isFromRouter && !existing.IsSilent()))
-	if isLinked || !p.hasLinkCapacity(reserveTracker) || !p.mayAdmitNewcomer() || !p.resolveGlare(offer.peer) {
-		if offer.isFromRouter && p.role == roleRouter && offer.component.Component != p.share.account.GetState().Component {
+	next := p.selectRoomyRouter([]PeerID{offer.peer})
+	isAccepted := p.acceptsLeaf(next == nil || offer.isFromRouter) || (offer.isFromRouter && len(p.table.ListRouters()) == 0 && p.hasLinkCapacity(reserveTracker))
+	switch {
+	case !isLinked && isAccepted && p.resolveGlare(offer.peer):
+		p.noteAdmission()
+		l := p.addLink(offer.peer, nil)
+		l.isFromTracker, l.setup.offerID, l.setup.isAttachment = true, offer.id, !offer.isFromRouter
+		p.host.AcceptOffer(l.id, offer.description)
+	case offer.isFromRouter && p.role == roleRouter:
+		if offer.component.Component != p.share.account.GetState().Component {
 			// The other component would take silence for a sleeping tab.
-			p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(nil)})
+			p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
 		}
+	case next != nil:
+		p.forwardTrackerOffer(next, offer)
+	}
+}
+
+// forwardTrackerOffer sends an offer into the mesh. The peer stays on the tracker for the answer.
+func (p *Peer) forwardTrackerOffer(next *link, offer trackerOffer) {
+	j := &p.join
+	if p.expireForwardedOffers(); len(j.forwardedOffers) >= maxForwardedOffers || p.isCongested() || !p.takeRepairToken() {
 		return
 	}
-	l := p.addLink(offer.peer, nil)
-	l.isFromTracker, l.setup.offerID = true, offer.id
-	p.host.AcceptOffer(l.id, offer.description)
+	m := p.newOpenOffer()
+	m.payload = append(offerTerms{id: offer.id, newcomer: offer.peer, purpose: purposeAttachment, isUrgent: true, waitingCount: p.countWaitingTabs()}.encode(), offer.description...)
+	j.forwardedOffers = append(j.forwardedOffers, trackerOffer{peer: offer.peer, id: offer.id, receivedAt: p.now})
+	p.sendRoutedOver(next, m)
+}
+
+func (p *Peer) expireForwardedOffers() {
+	p.join.forwardedOffers = slices.DeleteFunc(p.join.forwardedOffers, func(o trackerOffer) bool { return p.now-o.receivedAt > p.getFindTimeout() })
+}
+
+// returnTrackerAnswer passes on a router's answer to a forwarded offer.
+func (p *Peer) returnTrackerAnswer(newcomer PeerID, offerID uint64, answerer PeerID, description []byte) {
+	j := &p.join
+	index := slices.IndexFunc(j.forwardedOffers, func(o trackerOffer) bool { return o.peer == newcomer && o.id == offerID })
+	if index < 0 || !j.tracker.IsConnected() {
+		return
+	}
+	if j.forwardedOffers = slices.Delete(j.forwardedOffers, index, index+1); len(description) > 0 {
+		p.host.AnswerThroughTracker(Signal{Peer: newcomer, OfferID: offerID, Payload: p.encodeSignal(answerer, description)})
+	}
 }
 
 func (p *Peer) answerHeldOffers() {
+	if p.role != roleRouter && len(p.table.ListRouters()) == 0 {
+		return
+	}
 	for _, held := range p.join.heldOffers {
 		if p.now-held.receivedAt < heldOfferTimeout {
 			p.answerTrackerOffer(held)
@@ -137,11 +190,11 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	}
 	l := p.links.getByID(LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
-	p.observeComponent(header.component)
+	p.observeComponent(header)
 	switch {
 	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
 	case len(description) > 0:
-		if p.join.attempts.answerCount++; p.assignPeer(l, answer.Peer) {
+		if p.join.attempts.NoteAnswer(); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:

@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab.
+	// ticketPenalty multiplies the volunteer ticket of a hidden or mobile tab, and of a poor fetcher.
 	ticketPenalty = 4
 	// callInterval is the time after which an unanswered call widens its threshold.
 	callInterval         = 900 * time.Millisecond
 	maxCallInterval      = 5 * time.Second
 	maxRegistrationCount = 4
+	// spareVolunteerDelay follows a refusal while the feed works, so that repeated calls cannot flood the holders.
+	spareVolunteerDelay = 10 * time.Second
 	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
 	confirmingHolderCount = 2
 )
@@ -39,14 +41,15 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 		return
 	}
 	ticket, threshold := election.NewSeed(watched.id, watched.record).DrawTicket(p.id), level.GetThreshold()
-	if p.areTimersThrottled || p.options.IsMobile {
+	if p.areTimersThrottled || p.options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
 	if f.isGroup() {
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}
-	// A tab that has failed or was refused stays out, unless nobody else volunteers.
-	isWaiting := p.now < f.volunteerAt && (level != election.CallEveryone || !watched.isOverdue(p.now))
+	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
+	isWaiting := (p.now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.now))
+	isWaiting = isWaiting || (p.now < f.spareUntil && watched.isBeingFetched(p.now))
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}
@@ -54,8 +57,20 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	// The lowest tickets register first, and so get the places.
 	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}
-	p.preconnect(f)
-	p.scheduleFeed(f)
+	if p.preconnect(f); f != watched {
+		p.scheduleFeed(f)
+	}
+}
+
+// isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
+func (p *Peer) isPoorFetcher(f *feed) bool {
+	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2 && !f.isGroup()) || p.countPinnedLinks() >= maxPinnedLinks ||
+		(p.role == roleLeaf && !p.hasLinkCapacity(reservePinned))
+}
+
+// isBeingFetched reports whether the tree shows that some peer fetches f on time.
+func (f *feed) isBeingFetched(now Time) bool {
+	return f.status == StatusLive && now < f.notice.dueAt+callInterval
 }
 
 func (f *feed) isOverdue(now Time) bool { return now > f.notice.dueAt+maxCallInterval }
@@ -65,8 +80,8 @@ func (p *Peer) runRegistration(f *feed) {
 	own := f.membership
 	switch {
 	case p.now < own.askAt:
-	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0:
-		// No second holder answers, on either of two routes.
+	case own.askCount >= 2 && len(own.listedBy) > 0 && len(own.unlistedBy) == 0 && !f.isBeingFetched(p.now):
+		// No second holder answers, on either of two routes. It may only be busy, so that counts only if nobody else fetches.
 		p.confirmRegistration(f)
 		return
 	case own.askCount >= maxRegistrationCount || (len(own.unlistedBy) > 0 && own.askCount >= 2):
@@ -95,7 +110,7 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 	} else {
 		own.unlistedBy = append(own.unlistedBy, holder)
 	}
-	routerCount := len(p.table.routers) + compareBools(p.role == roleRouter, false)
+	routerCount := len(p.table.ListRouters()) + compareBools(p.role == roleRouter, false)
 	switch {
 	case len(own.listedBy) >= min(confirmingHolderCount, max(routerCount, 1)):
 		p.confirmRegistration(f)
@@ -118,7 +133,7 @@ func (p *Peer) withdraw(f *feed) {
 	} else {
 		p.endMembership(f)
 	}
-	f.volunteerAt = max(f.volunteerAt, p.now+callInterval)
+	f.volunteerAt, f.spareUntil = max(f.volunteerAt, p.now+callInterval), p.now+p.addJitter(spareVolunteerDelay)
 }
 
 // computeCallLevel returns the threshold for volunteers that fills f's shortlist.
@@ -139,8 +154,13 @@ func (p *Peer) computeCallLevel(f *feed) election.CallLevel {
 func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 	list := &f.election.shortlist
 	for _, m := range slices.Clone(list.ListMembers()) {
-		if l := p.links.getByPeer(m.Peer); l != nil && l.state == linkReady && !l.isUsable() && f.membership == nil {
+		switch l := p.links.getByPeer(m.Peer); {
+		case l == nil || l.state != linkReady || f.membership != nil:
+		case !l.isUsable():
 			list.Remove(m.Peer, p.now, p.now)
+		case f.root != nil && p.now-l.GetHeardTime() > election.RenewalInterval/3:
+			// Between rare updates nothing else would show that a member has crashed.
+			p.probeLink(l)
 		}
 	}
 	if f.membership == nil && list.Contains(p.id) {
@@ -192,9 +212,9 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 	if f.descriptor.IsBatched() {
 		f.notice.group.encode(&w)
 	}
-	for _, c := range f.children {
-		if c.weight > 0 && c.link.isUsable() {
-			p.send(c.link, message{kind: msgCall, head: w.Bytes})
+	for _, c := range f.node.ListChildren() {
+		if c.Weight > 0 && c.Link.isUsable() {
+			p.send(c.Link, message{kind: msgCall, head: w.Bytes})
 		}
 	}
 	if f.record == nil && f.notice.failure != failure {
@@ -217,7 +237,7 @@ func (p *Peer) renewMembership(f *feed) {
 
 func (p *Peer) handleCall(l *link, r *wire.Reader) {
 	f, level, failure := p.feeds.getPublic(FeedID(r.GetUint64())), election.CallLevel(r.GetByte()), getFailure(r)
-	if !r.HasFailed && f != nil && l == f.parent && !slices.ContainsFunc(f.children, func(c child) bool { return c.link == l && c.weight > 0 }) {
+	if !r.HasFailed && f != nil && l == f.parent && (f.node.FindChild(l) == nil || f.node.FindChild(l).Weight == 0) {
 		if f.descriptor.IsBatched() {
 			f.notice.group = decodeGroupNotice(r)
 		}

@@ -90,6 +90,16 @@ func (s *Shortlist) IsRanked(peer wire.PeerID) bool {
 	return index >= 0 && s.members[index].IsRanked
 }
 
+// ComputeDigest returns a value that is almost always different for different sets of ranked members.
+func (s *Shortlist) ComputeDigest() (digest uint16) {
+	for index := range s.members {
+		if s.members[index].IsRanked {
+			digest += uint16(s.members[index].Peer)
+		}
+	}
+	return digest
+}
+
 // IsFirst reports whether peer has the first attempt.
 func (s *Shortlist) IsFirst(peer wire.PeerID) bool { return s.find(peer) == 0 }
 
@@ -179,9 +189,11 @@ func (s *Shortlist) MergeReply(listed []Member, self wire.PeerID, isHearsay bool
 }
 
 // RankAll ends the wait of new members. A fetcher calls it before it lists them with its result.
+// A name from a holder is not enough, because that volunteer may have withdrawn.
 func (s *Shortlist) RankAll() {
 	for index := range s.members {
-		s.members[index].IsRanked = !s.members[index].isHearsay
+		m := &s.members[index]
+		m.IsRanked = m.IsRanked || m.isHeard
 	}
 	s.sortMembers()
 }

@@ -1,0 +1,243 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// A child that needs a new link must leave reserveChild links free for the peer's own parents. A subtree may use more.
+	reserveChild   = 14
+	reserveSubtree = 6
+	// maxRootChildCount bounds the links that a root gives to watchers, unless it has more tops.
+	maxRootChildCount = 4
+	// holderPenalty and youthPenalty are in percent of a hop. A new tab is about three times as likely to leave as one of settledAge.
+	holderPenalty = 150
+	youthPenalty  = 30
+	// loadPenalty is the number of copy times that a full uplink adds to a slot.
+	loadPenalty = 20
+
+	settledAge = 20 * time.Minute
+	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
+	reservationTimeout = 6 * time.Second
+	// A router passes one search per minRootSearchInterval on to a feed's root.
+	minRootSearchInterval = 500 * time.Millisecond
+	maxEntryAge           = 30 * time.Second
+	idleLinkTimeout       = 8 * time.Second
+	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
+	updateOverheadBytes = 110
+	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
+	maxUplinkLoad   = 0.4
+	minSlowCopyTime = 50 * time.Millisecond
+)
+
+// mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
+func (p *Peer) mayServeChildren() bool {
+	return p.role == roleRouter || (!p.options.IsMobile && !p.options.IsReceiveOnly)
+}
+
+// isHolding reports whether the peer is one of f's holders.
+func (p *Peer) isHolding(f *feed) bool { return f.root != nil || p.now < f.holdingUntil }
+
+// isDirect reports whether the peer gets f's updates straight from the fetchers.
+func (p *Peer) isDirect(f *feed) bool { return f.root != nil || p.now < f.directUntil }
+
+// getCopyTime returns how long one copy of f's update occupies an uplink of bytesPerSecond.
+func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
+	size := updateOverheadBytes
+	if f.record != nil {
+		size += len(f.record.Encoded) * 108 / 100
+	}
+	return time.Duration(float64(size) / bytesPerSecond * float64(time.Second))
+}
+
+func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.transport.GetUplinkRate()) }
+
+// isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay.
+func (p *Peer) isSlowFor(f *feed) bool {
+	return f.isLarge() && p.getCopyTime(f) > max(p.transport.GetTypicalRoundTrip()/2, minSlowCopyTime)
+}
+
+// getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
+func (p *Peer) getUplinkLoad(added *feed) float64 {
+	getLoad := func(f *feed) float64 { return float64(p.getCopyTime(f)) / float64(f.getUpdateInterval()) }
+	if p.now-p.uplinkLoadAt >= tickInterval {
+		p.uplinkLoad, p.uplinkLoadAt = 0, p.now
+		for _, entry := range p.feeds.entries {
+			if count := len(entry.feed.node.ListChildren()); count > 0 {
+				p.uplinkLoad += float64(count) * getLoad(entry.feed)
+			}
+		}
+	}
+	return p.uplinkLoad + getLoad(added)
+}
+
+// getUpdateInterval returns about the time between f's updates.
+func (f *feed) getUpdateInterval() time.Duration {
+	if period := f.descriptor.Contract.Period; period != 0 {
+		return period
+	}
+	return max(f.notice.dueAt-f.notice.checkedAt, f.descriptor.Contract.MinInterval, time.Second)
+}
+
+func (p *Peer) getCosts(f *feed) tree.Costs {
+	hopTime := p.transport.GetTypicalRoundTrip() / 2
+	youth := 1 - min(float64(p.now-p.startedAt)/float64(settledAge), 1)
+	costs := tree.Costs{HopTime: hopTime, CopyTime: p.getCopyTime(f)}
+	switch {
+	case !p.isHolding(f):
+		costs.Penalty = time.Duration(youth * float64(youthPenalty) / 100 * float64(hopTime))
+	case f.node.CountTops(p.now) > 1 || (f.root == nil && p.computeTopCount(f) > 1):
+		// A holder's subtree loses a hop when a closer router joins.
+		costs.Penalty = hopTime * time.Duration(holderPenalty) / 100
+	}
+	// A copy also delays the other feeds, the more the fuller the uplink is.
+	costs.Penalty += time.Duration(float64(costs.CopyTime) * float64(loadPenalty) * p.getUplinkLoad(f))
+	return costs
+}
+
+// computeSlot returns this peer's slot for a subtree of weight, which needs a new link unless isLinked, or tree.NoSlot.
+func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
+	reserve := reserveChild
+	switch {
+	case p.role != roleLeaf && !isLinked && (f.root == nil || f.node.CountPlaced(p.now) >= max(maxRootChildCount, f.node.CountTops(p.now))):
+		// A router's links are for the overlay.
+		return tree.NoSlot
+	case f.isTop:
+	case weight > 1 || f.root != nil:
+		reserve = reserveSubtree + p.countLinksKeptForLeaves()
+	}
+	isServing := p.isHolding(f) || (f.isHub() && f.parent != nil && (f.isPlaced() || p.role == roleRouter))
+	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
+		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now))) || p.getUplinkLoad(f) > maxUplinkLoad {
+		return tree.NoSlot
+	}
+	return f.node.ComputeSlot(weight, p.getCosts(f), p.now)
+}
+
+func (p *Peer) buildReport(f *feed) tree.Report {
+	return f.node.BuildReport(f.isWatched, p.computeSlot(f, 1, false))
+}
+
+// routeSearch passes a search for a parent one step on, or grants it a slot.
+func (p *Peer) routeSearch(m *routed) {
+	r := &wire.Reader{Bytes: m.payload}
+	search, f := tree.DecodeSearch(r), p.feeds.getPublic(m.feed)
+	if r.HasFailed {
+		return
+	}
+	if search.Phase == tree.PhaseRoute && (f == nil || !p.isDestination(m)) {
+		// A subtree's search starts at the top, because any other entry could be below it.
+		if f != nil && m.mode == routeToKey && !search.HasChildren && !search.WasTop {
+			p.divertSearch(f, m)
+		}
+		if next, _ := p.selectRoute(m); next != nil {
+			p.sendRoutedOver(next, m)
+		}
+		return
+	}
+	if f == nil || m.origin.Peer == p.id {
+		return
+	}
+	at := tree.Situation{
+		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
+		OwnSlot: p.computeSlot(f, search.Weight, p.links.getUsable(m.origin.Peer) != nil),
+	}
+	if isLinked := p.links.getUsable(m.origin.Peer) != nil; search.MayBeTop && p.hasTopVacancy(f, search.WasTop) &&
+		(isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.id) {
+		p.grantSlot(f, m.origin, search.Weight, getTopSlot(at.Costs), true)
+		return
+	}
+	if search.Phase == tree.PhaseDescend {
+		// The parent has raised its estimate for this subtree, and is told if that was wrong.
+		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
+	}
+	p.scheduleReview(f, p.now+reportDelay)
+	p.scheduleFeed(f)
+	w := newWriter()
+	action, child := f.node.Route(&search, at)
+	search.Encode(&w)
+	switch m.payload = w.Bytes; action {
+	case tree.ActionGrant:
+		p.grantSlot(f, m.origin, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
+	case tree.ActionClimb:
+		f.reported.BestSlot = search.SenderSlot
+		p.sendRoutedOver(f.parent, m)
+	case tree.ActionDescend:
+		p.sendRoutedOver(child.Link, m)
+	}
+}
+
+// divertSearch addresses a search to an earlier searcher if another has just passed toward the root.
+func (p *Peer) divertSearch(f *feed, m *routed) {
+	e := &f.entry
+	if age := p.now - e.candidateAt; age > maxEntryAge {
+		*e = searchEntry{candidate: m.origin, candidateAt: p.now}
+	} else if age > reservationTimeout {
+		e.known, e.candidate, e.candidateAt = e.candidate, m.origin, p.now
+	}
+	if p.now-e.passedAt < minRootSearchInterval && e.known.Peer != 0 && e.known.Peer != m.origin.Peer {
+		m.addressTo(e.known)
+	} else {
+		e.passedAt = p.now
+	}
+}
+
+func (p *Peer) grantSlot(f *feed, to address, weight uint32, slot time.Duration, isTop bool) {
+	f.node.Reserve(to.Peer, weight, isTop, p.now+reservationTimeout, p.now)
+	w := newWriter()
+	tree.PutTime(&w, slot)
+	w.PutFlags(isTop)
+	p.sendToPeer(to, msgSlot, f.id, w.Bytes, nil)
+}
+
+// handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link.
+func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
+	var takesAnySlot bool
+	var w wire.Writer
+	for r.GetFlags(&takesAnySlot); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; {
+		f := p.feeds.getPublic(FeedID(r.GetUint64()))
+		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
+			continue
+		}
+		slot := p.computeSlot(f, 1, true)
+		if penalty := p.getCosts(f).Penalty; slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)) {
+			w.PutUint64(uint64(f.id))
+			tree.PutTime(&w, slot-penalty)
+			w.PutByte(f.depth)
+		}
+	}
+	if len(w.Bytes) > 0 {
+		p.send(l, message{kind: msgSlotOffer, head: w.Bytes})
+	}
+}
+
+// isDataLink reports whether some feed's tree uses l by choice, and not as a hop of a route.
+// The side that dialed a link for a tree decides when to close it, unless the overlay can use it.
+func (p *Peer) isDataLink(l *link) bool {
+	return p.now < l.usedUntil || (l.isForSlot && !l.isOfferer && (p.role == roleLeaf || l.declaredRole == roleLeaf))
+}
+
+// releaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
+func (p *Peer) releaseIdleLinks() {
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if f.placed != nil {
+			f.placed.usedUntil = p.now + idleLinkTimeout
+		}
+		for _, c := range f.node.ListChildren() {
+			if c.IsPlaced {
+				c.Link.usedUntil = p.now + idleLinkTimeout
+			}
+		}
+	}
+	isIdle := func(l *link) bool {
+		return l.state == linkReady && l.declaredRole == roleLeaf && (l.isForSlot || p.role == roleLeaf) && !p.isNeededElsewhere(l) && !p.isOverlayLink(l)
+	}
+	for index := slices.IndexFunc(p.links.all, isIdle); index >= 0; index = slices.IndexFunc(p.links.all, isIdle) {
+		p.closeLink(p.links.all[index])
+	}
+}
