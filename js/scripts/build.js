@@ -6,6 +6,7 @@ import { join } from 'node:path';
 import process from 'node:process';
 import { build } from 'esbuild';
 import { mergeDataSegments } from './merge-data-segments.js';
+import { shortenFunctionNames } from './shorten-function-names.js';
 import { stripLineTables } from './strip-line-tables.js';
 
 const root = join(import.meta.dirname, '../..');
@@ -14,14 +15,16 @@ rmSync(join(root, 'dist'), { recursive: true, force: true });
 const modulePath = join(root, 'dist/fetchmesh.wasm');
 // A WASI reactor needs neither syscall/js nor wasm_exec.js; see journal/browser-driver.md.
 // Without inlining in this module's packages the download is 74 KB smaller, and the core about 11% slower.
-const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', '-gcflags=github.com/fetchmesh/...=-l', '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
+// The standard library keeps it only where the time goes, which saves another 9 KB.
+const inlining = ['-gcflags=all=-l', ...['runtime', 'internal/...', 'crypto/...', 'math/...', 'encoding/binary'].map((pattern) => `-gcflags=${pattern}=`)];
+const goArguments = ['build', '-buildmode=c-shared', '-buildvcs=false', '-trimpath', ...inlining, '-ldflags=-s -w', '-o', modulePath, './cmd/wasm'];
 try {
   execFileSync('go', goArguments, { cwd: root, stdio: 'inherit', env: { ...process.env, GOOS: 'wasip1', GOARCH: 'wasm' } });
 } catch (error) {
   if (error.code !== 'ENOENT') throw error;
   throw new Error('building fetchmesh from source needs Go on PATH; a packed tarball does not', { cause: error });
 }
-writeFileSync(modulePath, stripLineTables(mergeDataSegments(readFileSync(modulePath))));
+writeFileSync(modulePath, shortenFunctionNames(stripLineTables(mergeDataSegments(readFileSync(modulePath)))));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
 await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts' }, external: ['react'] });

@@ -1,8 +1,8 @@
 import { Buffer } from 'node:buffer';
 
 // The layouts are those of pcHeader and _func in the Go runtime, since Go 1.20.
-const HEADER_START = Buffer.from([0xf1, 0xff, 0xff, 0xff, 0, 0, 1, 8]);
-const HEADER = { functionCount: 8, unitTable: 40, valueTables: 56, functionTable: 64 };
+export const HEADER_START = Buffer.from([0xf1, 0xff, 0xff, 0xff, 0, 0, 1, 8]);
+export const HEADER = { functionCount: 8, functionNames: 32, unitTable: 40, valueTables: 56, functionTable: 64 };
 const FUNCTION = { stackTable: 16, fileTable: 20, lineTable: 24, dataTableCount: 28, unit: 32, startLine: 36, dataTables: 44 };
 
 /** Returns the end of a table of (value delta, program counter delta) varints, which a later value delta of zero terminates. */
