@@ -47,6 +47,17 @@ are grouped by their number of addresses, rounded up to a power of two.
 Feeds were live 100% of the time, except for 97.9% in the last anvil run. A tab that joined running groups had all 28 first values after 0.23 to 0.54 s; the first tab
 had its coins after 1.5 s. Three groups serve the 100 feeds, so with five tabs `direct` mode (5 per period) costs little more: the mesh gains as tabs are added.
 
+## Download
+
+With batches, trees and routers together the download was 1,011 KB.
+
+| change | gain with brotli | kept |
+| --- | --- | --- |
+| inlining only in the runtime, `crypto`, `math` and `encoding/binary`; speed not measured | 9 KB | yes |
+| other packages' function names cut to the package, and no type arguments | 10 KB, after the above | yes |
+| no function names at all | 31 KB in place of those 10 | no: a panic would name nothing |
+| a minified `index.js` | 12 KB | no: an application's bundler does that |
+
 ## Wrong guesses
 
 - Every `response.error` but a rate limit first started a bisection. An outage or an expired key would then double the requests of one poll per feed. Now only an error that names something unknown or invalid does.
