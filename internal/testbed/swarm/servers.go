@@ -32,8 +32,10 @@ func (h *host) startServers(listener net.Listener, results *collector) {
 	var signaling atomic.Pointer[tracker.Server]
 	signaling.Store(h.newTracker())
 	routes := http.NewServeMux()
-	routes.Handle("GET /feeds/", mockprovider.NewServer(mockprovider.NewModel(h.workload, mockprovider.Options{Epoch: h.options.Start}),
-		mockprovider.ServerOptions{ObserveRequest: results.addRequest}))
+	provider := mockprovider.NewServer(mockprovider.NewModel(h.workload, mockprovider.Options{Epoch: h.options.Start}),
+		mockprovider.ServerOptions{ObserveRequest: results.addRequest})
+	routes.Handle("GET /feeds/", provider)
+	routes.Handle("GET /batch", provider)
 	routes.HandleFunc("POST "+resultsPath, results.receiveCheckpoint)
 	routes.HandleFunc("GET "+trackerPath, func(writer http.ResponseWriter, request *http.Request) {
 		if current := signaling.Load(); current != nil {
