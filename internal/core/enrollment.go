@@ -154,8 +154,9 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		p.sendItemMessage(group, id, itemMessage{})
 	}
 	if item != nil && len(announcement) > 0 {
-		if displayed, err := p.options.VerifyRecord(id, descriptor, announcement); err == nil && item.Adopt(displayed, descriptor.IsSigned()) {
-			hasChanged = true
+		if displayed, err := p.options.VerifyRecord(id, descriptor, announcement); err == nil {
+			hasChanged = item.Adopt(displayed, descriptor.IsSigned()) || hasChanged
+			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.now)
 		}
 	}
 	// A member may have missed the enrollment that the root repeats, unless the group cannot pay anyway.

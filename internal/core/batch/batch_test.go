@@ -293,3 +293,19 @@ func FuzzDecodeTable(f *testing.F) {
 		}
 	})
 }
+
+func TestVersionThatItsRootMissedIsRequestedAgain(t *testing.T) {
+	m := newModel(5, record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, func(int, int) time.Duration { return 12 * time.Second })
+	m.run(26*time.Second, nil)
+	item := m.table.ListItems()[0]
+	known := item.GetKnown(nil, false)
+	for _, test := range []struct {
+		version       uint64
+		expectedCount int
+	}{{known.Version, 0}, {known.Version - 1, 1}} {
+		item.RepeatIfMissed(&record.Record{Version: test.version}, false, m.now)
+		if items, _ := m.announce(); len(items) != test.expectedCount {
+			t.Errorf("the root has version %d of %d: got a request for %d feeds, expected %d", test.version, known.Version, len(items), test.expectedCount)
+		}
+	}
+}

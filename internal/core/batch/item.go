@@ -123,6 +123,15 @@ func (s *State) Adopt(displayed *record.Record, isSigned bool) bool {
 	return true
 }
 
+// RepeatIfMissed makes a timed feed due if its tree has only displayed, which precedes the known version.
+// Otherwise a record that was lost with a router would be replaced only by the next version.
+func (i *Item) RepeatIfMissed(displayed *record.Record, isSigned bool, now wire.Time) {
+	known := i.GetKnown(nil, isSigned)
+	if known != nil && displayed.GetPosition().Compare(known.GetPosition()) < 0 && i.Contract.Timing != record.TimingNone && !i.hasFailed && i.dueAt > now+lease.FreshnessBound/2 {
+		i.readyAt, i.dueAt, i.answerCount = now, now, min(i.answerCount, settledAnswerCount-1)
+	}
+}
+
 // NoteOwnResponse reports whether a response to this peer's own request has news by what this peer has received itself.
 func (i *Item) NoteOwnResponse(fetched *record.Record, now wire.Time) (isNew bool) {
 	hash := binary.BigEndian.Uint64(fetched.Hash[:]) + fetched.Version
