@@ -33,10 +33,11 @@ The trie does not compact. After a peak, a deep group lasts for as long as its f
 | 100 | 0.030 | 2,019 / 3,917 | 1,646 / 3,193 | 2,385 / 5,299 | 99.77% | 74 |
 
 Sizes 32 and 40 meet the targets for both cost (0.08) and timeliness (99.9%). At 40, 100 feeds form 3 groups. At 32 they form up to 7, which can exceed 6 requests per period.
+Timed feeds therefore use 40. Blind feeds use 32, because their fetchers upload twice as often: on seed 12 that took their p99 from 4,895 to 3,463 ms, and all feeds from 99.86% to 99.98% on time.
 
 ## Missed speed targets
 
-At 10,000 tabs (60 s, seed 11) the bill is 0.051 requests per update, and the promises hold. Prices have a p99 of 2,411 ms against a target of 1,500, blind feeds 4,599 against 2,800, and the mean upload is 59 kbps against 55.
+At 10,000 tabs (60 s, seed 11) the bill is 0.051 requests per update, and the promises hold. Prices have a p99 of 2,529 ms against a target of 1,500, blind feeds 3,845 against 2,800, and the mean upload is 60 kbps against 55.
 
 | stage of a price, at 3,000 tabs and size 32 | p50 | p99 |
 | --- | --- | --- |
@@ -60,6 +61,7 @@ A response of 30 feeds has about 15 TCP segments, and the link model charges eac
 | blind feeds stale for 10 minutes | Duplicates used all 8 requests before the next version. | One more request once the contract says that the version is replaced. |
 | a feed without a value for 3 minutes | A new member had the round and an empty table, which called for no request. | A member that lacks the table reads it. |
 | two groups for one feed after an outage | The group's root did not pass on a withdrawal that it had already applied. | It passes on every one. |
+| chain_state 99.3% on time | Most likely a record lost with a router, which only the next version replaced. | An enrollment with an older record makes a timed feed due. The same seed then gave 99.98%. |
 | a blind p99 of 4.5 s | A clock error counted as a pause, and a share of 0.88 as a split. Both turn the polls off. | A margin of one spacing, and a threshold of 0.75. |
 
 With the events of `winner-crash`, the promises hold at 30 tabs, and at 3,000 until `crash_holders`. That event crashes 800 holders of a mesh with about 300 routers, and the mesh collapses with or without batches:

@@ -26,6 +26,9 @@ const (
 // GroupSize is the number of watched feeds at which a group of the mesh is full. journal/batches.md has its effect on cost and latency.
 const GroupSize = 40
 
+// blindGroupSize replaces it for feeds with unknown publish times, whose fetchers upload twice as often.
+const blindGroupSize = 32
+
 // DescribeGroup returns the descriptor of the group at level on the path of the feed with id.
 func DescribeGroup(feed *record.Descriptor, id wire.FeedID, level uint8) *record.Descriptor {
 	return describe(feed, level, uint64(id)&(1<<(level-1)-1))
@@ -72,6 +75,10 @@ func IsSameSource(a, b *record.Descriptor) bool {
 func GetCapacity(group *record.Descriptor) int {
 	if group.Batch.GroupLevel == LocalLevel {
 		return group.Batch.Limit
+	}
+	var shared record.Contract
+	if shared.Decode(&wire.Reader{Bytes: []byte(group.Batch.Parameter)}); shared.Timing == record.TimingNone {
+		return min(group.Batch.Limit, blindGroupSize)
 	}
 	return min(group.Batch.Limit, GroupSize)
 }
