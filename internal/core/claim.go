@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -50,6 +51,8 @@ type claim struct {
 	share float64
 	// listDigest identifies the ranked members to which the sender has sent the claim.
 	listDigest uint16
+	// tags name the feeds of a group's request.
+	tags []batch.Tag
 }
 
 func (c claim) encode() []byte {
@@ -61,6 +64,7 @@ func (c claim) encode() []byte {
 	w.PutDuration(c.elapsed)
 	share.EncodeShare(&w, c.share)
 	w.PutUvarint(uint64(c.listDigest))
+	putTags(&w, c.tags)
 	return w.Bytes
 }
 
@@ -69,6 +73,9 @@ func decodeClaim(r *wire.Reader) claim {
 	r.GetFlags(&c.needsContent, &c.hasRound, &c.needsReply)
 	c.requestID, c.duration, c.elapsed = uint32(r.GetUvarint()), max(r.GetDuration(), 0), max(r.GetDuration(), 0)
 	c.share, c.listDigest = share.DecodeShare(r), uint16(r.GetUvarint())
+	if c.requestID != 0 {
+		c.tags = getTags(r)
+	}
 	return c
 }
 
@@ -98,6 +105,9 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 
 // readFromOtherHolders gets the round for a new root. The holders before it are most likely its neighbors.
 func (p *Peer) readFromOtherHolders(f *feed) {
+	if f.descriptor.IsBatched() {
+		return
+	}
 	if e := p.openElection(f); !e.hasRound() || f.proof == nil || p.now >= e.getDueTime() {
 		for _, r := range p.table.ListClosest(uint64(f.id), HolderCount) {
 			p.readFrom(f, address{Peer: r.Peer, Gateway: r.Peer})
@@ -120,7 +130,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, sender := f.election, m.origin.Peer
 	isFirstHolder := m.mode == routeToKey && f.root != nil
-	if isFirstHolder && c.hasRound && (!e.hasRound() || f.proof == nil) && sender != p.id {
+	if isFirstHolder && c.hasRound && (!e.hasRound() || (f.proof == nil && (!f.isGroup() || f.lacksTable()))) && sender != p.id {
 		p.readFrom(f, m.origin)
 	}
 	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.origin })
@@ -136,7 +146,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	case claimRead:
 		p.mergeReaderLedger(f, m, r)
 		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
-			p.sendRound(f, m.origin, roundReply{hasState: true}, c.needsContent)
+			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}
 	case claimJoin:
 		if p.hearMember(f, m); isFirstHolder && c.needsReply {
@@ -230,6 +240,9 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 	if !e.announcedIDs.contains(c.requestID) {
 		e.announcedIDs.add(c.requestID)
 		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)
+		if e.group != nil {
+			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
+		}
 		if fetcher != p.id {
 			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
 		}
@@ -254,6 +267,9 @@ type roundReply struct {
 	members []election.Member
 	round   round
 	ledger  schedule.Ledger
+	// hasTable asks for the table of a group, which is then table.
+	hasTable bool
+	table    *batch.Table
 }
 
 func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool) {
@@ -272,6 +288,9 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 	if reply.hasRound {
 		state.encode(&w, p.now)
 		encoded = f.encodeRecord(e.record, hasContent)
+	}
+	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
+		e.group.table.Encode(&w, p.now)
 	}
 	p.sendToPeer(to, msgRound, f.id, w.Bytes, encoded)
 }
@@ -297,6 +316,9 @@ func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) rou
 	if reply.hasRound {
 		reply.round.decode(r, stamp, uncertainty)
 	}
+	if len(r.Bytes) > 0 {
+		reply.table = batch.DecodeTable(r, stamp, uncertainty)
+	}
 	return reply
 }
 
@@ -319,6 +341,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	}
 	if !m.isLocal && (own != nil || e.isHolder) {
 		p.mergeReply(f, &reply)
+		p.mergeTable(f, reply.table)
 	}
 	switch {
 	case own == nil || own.isAlone:

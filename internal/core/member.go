@@ -68,7 +68,11 @@ func (p *Peer) getMemberAddress(f *feed) address {
 
 // reviewMembership starts or ends the membership of a feed that the peer buys alone.
 func (p *Peer) reviewMembership(f *feed) {
-	isAlone := f.isWatched && p.isBuyingAlone(f)
+	if f.descriptor.IsBatched() {
+		p.reviewLocalGroup(f)
+		return
+	}
+	isAlone := (f.isWatched || f.hasWatchedItems()) && p.isBuyingAlone(f)
 	if f.membership != nil && f.membership.isAlone != isAlone {
 		p.endMembership(f)
 	}
@@ -92,7 +96,7 @@ func (p *Peer) resign(f *feed) {
 	if !f.membership.isAlone && f.election.askedAt != 0 {
 		c := claim{kind: claimResign}
 		if q := f.membership.request; q != nil {
-			c.requestID, c.elapsed = q.ledgerID, p.now-q.sentAt
+			c.requestID, c.elapsed, c.tags = q.ledgerID, p.now-q.sentAt, q.batch.listTags()
 		}
 		p.broadcastClaim(f, c)
 	}
@@ -171,7 +175,9 @@ func (p *Peer) shouldResign(f *feed) bool {
 	case p.isOverloaded() && !list.IsFirst(p.id) && list.CountAvailable(p.now) > 1:
 		f.volunteerAt = max(f.volunteerAt, p.now+reregistrationDelay)
 		return true
-	case int(f.countWatchers()) <= len(members):
+	case f.isGroup() && p.shouldLeaveGroup(f):
+		return true
+	case int(f.countWatchers()) <= len(members) && !f.isGroup():
 		return false
 	case p.now < f.volunteerAt:
 		return len(members) > 1
@@ -245,9 +251,16 @@ func (p *Peer) runAttempt(f *feed) Time {
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
 	}
+	var selected *batchRequest
+	if f.isGroup() {
+		if selected = p.selectBatch(f); selected == nil {
+			own.hasRead = own.hasRead && !f.lacksTable()
+			return p.now + max(timing.Step/2, gatherDelay)
+		}
+	}
 	own.intentAt = 0
 	p.takeRequestToken(f)
-	p.startFetch(f, rankedAt)
+	p.startFetch(f, rankedAt, selected)
 	return own.progressAt
 }
 
@@ -258,7 +271,7 @@ func (p *Peer) isBehind(f *feed) bool {
 		// The fetchers may not know of this member.
 		return true
 	}
-	return e.pending != nil || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
+	return e.pending != nil || f.lacksTable() || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
 }
 
 // restartFromTree continues from the displayed version when no holder has its round.
@@ -297,7 +310,7 @@ func (p *Peer) announceRequest(f *feed) {
 	case elapsed+wait >= limit:
 		wait, own.progressAt = max(limit-elapsed, 0), never
 	}
-	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f)}
+	c := claim{kind: claimRequest, requestID: q.ledgerID, duration: wait, elapsed: elapsed, share: p.getElectionShare(f), tags: q.batch.listTags()}
 	p.noteRequest(f, p.id, &c, p.now)
 	p.broadcastClaim(f, c)
 }

@@ -31,6 +31,9 @@ const (
 	msgStored
 	msgAnnounce
 	msgResult
+	msgEnroll
+	msgItem
+	msgTable
 	msgInventory
 	msgWant
 	msgCopy
@@ -47,7 +50,7 @@ func MessageNames() []string {
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "inventory", "want", "copy", "get", "got", "search", "slot",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot",
 	}
 }
 
@@ -127,6 +130,12 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleAnnounce(m)
 	case msgResult:
 		p.handleResult(m, r)
+	case msgEnroll:
+		p.handleEnroll(m, r)
+	case msgTable:
+		p.handleTable(m, r)
+	case msgItem:
+		p.handleItem(m, r)
 	case msgInventory:
 		p.handleInventory(m, r)
 	case msgWant:

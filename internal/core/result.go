@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -49,6 +50,9 @@ func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	sent.round.encode(&w, stamp)
 	list.Encode(&w)
 	sent.ledger.Encode(&w, stamp)
+	if sent.batch.updateCount > 0 {
+		w.PutUvarint(uint64(sent.batch.updateCount))
+	}
 	return w.Bytes
 }
 
@@ -59,7 +63,9 @@ func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result
 	received.round.decode(r, stamp, uncertainty)
 	received.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
-	received.ledger.Decode(r, stamp)
+	if received.ledger.Decode(r, stamp); len(r.Bytes) > 0 {
+		received.batch.updateCount = r.GetCount(batch.MaxItemCount)
+	}
 	return received
 }
 
@@ -199,7 +205,9 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		return
 	}
 	if !e.observationIDs.contains(received.id) || isNew {
-		p.applyResult(f, m, received)
+		if p.applyResult(f, m, received); f.isGroup() {
+			p.reviewGroup(f)
+		}
 	}
 	if header.isForHolder && current.Compare(e.record) == 0 {
 		if !p.isLiteral() || current.Compare(f.record) <= 0 {
@@ -311,7 +319,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 }
 
 // isPremature reports whether a result came too early to end the round. A long poll is answered
-// whenever the provider chooses, and a provider that keeps failing may have renewed its Retry-After.
+// whenever the provider chooses, and a provider that keeps failing may have renewed its Retry-After. A group's fetcher may know of a new feed.
 func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
 	e := f.election
 	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.announcedIDs.contains(o.requestID)
@@ -319,12 +327,16 @@ func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
 		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
 		return true
 	}
-	isExempt := isLongPoll || (o.hasFailed() && e.failure != StatusLive)
+	isExempt := isLongPoll || f.isGroup() || (o.hasFailed() && e.failure != StatusLive)
 	return o.servedAt < e.getDueTime()-p.getStep() && (!isExempt || !isAnnounced)
 }
 
 // checkDueTime replaces a received round with this peer's own computation if their due times differ too much.
 func (p *Peer) checkDueTime(f *feed, received *result) {
+	if f.isGroup() {
+		// The table follows the result. No member pays before its own copy calls for a request.
+		return
+	}
 	e, current := f.election, received.round.record
 	computed := p.advanceRound(f, &e.round, current, &received.observation)
 	isConsecutive := current.Compare(e.record) == 0 || received.servedAt-e.getDueTime() < FreshnessBound
@@ -338,6 +350,10 @@ func (p *Peer) checkDueTime(f *feed, received *result) {
 func (p *Peer) mergeConcurrentRound(f *feed, received *result) {
 	e, step := f.election, p.getStep()
 	isConcurrent := !received.isOvertaken && received.round.record.Compare(e.record) == 0 && (received.servedAt-e.answeredAt).Abs() < maxTransitSteps*step
+	if isConcurrent && received.round.digest > e.digest {
+		e.digest = received.round.digest
+		p.startRound(f, e.round)
+	}
 	if excess := received.round.getDueTime() - e.getDueTime(); isConcurrent && excess > step/2 {
 		e.plan.SetDueTime(e.getDueTime() + min(excess, maxDueTimeExcess))
 		p.startRound(f, e.round)

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -83,7 +84,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	}
 	isRoot := !p.isBuyingAlone(f) && route == nil && p.role == roleRouter
 	p.reviewMembership(f)
-	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil))
+	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil || (f.getTable() != nil && f.election.isHolder)))
 	best := p.selectParent(f, route)
 	if !isCarried {
 		best, f.repairAt, f.placement, p.feeds.hasIdle = nil, 0, placement{}, true
@@ -258,7 +259,10 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		f.record.GetPosition().Encode(&w)
 		w.PutUint32(toStamp(f.notice.checkedAt))
 	}
-	putDescriptor(&w, f.descriptor)
+	if putDescriptor(&w, f.descriptor); f.notice.group.level != 0 {
+		// A new root must enroll the feed in the group that it already has.
+		w.PutByte(f.notice.group.level)
+	}
 	if m := (message{kind: msgSubscribe, head: w.Bytes}); f.record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
 		// A user waits for the first value.
 		p.transport.SendDuplicate(&l.Link, m.toTransport(), p.sendNow(l, m))
@@ -285,8 +289,11 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)
-	if f == nil {
+	if f == nil || f.isGroup() {
 		return
+	}
+	if f.notice.group.level == 0 && len(r.Bytes) > 0 {
+		f.notice.group.level = min(r.GetByte(), batch.MaxLevel)
 	}
 	f.node.SetChild(child)
 	if child.IsPlaced && f.placed == l && p.id > l.peer {

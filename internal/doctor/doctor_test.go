@@ -167,7 +167,7 @@ func TestBillHasOneBuyerForPublicSourcesAndPollingForPrivateOnes(t *testing.T) {
 	} {
 		feed := newFeed(t, `"url":"http://api.test/p","scope":`+members)
 		expected := Bill{"k", 2, 103_680_000, expectedCount, 207.36, expectedCount * 2 / 1e6}
-		if bill, _ := estimateBill(feed.Source, 2, 0, options); bill != expected {
+		if bill, _ := estimateBill(feed, 2, 0, options); bill != expected {
 			t.Errorf("scope %s: got %+v, expected %+v", members, bill, expected)
 		}
 	}
@@ -215,5 +215,25 @@ func TestHeadersThatCORSHidesAreReported(t *testing.T) {
 		expectFindings(t, Run(ctx, Options{Feeds: []*provider.Feed{feed}, Origin: "https://app.test", Duration: time.Hour, SampleInterval: time.Millisecond}), test.expected)
 		server.Close()
 		cancel()
+	}
+}
+
+func TestBillCountsOneRequestPerGroupOfABatchedSource(t *testing.T) {
+	options := &Options{TabCount: 100, PollInterval: 5 * time.Second}
+	const periodCount = 259_200 // 10 s periods in 30 days.
+	for members, expectedPerPeriod := range map[string]float64{
+		`"public","timing":{"mode":"sampled","periodMs":10000}`:  3 * 1.5,
+		`"public","timing":{"mode":"declared","periodMs":10000}`: 3 * 6,
+		`"private","timing":{"mode":"sampled","periodMs":10000}`: 100 * 2,
+	} {
+		source, err := provider.ParseSource([]byte(`{"key":"k","trust":"trustPeers","url":"http://api.test/?ids={id}","response":{"content":"{id}"},` +
+			`"batch":{"parameter":"id","limit":50,"allowedPattern":"\\w+"},"scope":` + members + `}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		feed, _ := source.NewFeed(map[string]string{"id": "a"})
+		if bill, _ := estimateBill(feed, 100, 0, options); bill.RequestsAfter != expectedPerPeriod*periodCount || bill.RequestsBefore != 100*2*2*periodCount {
+			t.Errorf("scope %s: got %+v, expected %v requests per period", members, bill, expectedPerPeriod)
+		}
 	}
 }

@@ -227,7 +227,7 @@ func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, co
 	if err := f.checkFailure(response, document, feeds[0].parameters); err != nil && !f.hasErrorPerItem(parameter) {
 		// Bisection must not multiply the requests of an outage, a rate limit or a bad credential.
 		if containsAny(err.Error(), "unknown invalid found support exist") && !containsAny(err.Error(), "limit key auth") {
-			err = divisibleError{err}
+			err = itemError{err, core.ItemErrorUnknown}
 		}
 		return nil, core.OutcomeFailed, err
 	}
@@ -262,6 +262,9 @@ func (f *httpFormat) parseItem(response Response, whole *node, parameters map[st
 	if err != nil {
 		// The provider reports success, so the mapping does not fit it, and a retry does not help.
 		result.Outcome, err = core.OutcomeRejected, errors.New(err.Error()+describeMembers(whole))
+		if document.find(f.content.expand(parameters)...).isAbsent() {
+			err = itemError{err, core.ItemErrorUnknown}
+		}
 	}
 	return result, err
 }

@@ -1,7 +1,7 @@
 // @vitest-environment happy-dom
 import { beforeEach, expect, test, vi } from 'vitest';
 import { ethereum, httpSource, type HttpSourceOptions, type Mesh, type Source } from '../src/index.ts';
-import { advance, events, openMesh } from './page.ts';
+import { advance, events, getWorker, openMesh } from './page.ts';
 
 const PERIOD_MS = 2000;
 /** The list of each request. */
@@ -120,4 +120,15 @@ test('calls and balances of one endpoint share one eth_call without a declaratio
   expect(requests).toHaveLength(1);
   expect(calls.map((feed) => Number(mesh.getState(feed).data?.result))).toEqual(addresses.map((_, index) => index));
   expect(balances.map((feed) => mesh.getState(feed).data?.balances)).toEqual(addresses.map((address, index) => ({ [address]: BigInt(20 + index) })));
+});
+
+test("the page verifies each item of the mesh's request with that item's parameters", async () => {
+  const verify = (content: Uint8Array, { id }: Record<string, unknown>): boolean => JSON.parse(new TextDecoder().decode(content)) === id;
+  subscribeAll(openMesh(), declareCoins({ trust: { verify } }), ['a']);
+  await advance(1);
+  const worker = getWorker();
+  const items = [['b', '"b"'], ['c', '"a"']].map(([parameter = '', text]) => ({ parameter, content: new TextEncoder().encode(text) }));
+  worker.send({ type: 'fetch_sent', request: 1, handle: worker.getHandle() }, { type: 'check_items', request: 1, items });
+  await advance(1);
+  expect(worker.findMessages('items_checked')).toEqual([{ type: 'items_checked', request: 1, verdicts: [true, false] }]);
 });

@@ -2,6 +2,8 @@ package workload
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -46,6 +48,15 @@ type Feed struct {
 // GetFeedByRank returns the feed whose Rank is rank.
 func (w *Workload) GetFeedByRank(rank int) *Feed { return &w.Feeds[w.feedByRank[rank-1]] }
 
+// FindBatchedFeed returns the feed that name stands for in a request for the source of sibling, or nil.
+func (w *Workload) FindBatchedFeed(sibling *Feed, name string) *Feed {
+	index, err := strconv.Atoi(name)
+	if err != nil || index < 0 || index >= len(w.Feeds) || w.Feeds[index].GroupIndex != sibling.GroupIndex || w.Feeds[index].Descriptor.Name != name {
+		return nil
+	}
+	return &w.Feeds[index]
+}
+
 func (w *Workload) drawFeeds() {
 	for groupIndex := range w.Scenario.Feeds.Groups {
 		group := &w.Scenario.Feeds.Groups[groupIndex]
@@ -78,6 +89,33 @@ var getEndpoint = sync.OnceValue(func() [record.EndpointBytes]byte {
 	return source.Endpoint
 })
 
+// DeclareBatch returns the keys with which a source document declares the batches of group.
+func DeclareBatch(group *scenario.Group) map[string]any {
+	return map[string]any{
+		"batch": map[string]any{"parameter": "name", "limit": min(group.BatchLimit, record.MaxBatchLimit), "allowedPattern": "[0-9]{1,9}"},
+		"response": map[string]string{
+			"version": "{name}.version", "content": "{name}.content", "encoding": "base64", "publishedAt": "{name}.published_at",
+			"asOf": "{name}.as_of", "nextAt": "{name}.next_at", "signature": "{name}.signature",
+		},
+	}
+}
+
+// computeBatchEndpoint is getEndpoint for the feeds of a group with batches.
+func computeBatchEndpoint(group *scenario.Group) [record.EndpointBytes]byte {
+	keys := DeclareBatch(group)
+	maps.Copy(keys, map[string]any{"key": "k", "scope": "private", "feed": "{name}", "url": "/batch?ids={name}", "endpointGroup": ProviderName})
+	document, _ := json.Marshal(keys) // It has only strings and numbers.
+	source, err := provider.ParseSource(document)
+	if err != nil {
+		panic(err)
+	}
+	feed, err := source.NewFeed(map[string]string{"name": "0"})
+	if err != nil {
+		panic(err)
+	}
+	return feed.Descriptor.Endpoint
+}
+
 func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	// The contract bounds the time between versions, which jitter moves either way.
 	contract := core.Contract{MinInterval: feed.Group.Interval.Min - feed.Jitter, MaxInterval: feed.Group.Interval.Max + feed.Jitter}
@@ -93,6 +131,9 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 		contract.Timing = record.TimingNone
 	}
 	descriptor := &core.Descriptor{Source: feed.Group.Name, Name: strconv.Itoa(feed.Index), Provider: ProviderName, Contract: contract, Endpoint: getEndpoint()}
+	if feed.Group.BatchLimit > 1 {
+		descriptor.Batch.Limit, descriptor.Endpoint = min(feed.Group.BatchLimit, record.MaxBatchLimit), computeBatchEndpoint(feed.Group)
+	}
 	if w.ProviderKey != nil {
 		descriptor.PublicKey = w.ProviderKey.Public().(ed25519.PublicKey)
 	}

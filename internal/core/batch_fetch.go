@@ -1,0 +1,314 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
+	maxItemBudget = schedule.MaxRequestsPerVersion / 2
+	// splitShare is the share below which the rest of the mesh may have over two requests of each version.
+	splitShare = 0.75
+	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
+	mergeSettleTime = time.Minute
+)
+
+// batchRequest is the part of a request that only groups have.
+type batchRequest struct {
+	// source is a watched feed of the group's source.
+	source FeedID
+	items  []*batch.Item
+	// descriptors are those of items, by this peer's own declaration.
+	descriptors []*Descriptor
+}
+
+// batchObservation is the part of an observation that only groups have.
+type batchObservation struct {
+	updateCount int
+	// digest is that of the table after the response, and is never zero.
+	digest uint64
+	// asOf is the provider's time in the response, or zero.
+	asOf int64
+}
+
+// selectBatch returns what this member would request for group now, or nil if nothing.
+func (p *Peer) selectBatch(group *feed) *batchRequest {
+	e, source := group.election, p.findSourceFeed(group)
+	if source == nil {
+		return nil
+	}
+	table := &e.group.table
+	descriptors := map[FeedID]*Descriptor{}
+	for _, item := range table.ListItems() {
+		if !item.IsWatched() {
+			continue
+		}
+		descriptor := p.resolveItem(source, item)
+		if item.IsRefused = descriptor == nil; !item.IsRefused {
+			descriptors[item.Feed] = descriptor
+		} else if !item.HasKnownVersion() {
+			// No member has accepted it, so it gives up its slot until its root enrolls it again.
+			table.Withdraw(item.Feed, p.now)
+		}
+	}
+	selected := &batchRequest{source: source.id, items: table.Select(&batch.Request{
+		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: p.getElectionShare(group), Limit: group.descriptor.Batch.Limit, UnseenCount: p.countUnseenRequests(group),
+	})}
+	for _, item := range selected.items {
+		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
+	}
+	if len(selected.items) == 0 {
+		return nil
+	}
+	return selected
+}
+
+// resolveItem returns the descriptor of item if the declaration of the watched feed source allows its parameter, and otherwise nil.
+func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
+	resolved := source.resolveItem(item.Parameter)
+	if resolved == nil {
+		return nil
+	}
+	// The feed's watchers may declare other intervals. They are part of its id.
+	descriptor := *resolved
+	if descriptor.Contract = item.Contract; !batch.IsSameSource(&descriptor, source.descriptor) || descriptor.ComputeID(p.options.Namespace) != item.Feed {
+		return nil
+	}
+	return &descriptor
+}
+
+// countUnseenRequests returns how many requests other members may be making: one for each silent member
+// that ranks before this one, and any number if no peer has been heard from since this one's last result.
+func (p *Peer) countUnseenRequests(group *feed) int {
+	e, own := group.election, group.membership
+	if !own.isAlone && e.repliedAt < e.group.resultAt && e.answeredAt <= e.group.resultAt {
+		own.renewAt = min(own.renewAt, p.now+tickInterval)
+		return schedule.MaxRequestsPerVersion
+	}
+	return max(slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.id }), 0)
+}
+
+// listTags returns nil if b is.
+func (b *batchRequest) listTags() (tags []batch.Tag) {
+	if b != nil {
+		for _, item := range b.items {
+			tags = append(tags, batch.GetTag(item.Feed))
+		}
+	}
+	return tags
+}
+
+func putTags(w *wire.Writer, tags []batch.Tag) {
+	for _, tag := range tags {
+		w.Bytes = binary.BigEndian.AppendUint16(w.Bytes, tag)
+	}
+}
+
+// getTags reads the rest of r.
+func getTags(r *wire.Reader) (tags []batch.Tag) {
+	for len(r.Bytes) >= 2 && len(tags) < batch.MaxItemCount {
+		tags = append(tags, binary.BigEndian.Uint16(r.GetRaw(2)))
+	}
+	return tags
+}
+
+// startBatch counts q in the peer's own ledger, and returns it as the driver gets it.
+func (p *Peer) startBatch(q *request) FetchRequest {
+	q.feed.election.group.ownLedger.AddRequest(q.ledgerID, p.now, 1)
+	fetch := FetchRequest{ID: q.id, Feed: q.batch.source}
+	for _, item := range q.batch.items {
+		fetch.Items = append(fetch.Items, FetchItem{Feed: item.Feed, Parameter: item.Parameter})
+	}
+	return fetch
+}
+
+// itemOutcome is what one response has to tell the watchers of one feed.
+type itemOutcome struct {
+	item *batch.Item
+	// view is set if the response had the feed's latest record, which is then view.election.record.
+	view           *feed
+	isNew, isFirst bool
+	failure        Status
+	itemError      ItemError
+}
+
+// completeBatch is completeFetch for a group. It sends the next round to the holders and the other members, each feed's record to its root, and then the table.
+func (p *Peer) completeBatch(q *request, result *FetchResult) {
+	group, e := q.feed, q.feed.election
+	o := p.buildObservation(q, result)
+	p.endRequest(q)
+	answer := &batch.Answer{
+		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
+	}
+	answer.MayHaveDuplicates = !group.isLocalGroup() && (answer.Share < splitShare || p.now-p.share.reducedAt < mergeSettleTime)
+	var outcomes []itemOutcome
+	ownUpdateCount := 0
+	switch {
+	case result.Outcome == OutcomeRejected && result.ItemError != ItemErrorNone:
+		o.outcome = OutcomeContent
+		if culprit := batch.Bisect(q.batch.items, answer); culprit != nil {
+			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
+		}
+	case result.Outcome == OutcomeContent && len(result.Items) == len(q.batch.items):
+		for index, item := range q.batch.items {
+			outcome := p.observeItem(q, index, result, &o, answer)
+			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.now) {
+				ownUpdateCount++
+			}
+			outcomes = append(outcomes, outcome)
+		}
+	default:
+		if !o.hasFailed() || o.outcome > OutcomeRejected {
+			o.outcome = OutcomeFailed
+		}
+		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
+	}
+	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
+	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
+	p.updateCooldown(q, &o)
+	// The result is one packet, which the other members wait for.
+	p.publishResult(group, &o, nil, q.isOvertaken)
+	p.publishItems(group, outcomes)
+	if !group.isLocalGroup() {
+		p.moveSurplusItems(group, outcomes)
+		p.sendTable(group, &o)
+	}
+	if o.hasFailed() && (e.failure != StatusLive || group.isLocalGroup()) {
+		for _, item := range q.batch.items {
+			p.sendItemMessage(group, item.Feed, itemMessage{failure: o.getFailureStatus(), retryDelay: e.getDueTime() - p.now})
+		}
+	}
+}
+
+// buildItemView returns a feed that is in no feedSet, through which the functions for unbatched feeds read an item's state.
+func (p *Peer) buildItemView(group *feed, item *batch.Item, descriptor *Descriptor, content []byte) *feed {
+	e := group.election
+	view := &feed{id: item.Feed, descriptor: descriptor, provider: group.provider, clock: group.clock, isPrivate: group.isPrivate}
+	view.election = &electionState{shortlist: e.shortlist, round: round{
+		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
+	}}
+	if watched := p.feeds.get(item.Feed); watched != nil {
+		view.record, view.displayed = watched.record, watched.displayed
+	}
+	return view
+}
+
+// observeItem applies the rules of unbatched feeds to one item of a response. whole is the observation of the request.
+func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *observation, answer *batch.Answer) itemOutcome {
+	group, item, part := q.feed, q.batch.items[index], result.Items[index]
+	if part.Outcome != OutcomeContent {
+		return p.failItem(group, item, &part, answer)
+	}
+	part.Age, part.HasAge, part.MaxAge, part.Date = result.Age, result.HasAge, result.MaxAge, result.Date
+	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
+	previous := view.election.round
+	current, isValid := p.judgeResult(&request{feed: view, sentAt: q.sentAt}, &part, &o)
+	if !isValid {
+		return p.failItem(group, item, &FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}, answer)
+	}
+	o.input = p.buildPlanInput(view, &part, current, o.readAt)
+	o.input.terms = schedule.Terms{}
+	if answer.WatchedCount > 2 {
+		// The feed may have to wait for the others.
+		o.input.freshGap -= answer.Spacing / 2
+	}
+	observed := p.buildPlanObservation(view, &previous, current, &o)
+	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
+		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
+	}
+	foundAt := item.Ledger.GetFoundTime()
+	item.Ledger.CopyBalance(&group.election.ledger)
+	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
+	item.Evidence = o.evidence
+	item.Succeed(answer, o.verdict)
+	if item.Ledger.GetFoundTime() != foundAt {
+		whole.batch.updateCount++
+		if previous.record != nil && schedule.IsPause(&item.Contract, p.now-foundAt, 0) {
+			group.getTable().Wake(foundAt, p.now)
+		}
+	}
+	if current == previous.record {
+		return itemOutcome{item: item}
+	}
+	outcome := itemOutcome{item: item, view: view, isNew: current.Compare(previous.record) > 0, isFirst: item.NeedsContent}
+	item.SetKnown(current)
+	whole.batch.asOf = max(whole.batch.asOf, current.AsOf)
+	item.NeedsContent, view.election.record, view.election.evidence = false, current, o.evidence
+	return outcome
+}
+
+func (p *Peer) failItem(group *feed, item *batch.Item, part *FetchResult, answer *batch.Answer) itemOutcome {
+	outcome := itemOutcome{item: item, failure: StatusProviderFailed, itemError: min(max(part.ItemError, ItemErrorUnknown), ItemErrorInvalid)}
+	if part.Outcome == OutcomeRejected {
+		outcome.failure = StatusProviderRejected
+	}
+	item.Ledger.CopyBalance(&group.election.ledger)
+	item.Fail(answer, part.Outcome == OutcomeRejected, p.drawFraction())
+	return outcome
+}
+
+// publishItems sends each feed's outcome to its root: new versions first, and the smallest of those first.
+func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
+	getRank := func(outcome *itemOutcome) int {
+		if outcome.isNew || outcome.isFirst {
+			return len(outcome.view.election.record.Encoded)
+		}
+		return maxBodyBytes << 16
+	}
+	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
+	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.descriptor)
+	groupDueAt := max(p.getTableDueTime(group, share), p.now)
+	for _, outcome := range outcomes {
+		dueAt := outcome.item.PredictRequestTime(groupDueAt, share, spacing)
+		if outcome.view != nil {
+			p.publishItem(group, &outcome, dueAt)
+		} else if outcome.failure != StatusLive {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{groupNotice: groupNotice{itemError: outcome.itemError}, failure: outcome.failure, retryDelay: dueAt - p.now})
+		}
+	}
+}
+
+// publishItem sends a feed's record to its root and, if this peer is in its tree, down its own subtree.
+func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
+	view, current := outcome.view, outcome.view.election.record
+	if outcome.isNew {
+		p.host.ReportEvent(Event{Kind: EventFetched, Feed: view.id, Version: current.Version})
+	}
+	n, _ := view.election.buildNotice(&view.descriptor.Contract)
+	if n.dueAt = dueAt; !group.isLocalGroup() {
+		n.group.level = group.descriptor.Batch.GroupLevel
+		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
+	}
+	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {
+		p.acceptAnnouncement(f, current, n, OriginProvider)
+	}
+}
+
+// moveSurplusItems sends feeds on to the next level if the group is too large, as after two tables have merged.
+// It takes those with a new version, because the count of a version's requests stays behind.
+func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
+	table, capacity := group.getTable(), batch.GetCapacity(group.descriptor)
+	if table.CountWatched() <= capacity+capacity/8 {
+		return
+	}
+	for _, outcome := range slices.Backward(outcomes) {
+		if table.CountWatched() > capacity && outcome.isNew && table.Withdraw(outcome.item.Feed, p.now) {
+			p.sendItemMessage(group, outcome.item.Feed, itemMessage{isMoved: true})
+		}
+	}
+}
+
+// isOwnItem reports whether this peer is a member of a group that lists the feed with id.
+func (p *Peer) isOwnItem(id FeedID) bool {
+	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		group := entry.feed
+		return group.membership != nil && !group.membership.isAlone && group.getTable() != nil && group.getTable().Find(id) != nil
+	})
+}
