@@ -624,3 +624,40 @@ A range covers 3 seeds. In the first five rows 300 tabs wait through an outage o
 | `TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge` | **Fair for a merge within the wait, and no evidence for a later one.** It passes with 10 seeds, and fails with all 10 at f6ed7cb (8 to 17 requests) and with 8 if the hello flag is ignored. Its setup forces the order of return; with the tabs' own backoff neither build repeated a request (3 seeds) |
 | `TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes` | **Detects the fault.** At f6ed7cb 5 of its 16 seeds fail. Of 200 seeds, 32 reach 9 to 11 requests there, and none exceeds 8 at b4ca47b. It does not assert that a winner was dropped |
 | `TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion` | **Guards the limit of 4 missed turns,** and fails without it. It passes at f6ed7cb, which counts no such turn |
+
+## Stored holders, epochs, shares and the election without a leader
+
+The audit gained the scenarios `restart` and `split`, seven checks, and probes of timer lateness and disk syncs. The schedule of 0.1.0 is now `churn`, with the same faults and load.
+
+| change to a check | verdict |
+| --- | --- |
+| `retry_after` stops other clients only after a second client's 429 | **Less strict, because the requirement changed:** a failure belongs to its fetcher until another device has it too. On seed 101 the old rule gives 18 violations and the new one 1 |
+| `restore` allows 7 s instead of 2 s for a value that is over 5 s old | **Less strict, as `docs/go.md` now says.** Seed 101 also passed the old limit |
+| `retrieval` counts a restarted holder by its state directory; `saved` counts directories, not processes | Stricter |
+| `retrieval` allows 30 s near a partition, and needs a holder on the caller's side | Only `split` has partitions |
+| `request_cap` does not count a process that exits at once | Stricter. Its first version passed on two clients that had crashed |
+
+Each run was made once, on real loopback sockets, two or three at a time on a 32-core host with a 1-minute load average of 15 to 64. No timer was over 143 ms late and no sync took over 55 ms,
+so a lack of CPU explains no violation. Seed 101 ran with the audit of 0.1.0, which has no probes, and its record was checked again.
+
+| commit | scenario, seed | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | versions retrieved in the sweep |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2fc9f1b | churn 101 | -0.3 s | `retry_after` 1 of 257 | 1.18, 1.13, 1.36 | 4 | 127 ms | |
+| 2fc9f1b | churn 102 | -21.1 s | `recovery` 389 of 419, `cost_per_update`, `retry_after` 5 of 276 | **1.62, 1.57, 1.91** | 5 | 375 ms | |
+| 2fc9f1b | restart 102 | +24.6 s | `no_exit` 2 | 1.18, 1.11, 1.23 | 5 | 128 ms | all 3,344 |
+| 2fc9f1b | split 102 | -11.8 s | `recovery` 311 of 417 | 1.27, 1.26, 1.40 | 5 | 277 ms | all 5,345 |
+| a451f96 | churn 103 | -15.8 s | `recovery` 344 of 395, `cost_per_update`, `retry_after` 4 of 267 | **1.55, 1.59, 1.85** | 5 | 410 ms | |
+| a451f96 | restart 103 | -14.7 s | `wrong_version` 76 of 116, `recovery` 360 of 425, `cost_per_update` | **1.60, 1.51, 1.71** | 4 | 288 ms | all 3,326 |
+| a451f96 | split 103 | +4.3 s | none | 1.30, 1.10, 1.21 | 6 | 130 ms | all 6,882 |
+| caa6495 | restart 103, `--provider-date` | -14.7 s | none | 1.15, 1.11, 1.21 | 4 | 130 ms | all 3,687 |
+| caa6495 | churn 102, `--provider-date` | -21.1 s | none | 1.18, 1.10, 1.38 | 3 | 130 ms | |
+
+- **`New` panicked whenever `MaxRequestsPerMinute` was set,** because it ran a tick before its network existed. That was already fixed on another branch, and a451f96 has the fix.
+- **A provider whose times are behind its `Date` header kept every feed with times stale.** The audit's provider always had such a clock, and peers now read `Date`. It cannot be told from a replica that always lags,
+  so stale keeps the freshness promise. The two runs with `--provider-date` are controls, which isolate that trigger; they do not replace the failed runs, and the default is unchanged.
+- **A feed that is never live never followed a restarted sequence,** because the epoch rose only for a live record. Watchers stayed on the abandoned version while the mesh paid for the new ones.
+- **Unsigned feeds then bought each version twice.** The ledger counts the time before a feed's start as 1 request per update, so it allowed that at first: one feed had 255 requests for 120 updates after 4 minutes, and 444 for 300 after 10.
+- **A member sometimes requested during its feed's `Retry-After`,** 350 to 1,800 ms after another's 429. The cause was not traced.
+- **The shares behave as documented.** In split 103 the side of 70% was live in at least 99% of the samples, the side of 30% in 78 to 89% for 100 s and then under 21%, and the side of 7% paid nothing.
+  The samples are each second's status of the feeds with timing that have a paying watcher on that side.
+- **Saved versions had under three running holders for up to 37 s** (churn 103), which has no promised limit.
