@@ -75,6 +75,8 @@ Two later attempts to start feeds during the growth, over the first 50 s of seed
 
 So the confirmation of roots is not what delays feeds. Without the deferral the stale fraction from 20 to 30 s falls from 0.83 to 0.50, but the 20 s after that are worse and the cost limit is exceeded.
 
+Over the whole 10 minutes, seed 1, 99.74% of updates are on time, 0.64% of the time is stale, and a version costs at most 7 requests. First value p99 is 22 s.
+
 The target of 8 s is missed. Joining is not the cause: tabs wait about 3 s for a link. The median feed has its first request 17 s after its first subscription. The founder's claim takes until 9 s,
 and routers then double every 4 s from 20, while the elections and subscriptions of 2,000 feeds fill the uplinks of the old routers, at about 300 messages a second, until there are about 1,000.
 Only building the tables among the waiting tabs in parallel could have that many within a few seconds.
@@ -86,7 +88,8 @@ Only building the tables among the waiting tabs in parallel could have that many
 | after 90% of 3,000 tabs crashed, leaves stayed without a router for 15 s | probes and subscriptions take one repair token each, so the 12 of a dial never accumulated; and a tab whose links are all silent blames itself for 13 s | a tab without a router dials without tokens, and asks the tracker at once. With lookups through leaves, late `Get` calls fell from 4 and 3 to 0 and 1, and a third seed had 2 |
 | 1,500 of 2,000 tabs were routers after a twelve-way split | each side was under the floor, and tabs that rejoined through the tracker counted as newcomers | the floor needs a whole share or a tab under 20 s old: 620 |
 | a founder bought 5 versions again as it met the older mesh | a hello gave it the share 80 ms before the link could carry a lookup, and a router without links is a confirmed root | such a router is no longer alone |
-| the same, 2 versions, on 1 seed of 16 | a new router's only neighbor was the founder, whose answers confirmed it as a root while it dialed six routers of the older mesh | a router with under five links and more dials than links is not confirmed: 0 of 48 |
+| the same, 2 versions, on 1 seed of 16 | a new router's only neighbor was the founder, whose answers confirmed it as a root while it dialed six routers of the older mesh | a router with under five links and more dials than links is not confirmed: 0 of 100 |
+| 9 requests for one version after 7 minutes of `cold-start.yaml`, the first five a step apart | probably a root's crash: in the test network 98 of 100 leaves on a shortlist had the root as their gateway, so none heard another's announcement | a leaf with two members ahead pings an unheard gateway, and reads the holders if it is silent: 2.1 requests after a root's crash, from 3.4 |
 | a tab that needed 60 s to find its one reachable router stayed a leaf in a mesh of 40, on 1 seed of 60 | its time as a newcomer had passed at the tracker | that time starts at the first join: 0 of 48 |
 
 ## Result

@@ -92,3 +92,31 @@ func TestALeafThatIsAskedToMoveClosesItsLinkOnlyOnceItHasAnother(t *testing.T) {
 		t.Error("the leaf still has its link after 10s")
 	}
 }
+
+func TestLeavesOnAShortlistDoNotAllPayWhenTheirCommonGatewayCrashes(t *testing.T) {
+	const seedCount = 10
+	requestCount := 0
+	for seed := range uint64(seedCount) {
+		n := newSeededTestNetwork(t, seed, 40)
+		descriptor := newTestDescriptor("eth")
+		descriptor.Contract.Period = 10 * time.Second
+		for range 6 {
+			n.addTab(Options{IsMobile: true}).subscribe(descriptor, SubscribeOptions{})
+			n.run(time.Second)
+		}
+		n.run(45 * time.Second)
+		// The root crashes a second before the next version.
+		n.run(descriptor.Contract.Period - (n.now+time.Second)%descriptor.Contract.Period)
+		n.listRoots(descriptor.ComputeID("test"))[0].isStopped, n.requestTimes = true, nil
+		n.run(descriptor.Contract.Period)
+		requestCount += len(n.requestTimes)
+		for _, tab := range n.tabs[40:] {
+			if version := tab.values[descriptor.ComputeID("test")].Record.Version; version != n.getVersion(descriptor) {
+				t.Errorf("seed %d: tab %d shows version %d, expected %d", seed, tab.index, version, n.getVersion(descriptor))
+			}
+		}
+	}
+	if mean := float64(requestCount) / seedCount; mean > 2.7 {
+		t.Errorf("the version after the crash cost %.1f requests on average, expected at most 2.7", mean)
+	}
+}

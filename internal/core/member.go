@@ -216,10 +216,16 @@ func (p *Peer) runAttempt(f *feed) Time {
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
 	rankedAt := e.shortlist.GetEarliestAttemptTime(p.id, timing.Step)
+	gateway, probeAt := p.getUnheardGateway(own, timing), attemptAt-timing.Step*3/4
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.now < attemptAt && p.now < e.blockedUntil:
 		return min(attemptAt, e.blockedUntil)
+	case p.now < probeAt && gateway != nil:
+		return probeAt
 	case p.now < attemptAt:
+		if gateway != nil {
+			p.probeLink(gateway)
+		}
 		return attemptAt
 	case cooldownEnd > p.now && own.deferredUntil > p.now:
 		return min(cooldownEnd, own.deferredUntil)
@@ -234,6 +240,11 @@ func (p *Peer) runAttempt(f *feed) Time {
 	case isLate && !own.wasLate && !own.isAlone:
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.now+timing.Step
+		return own.notBefore
+	case gateway != nil && gateway.GetWaitStart() != 0:
+		// The announcements of the members ahead may have been lost with the gateway.
+		own.hasRead, own.notBefore = true, p.now+3*timing.Step
+		p.askHolders(f, claimRead, gateway.peer)
 		return own.notBefore
 	case p.isBehind(f) && !own.hasRead && !own.isAlone:
 		own.hasRead, own.notBefore = true, p.now+2*timing.Step
@@ -262,6 +273,16 @@ func (p *Peer) runAttempt(f *feed) Time {
 	p.takeRequestToken(f)
 	p.startFetch(f, rankedAt, selected)
 	return own.progressAt
+}
+
+// getUnheardGateway returns the link to the gateway of a member that has two others ahead, if it has carried nothing in this round.
+// The leaves of a shortlist all have the root as their gateway, so its crash hides each one's request from the others.
+func (p *Peer) getUnheardGateway(own *membership, timing election.Timing) *link {
+	l := p.links.getByPeer(own.gateway)
+	if l == nil || own.hasRead || own.attemptAt < timing.StartAt+timing.Step*3/2 || l.GetHeardTime() >= timing.StartAt {
+		return nil
+	}
+	return l
 }
 
 // isBehind reports whether there are signs of a later round than the member's.
