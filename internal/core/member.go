@@ -127,6 +127,12 @@ func (p *Peer) suspendMembership(f *feed) {
 func (p *Peer) runMember(f *feed) {
 	own := f.membership
 	own.actAt = p.resendResult(f)
+	// A wait that was counted in steps ends early if the step has shrunk since, as after a time of high latency.
+	step := p.getStep()
+	own.askAt, own.notBefore = min(own.askAt, p.now+registrationSteps*step), min(own.notBefore, p.now+max(2, intentSteps)*step)
+	if step > tickInterval {
+		own.actAt = min(own.actAt, p.now+tickInterval)
+	}
 	switch {
 	case own.request != nil:
 		if p.now >= own.progressAt {

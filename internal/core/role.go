@@ -17,6 +17,7 @@ const (
 	// growthLag is about the factor by which routers and joining tabs outnumber the estimate while the mesh grows fast.
 	growthLag         = 4
 	invitationTimeout = 8 * time.Second
+	usualSampleCount  = 20
 	newcomerAge       = 20 * time.Second
 	// minDesktopRouters keep a mesh above the size at which a phone that has stepped down would be invited again.
 	minDesktopRouters = 8
@@ -33,6 +34,8 @@ type roleState struct {
 	reportedLoad   overlay.Load
 	// tabsPerRouter is a router's own estimate, and a leaf's copy of one.
 	tabsPerRouter float64
+	// usualTabsPerRouter is its mean over the last usualSampleCount ticks with a whole share.
+	usualTabsPerRouter float64
 	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
 	// waitingCount tabs are taken to wait at the tracker until backlogUntil.
 	waitingCount                 int
@@ -144,7 +147,13 @@ func (p *Peer) tickRole() {
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
-	if draw := p.drawFraction(); draw < sample.GetPromotionRate(routerCount) || (isTiny && draw < 0.25) {
+	rate := sample.GetPromotionRate(routerCount)
+	if usual := &p.roles.usualTabsPerRouter; p.lacksWholeShare() {
+		rate = max(rate, overlay.GetReplacementRate(p.roles.tabsPerRouter, *usual))
+	} else {
+		*usual += (p.roles.tabsPerRouter - *usual) / min(1+(p.now-p.roles.changedAt).Seconds(), usualSampleCount)
+	}
+	if draw := p.drawFraction(); draw < rate || (isTiny && draw < 0.25) {
 		p.inviteLeaf(func(l *link) bool {
 			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
 		})

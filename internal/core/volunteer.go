@@ -15,6 +15,7 @@ const (
 	callInterval         = 900 * time.Millisecond
 	maxCallInterval      = 5 * time.Second
 	maxRegistrationCount = 4
+	registrationSteps    = 3
 	// spareVolunteerDelay follows a refusal while the feed works, so that repeated calls cannot flood the holders.
 	spareVolunteerDelay = 10 * time.Second
 	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
@@ -94,7 +95,7 @@ func (p *Peer) runRegistration(f *feed) {
 		}
 		p.askHolders(f, claimRegister, excluded)
 		own.askCount++
-		own.askAt = p.now + 3*p.getStep()
+		own.askAt = p.now + registrationSteps*p.getStep()
 	}
 	own.actAt = min(own.actAt, own.askAt)
 }

@@ -121,6 +121,16 @@ func (s Sample) GetPromotionRate(routerCount float64) float64 {
 	return max(pressure*math.Sqrt(pressure)*maxGrowthRate, (1-routerCount/MinRouterCount)*driftRate)
 }
 
+// GetReplacementRate is GetPromotionRate for routers that have lost many neighbors. A split or a departure
+// takes leaves too, so more tabs per router than usual show that only routers were lost.
+func GetReplacementRate(tabsPerRouter, usual float64) float64 {
+	const tolerance, gain = 1.1, 0.25
+	if usual < 1 {
+		return 0
+	}
+	return min((tabsPerRouter/usual-tolerance)*gain, maxGrowthRate/4)
+}
+
 // GetDemotionRate returns the probability per second with which a router becomes a leaf. Without
 // any one router of a sample that has a rate, the others are still far from a positive pressure.
 func (s Sample) GetDemotionRate(routerCount float64) float64 {
