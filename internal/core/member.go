@@ -129,7 +129,7 @@ func (p *Peer) runMember(f *feed) {
 	own.actAt = p.resendResult(f)
 	// A wait that was counted in steps ends early if the step has shrunk since, as after a time of high latency.
 	step := p.getStep()
-	own.askAt, own.notBefore = min(own.askAt, p.now+registrationSteps*step), min(own.notBefore, p.now+max(2, intentSteps)*step)
+	own.askAt, own.notBefore = min(own.askAt, p.now+registrationSteps*step), min(own.notBefore, p.now+max(registrationSteps*step, gatherDelay))
 	if step > tickInterval {
 		own.actAt = min(own.actAt, p.now+tickInterval)
 	}
