@@ -151,6 +151,7 @@ func (p *Peer) tickRole() {
 	if usual := &p.roles.usualTabsPerRouter; p.lacksWholeShare() {
 		rate = max(rate, overlay.GetReplacementRate(p.roles.tabsPerRouter, *usual))
 	} else {
+		rate = max(rate, overlay.GetReliefRate(p.countRootedFeeds()))
 		*usual += (p.roles.tabsPerRouter - *usual) / min(1+(p.now-p.roles.changedAt).Seconds(), usualSampleCount)
 	}
 	if draw := p.drawFraction(); draw < rate || (isTiny && draw < 0.25) {
@@ -160,6 +161,15 @@ func (p *Peer) tickRole() {
 	} else if p.now-p.roles.changedAt > establishedAge && draw > 1-p.getDemotionRate(sample) {
 		p.setRole(roleLeaf)
 	}
+}
+
+func (p *Peer) countRootedFeeds() (count int) {
+	for _, entry := range p.feeds.entries {
+		if entry.feed.root != nil && entry.feed.isCarried() {
+			count++
+		}
+	}
+	return count
 }
 
 // estimateRouterCountForRoles is at least about the router's own density estimate, which follows growth sooner than gossip does.

@@ -131,6 +131,13 @@ func GetReplacementRate(tabsPerRouter, usual float64) float64 {
 	return min((tabsPerRouter/usual-tolerance)*gain, maxGrowthRate/4)
 }
 
+// GetReliefRate is GetPromotionRate for a router that is the root of rootCount feeds. Routers must outnumber
+// the feeds, or the loss of some feeds' holders would be the loss of most routers.
+func GetReliefRate(rootCount int) float64 {
+	const maxRootCount, gain = 1.5, 6
+	return min((float64(rootCount)-maxRootCount)*gain*driftRate, maxGrowthRate)
+}
+
 // GetDemotionRate returns the probability per second with which a router becomes a leaf. Without
 // any one router of a sample that has a rate, the others are still far from a positive pressure.
 func (s Sample) GetDemotionRate(routerCount float64) float64 {

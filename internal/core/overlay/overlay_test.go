@@ -160,3 +160,20 @@ func TestABucketIsEmptyAfterTwoLookupsThatEndInTheNeighborhood(t *testing.T) {
 		}
 	}
 }
+
+func TestRoutersAreAddedWhereTheyRootManyFeedsOrOnlyRoutersWereLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		rate       float64
+		isPositive bool
+	}{
+		"root of one feed":        {GetReliefRate(1), false},
+		"root of two feeds":       {GetReliefRate(2), true},
+		"split with its leaves":   {GetReplacementRate(6.2, 6), false},
+		"a third of routers lost": {GetReplacementRate(9, 6), true},
+		"no usual load known yet": {GetReplacementRate(9, 0), false},
+	} {
+		if (test.rate > 0) != test.isPositive || test.rate > maxGrowthRate {
+			t.Errorf("%s: the rate is %v, expected positive: %t, and at most %v", name, test.rate, test.isPositive, maxGrowthRate)
+		}
+	}
+}
