@@ -53,4 +53,5 @@ At 1,500 tabs and 2,000 feeds that was 6 packets per second and tab (80 to 110 k
   [ledger.md](ledger.md) has the fix.
 - **One version was bought 11 times** in `mainnet.yaml`, by members that were all leaves. Each named its router closest to the feed as its gateway, which was the root for all of them, so one failure cut them off from each other.
   A member now names its farthest router, and the root relays the message of a member whose gateway has changed. Requests per price update fell from 1.013 to 1.007, for 6 kbps more at 3,000 tabs.
+- **Feeds stalled for a minute after 10 s of high latency.** A registration had set its timer to three steps while a step was 20 s. Waits in steps now shrink with the step.
 - The count of unanswered calls grew in every round of a feed with under five watchers. Had such a feed become popular, every watcher would have volunteered at once.

@@ -97,6 +97,21 @@ Only building the tables among the waiting tabs in parallel could have that many
 `peak.yaml` at 40,000 tabs, in the 50 s after the warmup, while the trees were still settling: 7,100 to 7,500 routers with 30 table links and 9 leaves each, which is 8.6 overlay links per tab.
 First value p50 was 2,311 ms, subscribe p99 1,121 ms, and at most 814 tabs were on the tracker. In the last 5 s the overlay made 34 dials per tab-hour, half of them open dials between routers.
 
+## Holders are concentrated
+
+We had checked few routers against random crashes only. `crash_holders` kills the holders of a fifth of the feeds: 800 tabs, which were 8% of a mesh of 10,000 routers and are most of 1,140.
+Simulated, `winner-crash.yaml --tabs 10000`, seed 1:
+
+| rule | routers before the event | most requests for a version | late `Get` calls | stale | prices p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| by load only | 1,140 | 15 | 69 | 5.5% | 559 |
+| a root of 3 feeds or more invites | 3,190 | 7 | 1 | 0.50% | 519 |
+| a root of 2 or more invites | 5,510 | 6 | 0 | 0.36% | 579 |
+
+The chosen rate lies between the last two. So the number of routers has a floor that follows the feeds, which costs links and latency below about 30,000 tabs.
+At 3,000 tabs the crashes last 50 s. Nothing replaced the routers, because a mesh without its whole share waits for them to return: 876 fell to 249, which were congested, and the run was 31% stale.
+Replacing them by the ratio of leaves kept 580 and gave 12%. The share still falls with each loss, and no claim completes until 30 s after the last.
+
 ## Limits
 
 - Fast growth leaves 19% of the tabs as routers, and demotion ends at about 17%. The mesh reaches a tenth only as routers leave.

@@ -44,6 +44,13 @@ Reuse saves 2 links where the static model promised 8. The model gives each tab 
 - **A modified root had one long poll bought 15 times**, also before these trees. It called all watchers to volunteer, the honest holders were too busy to answer, and silence counted as consent.
   It now counts only if the tree shows that nobody fetches. Its unannounced results also used up the ledger; for long polls they are now ignored. At 5% such tabs: 4.4% stale before, 0.18% after.
 
+## At full size
+
+`peak.yaml --duration 2m --seed 9101`, 150,000 tabs, at 382c938. **This is worse than 0.1.0 at p99**: prices 719 / 2,993 ms, 78 kbps, 22 links, 338 dials per tab-hour. The promises held, but only 99.3% of updates were on time, and one feed had none on time.
+The trees were not built when the measurement began. The median over all feeds was 1,615 ms in the first 10 s, 775 after 30 s and 635 after 110 s, and still falling.
+Tabs sent 2.0 search packets a second for 0.6 of slots, against 0.36 for 0.24 at 20,000 tabs, so we infer that most searches were lost or repeated near the roots of popular feeds. We have not traced them.
+We had expected the opposite from runs up to 30,000 tabs, which settle within 30 s. The next step is a search that never needs the root, and then the whole 10 minutes.
+
 ## What remains at p99
 
 `peak.yaml --tabs 20000 --seed 3`, from 30 s after warmup. An update reaches a top or a holder 252 ms after its request is due at the provider, where two hops and the mean TCP delay make 175, and a watcher 248 ms later.
