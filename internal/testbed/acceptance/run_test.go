@@ -24,7 +24,14 @@ func runScenario(t *testing.T, source *scenario.Scenario, command string, onSeco
 		}
 		t.Logf("reproduce in the repository root with:\n%s", command)
 	})
-	report, err := sim.Run(t.Context(), source, sim.Options{WorkerCount: 1, OnSecond: onSecond, IsSeparated: buildSeparation(source)})
+	var history componentHistory
+	observeSecond := func(snapshot sim.Snapshot) {
+		history.recordSnapshot(snapshot)
+		if onSecond != nil {
+			onSecond(snapshot)
+		}
+	}
+	report, err := sim.Run(t.Context(), source, sim.Options{WorkerCount: 1, OnSecond: observeSecond, IsSeparated: history.isSeparated})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,81 +1,114 @@
 package acceptance
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
 
-// reconnectionTime is the time limit of a Get after a partition's end.
-const reconnectionTime = 30 * time.Second
+// componentSample has the connected components of the link graph at one time.
+type componentSample struct {
+	at time.Duration
+	// componentByTab maps the ID of each open tab to the ID of one tab of its component.
+	componentByTab map[int]int
+}
 
-type timeSpan struct{ from, until time.Duration }
+// componentHistory has a sample for each second of a tracker outage. The time limits of Get require a path
+// of links from the caller to a holder, and only the tracker can open a link between two components.
+type componentHistory struct{ samples []componentSample }
 
-func (s timeSpan) contains(at time.Duration) bool { return s.from <= at && at <= s.until }
+// recordSnapshot adds a sample if a tracker outage is active at snapshot.Now.
+func (h *componentHistory) recordSnapshot(snapshot sim.Snapshot) {
+	if slices.ContainsFunc(snapshot.Workload.Events, func(event workload.Event) bool {
+		return event.Type == scenario.EventSignalingOutage && event.IsActive(snapshot.Now)
+	}) {
+		h.samples = append(h.samples, componentSample{snapshot.Now, computeComponents(snapshot)})
+	}
+}
 
-// listSpans returns the times during which an event of eventType is active, from the start of warmup.
-func listSpans(source *scenario.Scenario, eventType scenario.EventType) (spans []timeSpan) {
-	for _, event := range source.Events {
-		if event.Type == eventType {
-			spans = append(spans, timeSpan{source.Warmup + event.At, source.Warmup + event.At + event.For})
+// computeComponents returns componentSample.componentByTab, by union-find.
+func computeComponents(snapshot sim.Snapshot) map[int]int {
+	parents := map[int]int{}
+	findRoot := func(tab int) int {
+		for ; parents[tab] != tab; tab = parents[tab] {
+			parents[tab] = parents[parents[tab]]
 		}
+		return tab
 	}
-	slices.SortFunc(spans, func(a, b timeSpan) int { return cmp.Compare(a.from, b.from) })
-	return spans
+	for tab := range snapshot.Tabs {
+		parents[tab.ID] = tab.ID
+	}
+	for localID, remoteID := range snapshot.Links {
+		parents[findRoot(localID)] = findRoot(remoteID)
+	}
+	for tab := range snapshot.Tabs {
+		parents[tab.ID] = findRoot(tab.ID)
+	}
+	return parents
 }
 
-// findJoinedSpan returns the union of the overlapping sorted spans around at, and false if none contains at.
-func findJoinedSpan(spans []timeSpan, at time.Duration) (joined timeSpan, isFound bool) {
-	for _, span := range spans {
-		if span.from <= joined.until {
-			joined.until = max(joined.until, span.until)
-		} else if span.from <= at {
-			joined = span
+// isSeparated reports whether a sample in [from, until] has both tabs open and in different components.
+func (h *componentHistory) isSeparated(caller, holder int, from, until time.Duration) bool {
+	return slices.ContainsFunc(h.samples, func(sample componentSample) bool {
+		callerComponent, isCallerOpen := sample.componentByTab[caller]
+		holderComponent, isHolderOpen := sample.componentByTab[holder]
+		return from <= sample.at && sample.at <= until && isCallerOpen && isHolderOpen && callerComponent != holderComponent
+	})
+}
+
+func TestOnlyTabsWithoutAPathDuringATrackerOutageAreSeparated(t *testing.T) {
+	const second = time.Second
+	source := &workload.Workload{Events: []workload.Event{{Start: 10 * second, End: 20 * second}, {Start: 0, End: 30 * second}}}
+	source.Events[0].Type, source.Events[1].Type = scenario.EventSignalingOutage, scenario.EventPartition
+	var history componentHistory
+	for now := second; now <= 30*second; now += second {
+		// Tabs 1, 2 and 3 form a path, except at 15 s. Tab 4 has no link, and tab 5 is not open.
+		links := map[int]int{1: 2, 3: 2}
+		if now == 15*second {
+			delete(links, 3)
 		}
+		history.recordSnapshot(sim.Snapshot{Now: now, Workload: source, Links: maps.All(links), Tabs: slices.Values([]sim.Tab{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})})
 	}
-	return joined, joined.contains(at)
-}
-
-// listDisconnections returns the times from the end of each partition during a tracker outage until reconnectionTime
-// after the outage, if the mesh was split for long enough that links timed out. Only the tracker can open new ones.
-func listDisconnections(source *scenario.Scenario) (spans []timeSpan) {
-	partitions, outages := listSpans(source, scenario.EventPartition), listSpans(source, scenario.EventSignalingOutage)
-	for _, partition := range partitions {
-		split, _ := findJoinedSpan(partitions, partition.until)
-		if outage, isDown := findJoinedSpan(outages, partition.until); isDown && partition.until-split.from >= transport.LinkTimeout {
-			spans = append(spans, timeSpan{partition.until, outage.until + reconnectionTime})
-		}
-	}
-	return spans
-}
-
-// buildSeparation exempts the probes that start during a disconnection, except those of a holder itself.
-func buildSeparation(source *scenario.Scenario) func(a, b int, from, until time.Duration) bool {
-	spans := listDisconnections(source)
-	return func(a, b int, from, _ time.Duration) bool {
-		return a != b && slices.ContainsFunc(spans, func(s timeSpan) bool { return s.contains(from) })
-	}
-}
-
-func TestOnlyALongPartitionThatEndsDuringATrackerOutageExemptsProbes(t *testing.T) {
-	const partition = "{at: 10s, for: 30s, type: partition}, "
-	for events, expected := range map[string][]timeSpan{
-		partition + "{at: 20s, for: 19s, type: signaling_outage}":                                              nil,
-		partition + "{at: 41s, for: 20s, type: signaling_outage}":                                              nil,
-		"{at: 10s, for: 20s, type: partition}, {at: 20s, for: 30s, type: signaling_outage}":                    nil,
-		partition + "{at: 20s, for: 30s, type: signaling_outage}":                                              {{100 * time.Second, 140 * time.Second}},
-		partition + "{at: 20s, for: 30s, type: signaling_outage}, {at: 45s, for: 15s, type: signaling_outage}": {{100 * time.Second, 150 * time.Second}},
+	for name, test := range map[string]struct {
+		caller, holder int
+		from, until    time.Duration
+		expected       bool
+	}{
+		"direct link":               {1, 2, 0, 30 * second, false},
+		"path before it is cut":     {1, 3, 0, 14 * second, false},
+		"path cut within the span":  {1, 3, 12 * second, 18 * second, true},
+		"path after it is restored": {1, 3, 16 * second, 30 * second, false},
+		"no path before the outage": {1, 4, 0, 9 * second, false},
+		"no path during the outage": {1, 4, 19 * second, 30 * second, true},
+		"no path after the outage":  {1, 4, 20 * second, 30 * second, false},
+		"caller is the holder":      {4, 4, 0, 30 * second, false},
+		"holder is not open":        {1, 5, 0, 30 * second, false},
 	} {
-		source, err := scenario.Parse([]byte("{name: test, warmup: 60s, events: ["+events+"]}"), scenario.Overrides{})
-		if err != nil {
-			t.Fatal(err)
+		if actual := history.isSeparated(test.caller, test.holder, test.from, test.until); actual != test.expected {
+			t.Errorf("%s: isSeparated is %t, expected %t", name, actual, test.expected)
 		}
-		if actual := listDisconnections(source); !slices.Equal(actual, expected) {
-			t.Errorf("%s: the disconnections are %v, expected %v", events, actual, expected)
+	}
+}
+
+func TestComponentsFollowTheSimulatedLinks(t *testing.T) {
+	// The short partition leaves the links open. The long one closes them, and the outage prevents new ones.
+	const text = `{name: components, warmup: 30s, duration: 70s, tabs: {count: 12}, feeds: {groups: [{name: prices, count: 2}]}, events: [
+		{at: 0s, for: 70s, type: signaling_outage},
+		{at: 5s, for: 2s, type: partition, fractions: [0.5, 0.5]},
+		{at: 20s, for: 40s, type: partition, fractions: [0.5, 0.5]}]}`
+	expectedCounts := map[time.Duration]int{32 * time.Second: 1, 36 * time.Second: 2, 40 * time.Second: 1, 95 * time.Second: 2}
+	actualCounts := map[time.Duration]int{}
+	runScenarioText(t, text, func(snapshot sim.Snapshot) {
+		if _, isChecked := expectedCounts[snapshot.Now]; isChecked {
+			actualCounts[snapshot.Now] = len(slices.Compact(slices.Sorted(maps.Values(computeComponents(snapshot)))))
 		}
+	})
+	if !maps.Equal(actualCounts, expectedCounts) {
+		t.Errorf("the component counts by time are %v, expected %v", actualCounts, expectedCounts)
 	}
 }

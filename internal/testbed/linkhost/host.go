@@ -110,6 +110,23 @@ func (h *Host) GetLinkMemory(linkID uint32) (start unsafe.Pointer, size uintptr)
 	return unsafe.Pointer(&entries[int(linkID)&(len(entries)-1)]), 2 * unsafe.Sizeof(link{})
 }
 
+// ListLinkedSlots returns the remote slot of each link that is open on this side, still exists on the
+// remote side, and is not cut by a partition at now. getHost returns the Host of a slot.
+func (h *Host) ListLinkedSlots(now time.Duration, getHost func(slot int) *Host) (slots []int) {
+	for index := range h.links.entries {
+		l := &h.links.entries[index]
+		if !l.isOpen {
+			continue
+		}
+		slot := int(l.remote.Slot)
+		if remote := getHost(slot); remote.address == l.remote && remote.links.get(l.remoteID) != nil &&
+			!h.network.GetPath(now, int(h.address.Slot), slot).IsCut {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
 func (h *Host) getPath(remote Address) linkmodel.Path {
 	return h.network.GetPath(h.slot.Now, int(h.address.Slot), int(remote.Slot))
 }

@@ -25,3 +25,16 @@ func (t *tab) CancelSetupTimeout(linkID uint32) {
 	t.local = slices.DeleteFunc(t.local, func(e event) bool { return e.linkKind == linkhost.KindSetupTimeout && e.id == linkID })
 	slices.SortFunc(t.local, func(a, b event) int { return compareEvents(&a, &b) }) // A sorted slice is a heap.
 }
+
+// yieldLinks implements Snapshot.Links.
+func (s *simulation) yieldLinks(yield func(localID, remoteID int) bool) {
+	getHost := func(slot int) *linkhost.Host { return &s.getTab(slot).Host }
+	for slot := range s.slotCount {
+		t := s.getTab(slot)
+		for _, remoteSlot := range t.ListLinkedSlots(s.now, getHost) {
+			if !yield(t.GetTabID(), s.getTab(remoteSlot).GetTabID()) {
+				return
+			}
+		}
+	}
+}

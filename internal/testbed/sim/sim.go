@@ -57,6 +57,8 @@ type Snapshot struct {
 	EventCount int64
 	// Tabs yields the open tabs, in slot order.
 	Tabs iter.Seq[Tab]
+	// Links yields the local and remote Tab.ID of each link of linkhost.Host.ListLinkedSlots.
+	Links iter.Seq2[int, int]
 }
 
 // Tab is one open tab. Changing its Peer changes the results.
@@ -379,7 +381,7 @@ func (s *simulation) awaitPendingSaves() error {
 }
 
 func (s *simulation) takeSnapshot() Snapshot {
-	snapshot := Snapshot{Now: s.now, Workload: s.workload}
+	snapshot := Snapshot{Now: s.now, Workload: s.workload, Links: s.yieldLinks}
 	for _, w := range s.workers {
 		snapshot.EventCount += w.eventCount
 	}
