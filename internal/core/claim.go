@@ -345,6 +345,10 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	}
 	switch {
 	case own == nil || own.isAlone:
+	case reply.confirmedID == 0 && own.isConfirmed && own.request == nil && !e.shortlist.IsRanked(p.id) &&
+		len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer && !isListed(reply.members, p.id):
+		// No fetcher may know this member, and the first holder relays nothing to it.
+		p.suspendMembership(f)
 	case reply.confirmedID == 0:
 		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.id))
 	case own.outbox != nil && own.outbox.id == reply.confirmedID:

@@ -294,6 +294,10 @@ func (p *Peer) getUnheardGateway(own *membership, timing election.Timing) *link 
 // isBehind reports whether there are signs of a later round than the member's.
 func (p *Peer) isBehind(f *feed) bool {
 	e, step := f.election, p.getStep()
+	if e.failure != StatusLive && !e.shortlist.IsFirst(p.id) {
+		// A failure sends no version down the tree, so a missed Retry-After has no other sign.
+		return true
+	}
 	if !e.shortlist.IsRanked(p.id) && p.now-e.repliedAt > 2*step {
 		// The fetchers may not know of this member.
 		return true

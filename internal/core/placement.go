@@ -120,7 +120,7 @@ func (p *Peer) runPlacement() {
 			if f.hasChildren() {
 				due = append(due, f)
 			}
-		case (needsParent || isLate) && p.now >= f.searchAt && f.proof != nil:
+		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.now >= f.searchAt && f.proof != nil:
 			due = append(due, f)
 		}
 	}
@@ -162,6 +162,8 @@ func (p *Peer) searchParent(f *feed) {
 		// A fast uplink can carry a subtree, and is placed like one.
 		search.Weight = max(search.Weight, 2)
 	}
+	// A subtree's search starts at the root.
+	search.HasChildren, f.hasTopVacancy = search.HasChildren || p.mayFillTopVacancy(f), false
 	search.MayBeTop, search.WasTop = f.isTop || p.mayBeTop(f), f.isTop
 	if f.isTop = f.isTop && f.searchCount < maxTopSearchCount; report.Arrival < tree.NoSlot && !search.WasTop {
 		// The subtree takes as long to spread an update wherever it is.

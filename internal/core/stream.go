@@ -41,7 +41,7 @@ func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []b
 		return
 	}
 	var w wire.Writer
-	putUpdateHead(&w, f, &n, originAt)
+	p.putUpdateHead(&w, f, &n, originAt)
 	w.PutRaw(start)
 	var recipients []*transport.Link
 	for _, c := range f.node.ListChildren() {

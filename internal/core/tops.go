@@ -55,6 +55,11 @@ func (p *Peer) mayBeTop(f *feed) bool {
 		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.getUpdateInterval()) < maxUplinkLoad
 }
 
+// mayFillTopVacancy reports whether this child of the root should ask to be a top. In a stable tree no other search may come.
+func (p *Peer) mayFillTopVacancy(f *feed) bool {
+	return f.hasTopVacancy && f.isPlaced() && !f.isTop && p.mayBeTop(f)
+}
+
 func (f *feed) listTops() (peers []PeerID) {
 	for _, c := range f.node.ListChildren() {
 		if c.IsTop && c.Link.isUsable() && len(peers) < maxTopCount {

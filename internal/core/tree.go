@@ -42,7 +42,8 @@ type subscription struct {
 	reviewAt      Time
 	// directUntil is how long the peer expects its next update straight from a fetcher, and holdingUntil how long as a holder.
 	directUntil, holdingUntil Time
-	isParentRoot              bool
+	// hasTopVacancy is what a parent that is the root last said.
+	hasTopVacancy, isParentRoot bool
 	// deliveryDelay is the usual time from a request's due time to the arrival of its result.
 	deliveryDelay time.Duration
 	// frontier is the slot that a new watcher gets, as the root last said, or zero.

@@ -86,23 +86,26 @@ type hop struct {
 	// popularity is the number of bits in the feed's watcher count.
 	popularity uint8
 	// depth is the sender's number of hops from a holder.
-	depth      uint8
-	isFromRoot bool
+	depth uint8
+	// hasTopVacancy is set only if isFromRoot.
+	isFromRoot, hasTopVacancy bool
 }
 
 // putUpdateHead writes what precedes the record of an update.
-func putUpdateHead(w *wire.Writer, f *feed, n *notice, originAt Time) {
+func (p *Peer) putUpdateHead(w *wire.Writer, f *feed, n *notice, originAt Time) {
 	w.PutUint64(uint64(f.id))
 	putNotice(w, n)
 	w.PutDuration(originAt - n.checkedAt)
 	tree.PutTime(w, f.frontier)
 	w.PutRaw([]byte{f.popularity, f.depth})
-	w.PutFlags(f.root != nil)
+	w.PutFlags(f.root != nil, p.hasTopVacancy(f, false))
 }
 
 func (p *Peer) getUpdateHead(l *link, r *wire.Reader) (FeedID, notice, hop) {
 	id, n := FeedID(r.GetUint64()), p.getNotice(r, l.GetClockOffset())
-	return id, n, hop{originAt: n.checkedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), maxHops), isFromRoot: r.GetByte() != 0}
+	last := hop{originAt: n.checkedAt + r.GetDuration(), frontier: tree.GetTime(r), popularity: min(r.GetByte(), 32), depth: min(r.GetByte(), maxHops)}
+	r.GetFlags(&last.isFromRoot, &last.hasTopVacancy)
+	return id, n, last
 }
 
 // buildCatchUp is buildUpdate for one child that asks for the latest version.
@@ -113,7 +116,7 @@ func (p *Peer) buildCatchUp(f *feed, hasContent bool) message {
 // buildUpdate returns f's latest announcement. Its record is nil if a fault withholds it.
 func (p *Peer) buildUpdate(f *feed, hasContent bool, originAt Time) message {
 	w := wire.Writer{Bytes: make([]byte, 0, 32)}
-	putUpdateHead(&w, f, &f.notice, originAt)
+	p.putUpdateHead(&w, f, &f.notice, originAt)
 	encoded := f.proof.Announcement
 	if hasContent {
 		encoded = encodeWithContent(f.proof, f.record)
@@ -210,6 +213,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 
 // noteHop takes in the parent's description of the tree. isSample is false for an announcement that is much faster than its content.
 func (p *Peer) noteHop(f *feed, last hop, isSample bool) {
+	f.hasTopVacancy = last.hasTopVacancy
 	if f.frontier, f.popularity, f.isParentRoot = last.frontier, last.popularity, last.isFromRoot; p.isDirect(f) || f.isTop {
 		return
 	}
