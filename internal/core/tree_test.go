@@ -63,7 +63,11 @@ func TestLeavesBypassIdleRelaysAndFallBackToTheOverlay(t *testing.T) {
 	for _, tab := range watchers {
 		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
 	}
-	if n.run(idleLinkTimeout + 5*time.Second); n.countDataLinks() != 0 {
+	n.run(5 * time.Second)
+	if count := len(n.listTabsWithFeed(id, func(f *feed) bool { return f.placed != nil })); count != 0 {
+		t.Errorf("%d tabs keep a placed parent for a feed without watchers", count)
+	}
+	if n.run(8 * time.Second); n.countDataLinks() != 0 {
 		t.Errorf("%d data links remain for a feed without watchers", n.countDataLinks())
 	}
 }

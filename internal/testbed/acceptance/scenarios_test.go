@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
 )
 
 const scenarioDirectory = "../../../scenarios"
@@ -67,18 +69,43 @@ func checkTargets(t *testing.T, name string, report *check.Report) {
 // join. Three of them are a tenth of a mesh of 30, which is the whole allowance of a target made for 3,000.
 func omitTimeWithoutTracker(report *check.Report) {
 	for index := range report.Timeline {
-		interval := &report.Timeline[index]
-		interval.StaleTimeFraction -= interval.StaleTimeByStatus["tracker_unreachable"]
+		if interval := &report.Timeline[index]; float64(interval.StartSeconds) < (islandsOutageEnd - islandsWarmup).Seconds() {
+			interval.StaleTimeFraction -= interval.StaleTimeByStatus["tracker_unreachable"]
+		}
 	}
 }
 
-func runScenarioFile(t *testing.T, name string, tabCount int) *check.Report {
+// The times of islands.yaml, from the start of its warmup. Its targets apply from islandsRecovery.
+const (
+	islandsWarmup      = 60 * time.Second
+	islandsOutageStart = 75 * time.Second
+	islandsRecovery    = 120 * time.Second
+	islandsOutageEnd   = 165 * time.Second
+)
+
+// newIslandsJoinCheck requires the tabs that were joined before the tracker outage to be joined during its rest.
+func newIslandsJoinCheck(t *testing.T) func(sim.Snapshot) {
+	wasJoined := map[int]bool{}
+	return func(snapshot sim.Snapshot) {
+		for tab := range snapshot.Tabs {
+			switch isJoined := tab.Peer.GetStats().IsJoined; {
+			case snapshot.Now <= islandsOutageStart:
+				wasJoined[tab.ID] = isJoined
+			case snapshot.Now >= islandsRecovery && snapshot.Now <= islandsOutageEnd && wasJoined[tab.ID] && !isJoined:
+				wasJoined[tab.ID] = false
+				t.Errorf("tab %d was joined before the tracker outage, and is not at %v", tab.ID, snapshot.Now)
+			}
+		}
+	}
+}
+
+func runScenarioFile(t *testing.T, name string, tabCount int, onSecond func(sim.Snapshot)) *check.Report {
 	t.Helper()
 	source, err := scenario.Load(filepath.Join(scenarioDirectory, name+".yaml"), scenario.Overrides{TabCount: &tabCount})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return runScenario(t, source, fmt.Sprintf("go run ./cmd/fetchmesh sim scenarios/%s.yaml --tabs %d", name, tabCount), nil)
+	return runScenario(t, source, fmt.Sprintf("go run ./cmd/fetchmesh sim scenarios/%s.yaml --tabs %d", name, tabCount), onSecond)
 }
 
 func TestScenariosHoldThePromises(t *testing.T) {
@@ -93,7 +120,11 @@ func TestScenariosHoldThePromises(t *testing.T) {
 		for _, tabCount := range tabCounts {
 			t.Run(fmt.Sprintf("%s/tabs=%d", name, tabCount), func(t *testing.T) {
 				t.Parallel()
-				report := runScenarioFile(t, name, tabCount)
+				var onSecond func(sim.Snapshot)
+				if name == "islands" {
+					onSecond = newIslandsJoinCheck(t)
+				}
+				report := runScenarioFile(t, name, tabCount, onSecond)
 				if name == "islands" {
 					// Its 4 s of latency makes probes late, so its targets allow some and replace promises_held.
 					if tabCount < 300 {
@@ -117,7 +148,7 @@ func TestMeshesOfOneToThreeTabsDeliver(t *testing.T) {
 	for tabCount := 1; tabCount <= 3; tabCount++ {
 		t.Run(fmt.Sprintf("tabs=%d", tabCount), func(t *testing.T) {
 			t.Parallel()
-			report := runScenarioFile(t, "peak", tabCount)
+			report := runScenarioFile(t, "peak", tabCount, nil)
 			checkPromises(t, report)
 			checkAtMost(t, "stale_time_fraction", report.StaleTimeFraction, maxStaleFraction)
 			// A version is saved once three tabs hold it.

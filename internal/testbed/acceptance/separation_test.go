@@ -22,9 +22,13 @@ type componentSample struct {
 // of links from the caller to a holder, and only the tracker can open a link between two components.
 type componentHistory struct{ samples []componentSample }
 
-// recordSnapshot adds a sample if a tracker outage is active at snapshot.Now.
+// recordSnapshot adds a sample if a tracker outage is active at snapshot.Now and a partition has
+// begun. Without a partition, the mesh has lost its links by its own fault.
 func (h *componentHistory) recordSnapshot(snapshot sim.Snapshot) {
-	if slices.ContainsFunc(snapshot.Workload.Events, func(event workload.Event) bool {
+	hasPartition := slices.ContainsFunc(snapshot.Workload.Events, func(event workload.Event) bool {
+		return event.Type == scenario.EventPartition && event.Start <= snapshot.Now
+	})
+	if hasPartition && slices.ContainsFunc(snapshot.Workload.Events, func(event workload.Event) bool {
 		return event.Type == scenario.EventSignalingOutage && event.IsActive(snapshot.Now)
 	}) {
 		h.samples = append(h.samples, componentSample{snapshot.Now, computeComponents(snapshot)})
