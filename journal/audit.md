@@ -661,3 +661,21 @@ so a lack of CPU explains no violation. Seed 101 ran with the audit of 0.1.0, wh
 - **The shares behave as documented.** In split 103 the side of 70% was live in at least 99% of the samples, the side of 30% in 78 to 89% for 100 s and then under 21%, and the side of 7% paid nothing.
   The samples are each second's status of the feeds with timing that have a paying watcher on that side.
 - **Saved versions had under three running holders for up to 37 s** (churn 103), which has no promised limit.
+
+### After the fixes
+
+The product was at ddb8a48, and the audit was unchanged. Seed 104 was new; restart 103 was repeated to test the fix for feeds that are never live. No timer was over 55 ms late, at a load average of 12 to 65.
+
+| scenario, seed | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | versions retrieved in the sweep |
+| --- | --- | --- | --- | --- | --- | --- |
+| churn 104 | -12.7 s | `recovery` 294 of 397, `cost_per_update` | 1.27, 1.22, **1.61** | 3 | 315 ms | |
+| restart 104 | +24.6 s | `version_order` 1 of 74,211 | 1.16, 1.11, 1.21 | 4 | 130 ms | all 3,596 |
+| split 104 | +19.5 s | none | 1.21, 1.10, 1.22 | 4 | 130 ms | all 6,351 |
+| restart 103 | -14.7 s | `recovery` 360 of 425, `cost_per_update` | 1.24, 1.23, **1.51** | 4 | 217 ms | all 3,681 |
+
+- **A feed that is never live now follows a restarted sequence:** 119 of 119 cases within 5.9 s. No request came during a `Retry-After` (0 of 258), but seed 102 had also passed once before, so that does not prove a fix.
+- **`recovery` still fails with a provider that is behind its `Date` header.** `docs/promises.md` now states that limit, and the check was not changed to excuse it.
+- **A lone peer of that provider is still over 1.5** in a run of 4 or 5 minutes: 232 requests for 144 updates, and 287 for 190. Both are within the 8 extra requests that each of its 4 new feeds may cost, which the check does not allow.
+- **A restarted peer showed a withdrawn version for 6 ms.** It had stored (epoch 2, version 51), displayed (2, 1000000050) from a peer as live, and then (3, 52). The pair never decreased and the lease was valid, but older content replaced newer.
+- **In split 104 the side of 30% stopped paying within 10 s of the first cut,** and was stale until it ended, with the reasons `expired` and `unconfirmed`. The docs give it about 2 minutes. No check covers that, and the cause was not traced.
+- **Saved versions had under three running holders for up to 46 s** (churn 104).
