@@ -37,3 +37,7 @@ A replica a minute behind for 35 s starts no epoch. `TestNoWrongVersionIsPermane
 
 An old disk cannot be told from a current one, so a restarted peer could show a version below one that it had shown before. Waiting for the mesh on every start would delay the first value of every reload by 2 s.
 The peer waits only if the stored record's own times, or the time of its write, show it to be over 5 s out of date.
+
+The audit then caught a restarted peer that showed a withdrawn version for 6 ms. Its stored record was the first of a new epoch, and a neighbor sent the last of the old one, with 37 ms of lease left.
+Any live record with a higher version overruled a stored one, because the mesh's epoch counter may have restarted. But a lease allows 5 s in which a newer record exists, and the stored one can be that record.
+Every step from a stored record that its order and publish time do not both support now needs evidence from after the restore. The same gap let a lower version of a higher epoch replace a record that was fetched outside the mesh.

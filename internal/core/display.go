@@ -125,11 +125,11 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		if f.catchUpUntil == 0 {
 			return false
 		}
-	case previous == nil || (order > 0 && next.Version >= previous.Version):
+	case previous == nil || (order > 0 && next.Version >= previous.Version && !p.isPublishedBeforeFloor(f)):
 	case !isLive && !f.isPublishedAfterDisplayed():
 		// A holder's old disk or a replay can have any epoch, but neither a lease nor a later publish time.
 		return false
-	case order < 0 && f.floor != nil && !p.overrulesFloor(f):
+	case f.floor != nil && !p.overrulesFloor(f):
 		return false
 	case next.Version < previous.Version:
 		f.epoch++
@@ -142,15 +142,25 @@ func (f *feed) isPublishedAfterDisplayed() bool {
 	return f.displayed.PublishedAt != 0 && f.record.PublishedAt > f.displayed.PublishedAt
 }
 
-// overrulesFloor reports whether the live or later f.record shows the restored record, which outranks it, to be wrong.
-// It is the test that fetchers apply to responses, so a lagging replica does not pass it.
+// isPublishedBeforeFloor reports whether f.record is older than a restored record whose publish time is plausible.
+// Their order does not show that if the restored one has the epoch of another mesh, or was fetched outside the mesh.
+func (p *Peer) isPublishedBeforeFloor(f *feed) bool {
+	restoredTime := f.displayed.PublishedAt
+	return f.floor != nil && f.record.PublishedAt != 0 && f.record.PublishedAt < restoredTime &&
+		restoredTime <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
+}
+
+// overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have a later publish
+// time, or have been current after the restore. A lower one must also pass the test that fetchers apply to responses, which a lagging replica fails.
 func (p *Peer) overrulesFloor(f *feed) bool {
 	contract, s := &f.descriptor.Contract, f.floor
 	switch {
-	case f.record.Version > f.displayed.Version:
-		return true
-	case (f.notice.leaseAt <= s.restoredAt && !f.isPublishedAfterDisplayed()) || p.now-s.reviewedAt < floorReviewInterval:
+	case f.notice.leaseAt <= s.restoredAt && !f.isPublishedAfterDisplayed():
 		// The lease leaves room for a newer version that the mesh is about to deliver.
+		return false
+	case f.record.Version > f.displayed.Version || f.record.Compare(f.displayed) > 0:
+		return true
+	case p.now-s.reviewedAt < floorReviewInterval:
 		return false
 	case contract.IsUnversioned || f.record.Version == f.displayed.Version:
 		return f.proof.PublishedAt >= f.displayed.PublishedAt || f.displayed.PublishedAt > p.getWallClock()

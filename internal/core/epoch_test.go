@@ -181,6 +181,60 @@ func TestMeshOverrulesAWrongRestoredVersion(t *testing.T) {
 	}
 }
 
+// The restored record is the provider's latest. The mesh's is the one before, whose lease has not run out yet.
+func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
+	const period = 12 * time.Second
+	for name, test := range map[string]struct {
+		kind                  string
+		meshEpoch, localEpoch uint64
+		versionDecrease       uint64
+	}{
+		"withdrawn version":                     {"times", 0, 1, 900},
+		"withdrawn version without times":       {"no times", 0, 1, 900},
+		"withdrawn version of a signed feed":    {"signed", 0, 0, 900},
+		"withdrawn version in the same epoch":   {"times", 0, 0, 900},
+		"previous version in a higher epoch":    {"times", 1, 0, 0},
+		"previous version in one without times": {"no times", 1, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 8)
+			s := newTestSource(n, period, test.kind)
+			id := n.subscribeAll(s.descriptor)
+			n.run(time.Minute)
+			s.shift -= 500 * test.meshEpoch
+			tab := n.addTab(Options{IsReceiveOnly: true})
+			n.run(2*time.Minute - n.now%period - time.Second)
+			for _, other := range n.tabs {
+				other.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, 5 * time.Second }
+			}
+			n.run(1200 * time.Millisecond)
+			s.shift -= test.versionDecrease
+			result := s.build()
+			restored := Record{
+				Epoch: test.localEpoch, Version: result.Version, PublishedAt: result.PublishedAt, Signature: result.Signature,
+				HasContent: true, Content: result.Content, Hash: sha256.Sum256(result.Content),
+			}
+			if test.kind != "signed" {
+				restored.Signer = make([]byte, 32)
+			}
+			tab.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode()})
+			n.run(time.Second)
+			f := tab.peer.feeds.get(id)
+			if status, _ := tab.peer.evaluateLease(f); status != StatusLive || f.record.Epoch != test.meshEpoch || f.record.Hash == restored.Hash {
+				t.Fatalf("the mesh's record is %v, expected an older live one of epoch %d", status, test.meshEpoch)
+			}
+			if value := tab.values[id]; value.Record.Hash != restored.Hash || value.Status == StatusLive {
+				t.Errorf("the tab shows version %d as %v, expected stale version %d", value.Record.Version, value.Status, restored.Version)
+			}
+			for _, other := range n.tabs {
+				other.alterResponse = nil
+			}
+			s.requireRecovery(2 * recoveryLimit)
+		})
+	}
+}
+
 func TestOldDiskIsShownOnlyWhereTheMeshIsUnreachable(t *testing.T) {
 	t.Parallel()
 	checkRestartWithOldDisk(t, "signed", 0)
