@@ -283,7 +283,7 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	}
 	n, _ := view.election.buildNotice(&view.descriptor.Contract)
 	if n.dueAt = dueAt; !group.isLocalGroup() {
-		n.group.level = group.descriptor.Batch.GroupLevel
+		n.group.level, n.group.requestCount = group.descriptor.Batch.GroupLevel, outcome.item.CountRequests(p.now)
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 	}
 	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {

@@ -24,12 +24,14 @@ type groupNotice struct {
 	// level is that of the feed's group, or zero if unknown.
 	level     uint8
 	itemError ItemError
+	// requestCount is the batch.Count of the version.
+	requestCount uint8
 }
 
-func (n *groupNotice) encode(w *wire.Writer) { w.PutRaw([]byte{n.level, byte(n.itemError)}) }
+func (n *groupNotice) encode(w *wire.Writer) { w.PutRaw([]byte{n.level, byte(n.itemError), n.requestCount}) }
 
 func decodeGroupNotice(r *wire.Reader) groupNotice {
-	n := groupNotice{r.GetByte(), ItemError(r.GetByte())}
+	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte()}
 	if n.level > batch.MaxLevel || n.itemError > ItemErrorInvalid {
 		r.Fail()
 		return groupNotice{}
@@ -70,11 +72,7 @@ func (p *Peer) runEnrollment(f *feed) Time {
 		}
 		own.enrollAt = p.now + min(p.addJitter(2*p.getBackupDelay())<<min(own.enrollCount/2, 4), maxEnrollmentInterval)
 		own.enrollCount = min(own.enrollCount+1, 100)
-		var announcement []byte
-		if f.record != nil {
-			announcement = f.record.Announcement
-		}
-		p.sendEnrollment(f.descriptor, f.id, cmp.Or(own.level, f.notice.group.level, batch.TopLevel), announcement)
+		p.enroll(f, f.record, &f.notice)
 	}
 	return own.enrollAt
 }
@@ -83,13 +81,24 @@ func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) Fe
 	return batch.DescribeGroup(descriptor, id, level).ComputeID(p.options.Namespace)
 }
 
-// sendEnrollment sends an enrollment to the group at level. announcement is the feed's latest record, or nil.
-func (p *Peer) sendEnrollment(descriptor *Descriptor, id FeedID, level uint8, announcement []byte) {
+// enroll sends f's group an enrollment with latest, which may be nil, and the count of its requests in n.
+func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
+	var w wire.Writer
+	if latest != nil {
+		n.group.encode(&w)
+		w.PutDuration(p.now - n.checkedAt)
+		w.PutRaw(latest.Announcement)
+	}
+	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.root.level, f.notice.group.level, batch.TopLevel), w.Bytes)
+}
+
+// sendEnrollment sends an enrollment to the group at level. treeState is what enroll encodes.
+func (p *Peer) sendEnrollment(descriptor *Descriptor, id FeedID, level uint8, treeState []byte) {
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
 	w.PutUint64(uint64(id))
 	w.PutByte(level)
 	putDescriptor(&w, descriptor)
-	w.PutBytes(announcement)
+	w.PutBytes(treeState)
 	p.forwardRouted(p.newRouted(msgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
 }
 
@@ -129,7 +138,7 @@ func (p *Peer) handleEnroll(m *routed, r *wire.Reader) {
 // enrollItem adds a feed to the group that m is for, or sends it on to the next level if the group is full.
 // It reports whether the members must hear of it.
 func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, hasChanged bool) {
-	level, descriptor, announcement := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
+	level, descriptor, treeState := r.GetByte(), record.DecodeDescriptor(r.GetBytes()), r.GetBytes()
 	if r.HasFailed || level < batch.TopLevel || level > batch.MaxLevel || descriptor == nil || !descriptor.IsBatched() ||
 		descriptor.ComputeID(p.options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
 		return nil, false
@@ -149,13 +158,18 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	item, hasChanged := e.group.table.Enroll(id, descriptor, capacity, p.now)
 	switch {
 	case item == nil && isFirstHolder && level < batch.MaxLevel:
-		p.sendEnrollment(descriptor, id, level+1, announcement)
+		p.sendEnrollment(descriptor, id, level+1, treeState)
 	case item != nil && isFirstHolder:
 		p.sendItemMessage(group, id, itemMessage{})
 	}
-	if item != nil && len(announcement) > 0 {
-		if displayed, err := p.options.VerifyRecord(id, descriptor, announcement); err == nil {
+	if state := (wire.Reader{Bytes: treeState}); item != nil && len(treeState) > 0 {
+		last, checkedAt := decodeGroupNotice(&state), m.stamp-max(state.GetDuration(), 0)
+		if displayed, err := p.options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
+			if last.level == level {
+				last.level = 0
+			}
 			hasChanged = item.Adopt(displayed, descriptor.IsSigned()) || hasChanged
+			item.Inherit(displayed, batch.Count{RequestCount: last.requestCount, At: checkedAt}, last.level)
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.now)
 		}
 	}
@@ -203,6 +217,9 @@ func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
 	if p.noteGroup(f, n.group.level) && f.findContent(published) != nil && published.Compare(f.record) >= 0 {
 		p.noteGroupAnswer(f, n.dueAt)
+	} else if n.group.level != f.root.level && f.sumWeights() > 0 {
+		// The request of the withdrawn group counts toward the version's limit in the other.
+		p.enroll(f, published, &n)
 	}
 }
 

@@ -303,3 +303,36 @@ func TestForgedTablesCannotRaiseATabsBill(t *testing.T) {
 		t.Errorf("the tab paid for %d requests in %d periods, expected %d to %d", count, periodCount, periodCount, limit)
 	}
 }
+
+func TestPausedVersionKeepsItsCountWhenItsGroupIsLost(t *testing.T) {
+	t.Parallel()
+	n := newBatchNetwork(t, 30)
+	descriptor, respond := newBatchedDescriptor("coin0"), n.respondToItem
+	var id FeedID
+	for _, tab := range n.tabs {
+		id = tab.subscribeItem("coin0", false)
+	}
+	n.run(30 * time.Second)
+	version, publishedAt := n.getVersion(descriptor)+1, n.now.Truncate(batchPeriod)+batchPeriod
+	pausedCount := 0
+	n.respondToItem = func(parameter string) FetchResult {
+		if n.now < publishedAt {
+			return respond(parameter)
+		}
+		pausedCount++
+		return n.signResponse(descriptor, version, publishedAt)
+	}
+	n.run(time.Minute)
+	before, groupID := pausedCount, batch.DescribeGroup(descriptor, id, batch.TopLevel).ComputeID("test")
+	for _, tab := range n.tabs {
+		tab.call(func(Time) {
+			// A crash of exactly these tabs could pass for a split, which lowers the limit anyway.
+			if group := tab.peer.feeds.get(groupID); group != nil && group.election != nil {
+				group.election.group.table = batch.Table{}
+			}
+		})
+	}
+	if n.run(8 * time.Minute); before < 4 || pausedCount == before || pausedCount > 8 {
+		t.Errorf("the version was returned %d times before the table was lost and %d in all, expected at least 4, and then more but at most 8", before, pausedCount)
+	}
+}

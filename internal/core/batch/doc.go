@@ -4,6 +4,5 @@
 //
 // Invariant: Table.Select names at most the declared limit of feeds, only watched ones that this peer's own declaration
 // allows, and none whose schedule.Ledger has reached the limit of one version.
-// The one exception is a single request after a version that was polled early has outlived its contract.
 // Table.Merge and Table.Enroll never make a table forget a request that may have returned a feed's current version.
 package batch

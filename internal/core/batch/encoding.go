@@ -85,8 +85,8 @@ func DecodeTable(r *wire.Reader, stamp wire.Time, uncertainty time.Duration) *Ta
 	return t
 }
 
-func (i *Item) listTimes() [4]*wire.Time {
-	return [...]*wire.Time{&i.answeredAt, &i.readyAt, &i.dueAt, &i.changedAt}
+func (i *Item) listTimes() [5]*wire.Time {
+	return [...]*wire.Time{&i.answeredAt, &i.readyAt, &i.dueAt, &i.changedAt, &i.inherited.At}
 }
 
 func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
@@ -97,8 +97,8 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w = &sections[1]
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasEarlyPolls, i.hasHistory)
-	w.PutByte(i.answerCount)
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory)
+	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount})
 	w.PutUint32(i.requestID)
 	for _, t := range i.listTimes() {
 		// Older times are all alike to the reader.
@@ -125,12 +125,12 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasEarlyPolls, &i.hasHistory)
-	i.answerCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetUint32()
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory)
+	i.answerCount, i.inherited.RequestCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetByte(), r.GetUint32()
 	for _, t := range i.listTimes() {
 		*t = stamp + min(max(r.GetDuration(), -2*limitWindow), record.MaxContractDuration)
 	}
-	i.answeredAt, i.changedAt = min(i.answeredAt, stamp), min(i.changedAt, stamp)
+	i.answeredAt, i.changedAt, i.inherited.At = min(i.answeredAt, stamp), min(i.changedAt, stamp), min(i.inherited.At, stamp)
 
 	if r = &sections[2]; len(r.Bytes) > 0 {
 		i.known = &record.Record{}

@@ -50,6 +50,8 @@ type State struct {
 	Plan     schedule.Plan
 	Evidence lease.Evidence
 	Ledger   schedule.Ledger
+	// inherited covers the requests for known that Ledger may lack.
+	inherited Count
 	// NeedsContent means that the feed's holders may lack the current version.
 	NeedsContent bool
 
@@ -62,7 +64,7 @@ type State struct {
 	suspectLimit uint16
 	hasFailed    bool
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
-	hasPaused, hasEarlyPolls bool
+	hasPaused bool
 	// hasHistory means that the group has seen a version replaced since the feed was enrolled.
 	hasHistory bool
 }
@@ -118,7 +120,8 @@ func (s *State) Adopt(displayed *record.Record, isSigned bool) bool {
 	if known := s.GetKnown(nil, isSigned); displayed == nil || (known != nil && displayed.GetPosition().Compare(known.GetPosition()) <= 0) {
 		return false
 	}
-	s.Plan, s.Evidence = schedule.Plan{}, lease.Evidence{}
+	s.Plan, s.Evidence, s.inherited = schedule.Plan{}, lease.Evidence{}, Count{}
+	s.Ledger.RemoveAnswered()
 	s.SetKnown(displayed)
 	return true
 }
@@ -178,8 +181,10 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	// The margin covers the error of the estimate of the provider's clock.
 	i.hasPaused = i.hasPaused || (verdict == record.VerdictSame && i.Plan.GetOverdueTime() <= a.At-a.Spacing)
-	i.hasEarlyPolls = i.hasEarlyPolls && !i.hasPaused
-	contract, remainingCount := &i.Contract, i.Ledger.CountRemainingRequests(a.At, &i.Contract, a.Share)
+	if verdict == record.VerdictNew || verdict == record.VerdictNewEpoch || verdict == record.VerdictAmended {
+		i.inherited = Count{}
+	}
+	contract, remainingCount := &i.Contract, i.countRemainingRequests(a.At, a.Share)
 	switch {
 	case contract.Timing == record.TimingSampled:
 		// Sampling early once gives a new feed the phase of the others.
@@ -197,7 +202,6 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	if gap*time.Duration(a.WatchedCount) < (contract.MinInterval+contract.MaxInterval)*3/4 {
 		return
 	}
-	i.hasEarlyPolls = true
 	if pollAt := max(i.Evidence.LeaseAt, a.At+gap); pollAt < i.dueAt {
 		i.readyAt, i.dueAt = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt
 	}

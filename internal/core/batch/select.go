@@ -20,20 +20,10 @@ const (
 	IdleInterval = limitWindow
 )
 
-// getLimitEnd returns the time from which the limit of the feed's version allows a request.
-// Early polls that duplicates or a split have brought up to the limit count only until the contract says that the version is replaced.
-func (i *Item) getLimitEnd(share float64) wire.Time {
-	end, overdueAt := i.Ledger.GetVersionLimitEnd(&i.Contract, share), i.Plan.GetOverdueTime()
-	if i.hasEarlyPolls && end != wire.Never && i.Ledger.GetLastRequestTime() < overdueAt-TimeTolerance {
-		return min(end, overdueAt)
-	}
-	return end
-}
-
 // getDueTime returns when the feed calls for a request that the limit of its version allows.
 func (i *Item) getDueTime(share float64) wire.Time {
 	dueAt := i.dueAt
-	if dueAt < i.Plan.GetDueTime() && i.Ledger.CountRemainingRequests(dueAt, &i.Contract, share) <= spareCount {
+	if dueAt < i.Plan.GetDueTime() && i.countRemainingRequests(dueAt, share) <= spareCount {
 		// Duplicates have used the early polls.
 		dueAt = i.Plan.GetDueTime()
 	}
@@ -108,7 +98,7 @@ func (i *Item) mayName(r *Request) bool {
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
 		return true
 	}
-	return i.Ledger.CountRemainingRequests(r.SentAt, &i.Contract, r.Share) > max(spareCount, 1+r.UnseenCount)
+	return i.countRemainingRequests(r.SentAt, r.Share) > max(spareCount, 1+r.UnseenCount)
 }
 
 // Select returns the feeds that a request names, the longest due first. It is empty if none calls for a request.

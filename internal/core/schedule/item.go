@@ -33,22 +33,43 @@ func (l *Ledger) GetVersionLimitEnd(contract *record.Contract, share float64) wi
 	if computeVersionLimit(share) < 1 {
 		return wire.Never
 	}
-	return l.getVersionLimitEnd(contract, computeVersionLimit(share))
+	return l.getVersionLimitEnd(contract, computeVersionLimit(l.getVersionShare(share)))
 }
 
-// GetLastRequestTime returns the time of the last request that may have returned a version, or zero.
-func (l *Ledger) GetLastRequestTime() (at wire.Time) {
+// getVersionShare returns the part of the current version's limit that a side with share may use.
+// Requests from before a split count on every side. Half of the limit leaves the smaller sides none,
+// so the one large side may use the rest, except one that another side made before it saw the split.
+func (l *Ledger) getVersionShare(share float64) float64 {
+	commonCount := 0
 	for _, e := range l.entries[:l.entryCount] {
-		if e.kind != AnswerFailed {
-			at = max(at, e.at)
+		if e.id != 0 && e.cost == requestCost && (e.kind == AnswerNew || e.kind == AnswerSame) {
+			commonCount++
 		}
 	}
-	return at
+	if commonCount >= MaxRequestsPerVersion/2 && computeVersionLimit(share) > MaxRequestsPerVersion/2 {
+		return max(share, 1-1.0/MaxRequestsPerVersion)
+	}
+	return share
 }
+
+// AddMissingRequests adds requests for the current version until count are listed up to at. They have no id, and their share is unknown.
+func (l *Ledger) AddMissingRequests(count int, at wire.Time) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind != AnswerFailed && e.kind != AnswerOlder && e.at <= at+timeTolerance {
+			count--
+		}
+	}
+	for l.start(at); count > 0 && l.entryCount < maxEntryCount; count-- {
+		l.addEntry(entry{at: at, cost: requestCost, kind: AnswerSame})
+	}
+}
+
+// RemoveAnswered forgets the requests that are known not to have returned a later version than the current one.
+func (l *Ledger) RemoveAnswered() { l.removeEntries(func(e entry) bool { return e.kind != unsettled }) }
 
 // CountRemainingRequests returns how many more requests may return the current version.
 func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract, share float64) int {
-	return l.getQuota(now, contract, share).remainingCount
+	return l.getQuota(now, contract, l.getVersionShare(share)).remainingCount
 }
 
 // GetFoundTime returns when the current version was found, or the first request was made.

@@ -1,0 +1,61 @@
+package batch
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Count is the number of requests that may have returned a feed's version, up to the one that was answered at At.
+// It travels down the feed's tree, so it outlasts a group's table and follows the feed to another group.
+type Count struct {
+	RequestCount uint8
+	At           wire.Time
+}
+
+// CountRequests returns the Count.RequestCount of the known version.
+func (i *Item) CountRequests(now wire.Time) uint8 {
+	return uint8(schedule.MaxRequestsPerVersion - i.countRemainingRequests(now, 1))
+}
+
+// Inherit takes in the count that the feed's tree has for displayed. otherLevel is that of the group which made
+// the last of those requests, or zero if this group did. Repeating it changes nothing.
+func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) {
+	if i.known == nil || displayed.Epoch != i.known.Epoch || displayed.Version != i.known.Version || displayed.Revision != i.known.Revision {
+		return
+	}
+	if otherLevel != 0 {
+		// This group may have been requesting the version at the same time.
+		id := uint32(displayed.Version)<<16 | uint32(otherLevel)<<8 | uint32(count.RequestCount)
+		i.Ledger.Settle(id, count.At, schedule.Answer{Kind: schedule.AnswerSame})
+	}
+	if i.answeredAt < count.At-mergeWindow && i.inherited.At < count.At {
+		i.inherited = count
+	}
+}
+
+// getLedger returns the ledger with the inherited requests. They are not entered in Ledger,
+// where a later table that lists the same requests by their ids would count them twice.
+func (i *Item) getLedger() *schedule.Ledger {
+	if i.inherited.RequestCount == 0 {
+		return &i.Ledger
+	}
+	completed := i.Ledger
+	completed.AddMissingRequests(int(i.inherited.RequestCount), i.inherited.At)
+	return &completed
+}
+
+func (i *Item) countRemainingRequests(now wire.Time, share float64) int {
+	return i.getLedger().CountRemainingRequests(now, &i.Contract, share)
+}
+
+// getLimitEnd returns the time from which the limit of the feed's version allows a request. A blind version's
+// last requests wait until the contract says that it is replaced, because only a request can show that it is.
+func (i *Item) getLimitEnd(share float64) wire.Time {
+	end, overdueAt := i.getLedger().GetVersionLimitEnd(&i.Contract, share), i.Plan.GetOverdueTime()
+	reservedCount := min(spareCount, int(share*schedule.MaxRequestsPerVersion)/2)
+	if i.Contract.Timing == record.TimingNone && overdueAt != wire.Never && i.countRemainingRequests(i.answeredAt, share) <= reservedCount {
+		return max(end, overdueAt)
+	}
+	return end
+}

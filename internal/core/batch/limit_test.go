@@ -1,0 +1,103 @@
+package batch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// observedVersion is the version of the first feed of newBlindModel that lasts for its lifetime.
+const observedVersion = 6
+
+// newBlindModel returns a group that is large enough for early polls, just after it has found observedVersion.
+func newBlindModel(lifetime time.Duration) (m *model, item *Item) {
+	m = newModel(20, blindContract, func(feed, version int) time.Duration {
+		if feed == 0 && version == observedVersion-1 {
+			return lifetime
+		}
+		return time.Duration(5000+feed*100) * time.Millisecond
+	})
+	item = m.table.Find(newDescriptor(0, blindContract).ComputeID("test"))
+	for item.known == nil || item.known.Version < observedVersion {
+		m.run(50*time.Millisecond, nil)
+	}
+	return m, item
+}
+
+func (m *model) countRequests(item *Item, version uint64) int {
+	return len(m.requestTimes[[2]uint64{uint64(item.Feed), version}])
+}
+
+// duplicate makes a request for item that no plan called for.
+func (m *model) duplicate(item *Item) {
+	m.requestCount++
+	key := [2]uint64{uint64(item.Feed), item.known.Version}
+	m.requestTimes[key] = append(m.requestTimes[key], m.now)
+	item.Ledger.AddRequest(uint32(m.requestCount), m.now, m.share)
+	m.answer([]*Item{item}, uint32(m.requestCount))
+}
+
+func TestDuplicatesDoNotRaiseTheLimitOfAPausedBlindVersion(t *testing.T) {
+	for delay := time.Duration(0); delay < 12*time.Second; delay += time.Second {
+		m, item := newBlindModel(time.Hour)
+		m.run(delay, nil)
+		for m.countRequests(item, observedVersion) < schedule.MaxRequestsPerVersion {
+			m.duplicate(item)
+		}
+		if m.run(5*time.Minute, nil); m.countRequests(item, observedVersion) != schedule.MaxRequestsPerVersion {
+			t.Errorf("duplicates after %v: the version was returned %d times, expected 8", delay, m.countRequests(item, observedVersion))
+		}
+	}
+}
+
+func TestBlindFeedFindsItsNextVersionDespiteDuplicatesOrASplit(t *testing.T) {
+	for name, disturb := range map[string]func(m *model, item *Item){
+		"one duplicate": (*model).duplicate,
+		"share 0.7":     func(m *model, _ *Item) { m.share = 0.7 },
+	} {
+		for delay := time.Duration(0); delay < 11*time.Second; delay += time.Second / 2 {
+			m, item := newBlindModel(blindContract.MaxInterval)
+			m.run(delay, nil)
+			disturb(m, item)
+			if m.run(15*time.Second-delay, nil); item.known.Version == observedVersion {
+				t.Errorf("%s after %v: the version is still %d after 15 s, expected the next", name, delay, observedVersion)
+			}
+		}
+	}
+}
+
+func TestSidesOfASplitShareTheLimitOfAPausedBlindVersion(t *testing.T) {
+	for _, shares := range [][]float64{{0.7, 0.3}, {0.5, 0.5}, {0.63, 0.37}, {0.85, 0.15}, {0.4, 0.3, 0.3}} {
+		for delay := time.Duration(0); delay < 15*time.Second; delay += time.Second {
+			var commonCount, sideCount int
+			for _, share := range shares {
+				m, item := newBlindModel(time.Hour)
+				m.run(delay, nil)
+				commonCount, m.share = m.countRequests(item, observedVersion), share
+				m.run(5*time.Minute, nil)
+				sideCount += m.countRequests(item, observedVersion) - commonCount
+			}
+			if commonCount+sideCount > schedule.MaxRequestsPerVersion {
+				t.Errorf("shares %v after %v: got %d requests before the split and %d during it, expected at most 8 in all", shares, delay, commonCount, sideCount)
+			}
+		}
+	}
+}
+
+func TestInheritedCountIsNotAddedToTheSameRequests(t *testing.T) {
+	m, item := newBlindModel(time.Hour)
+	stale := copyTable(t, &m.table, m.now)
+	m.run(7*time.Second, nil)
+	count, copied := Count{RequestCount: item.CountRequests(m.now), At: item.answeredAt}, stale.Find(item.Feed)
+	for _, step := range []func(){
+		func() { copied.Inherit(&record.Record{Version: observedVersion}, count, 0) },
+		func() { copied.Inherit(&record.Record{Version: observedVersion}, count, 0) },
+		func() { stale.Merge(copyTable(t, &m.table, m.now), m.now) },
+	} {
+		if step(); copied.CountRequests(m.now) != count.RequestCount || count.RequestCount < 3 {
+			t.Fatalf("got a count of %d, expected %d, which is at least 3", copied.CountRequests(m.now), count.RequestCount)
+		}
+	}
+}
