@@ -41,6 +41,7 @@ const (
 	msgGot
 	msgSearch
 	msgSlot
+	msgEntry
 	messageTypeCount
 )
 
@@ -50,7 +51,7 @@ func MessageNames() []string {
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer",
 		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry",
 	}
 }
 

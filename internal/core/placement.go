@@ -32,6 +32,9 @@ const (
 	minMeasuredLoad = 0.02
 	// reserveParent links stay free for the overlay and the election when a peer links to a parent.
 	reserveParent = 4
+	// A router links to parents only while reserveRouterParent links stay free, and closes them below minRouterFreeLinks.
+	reserveRouterParent = 14
+	minRouterFreeLinks  = 10
 )
 
 // placement is the state of a peer's search for a better parent in one feed.
@@ -51,13 +54,6 @@ type placement struct {
 	excluded []PeerID
 }
 
-// searchEntry is a router's knowledge of where else than at the root a search can enter a tree.
-type searchEntry struct {
-	// known started a search long enough ago to be placed, and candidate did so at candidateAt.
-	known, candidate      address
-	candidateAt, passedAt Time
-}
-
 // isPlaced reports whether f comes from the parent that the peer chose.
 func (f *feed) isPlaced() bool { return f.parent != nil && f.parent == f.placed }
 
@@ -68,26 +64,40 @@ func addPercent(value time.Duration, percent int) time.Duration {
 	return value * time.Duration(100+percent) / 100
 }
 
-// needsParent reports whether f should be taken off its route. Routers stay on theirs, so that no route depends on a leaf.
-func (p *Peer) needsParent(f *feed) bool {
-	return f.placed == nil && f.parent != nil && f.isHub() && p.role == roleLeaf
+// mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
+func (p *Peer) mayLeaveRoute(f *feed) bool {
+	return f.isHub() && !p.isBuyingAlone(f) && (p.role == roleLeaf || !(p.isHolding(f) || f.isTop))
 }
 
-// isLate reports whether f's subtree gets its updates more than percent after the frontier.
-func (f *feed) isLate(percent int) bool {
+// needsParent reports whether f should be taken off its route.
+func (p *Peer) needsParent(f *feed) bool {
+	return f.placed == nil && f.parent != nil && p.mayLeaveRoute(f) && (p.role == roleLeaf || !f.node.HasChildOnRoute())
+}
+
+// getParentReserve returns the number of links that a link to a parent must leave free.
+func (p *Peer) getParentReserve() int {
+	if p.role == roleLeaf {
+		return reserveParent
+	}
+	return reserveRouterParent
+}
+
+// isLate reports whether f's subtree gets its updates more than lateSlack after the frontier.
+func (f *feed) isLate() bool {
 	mean := f.node.BuildReport(f.isWatched, tree.NoSlot).MeanArrival
 	if f.hasChildren() {
 		mean = mean * 11 / 10
 	}
-	return f.frontier != 0 && mean < tree.NoSlot && mean > addPercent(f.frontier, percent)
+	return f.frontier != 0 && mean < tree.NoSlot && mean > addPercent(f.frontier, lateSlack)
 }
 
 // runPlacement asks the neighbors for slots, and starts the searches that are due. Feeds with
 // few watchers go first, because the parents that they find are likely to have the popular ones too.
 func (p *Peer) runPlacement() {
-	if p.join.joinedAt == 0 || p.role != roleLeaf {
+	if p.join.joinedAt == 0 || p.role == roleJoining {
 		return
 	}
+	p.releaseParentLink()
 	var due, unqueried []*feed
 	openCount := 0
 	for _, entry := range p.feeds.entries {
@@ -102,7 +112,7 @@ func (p *Peer) runPlacement() {
 			p.transport.MeasureUplink()
 		}
 		needsParent := p.needsParent(f)
-		if !f.isPlaced() || !f.isLate(lateSlack) || p.isDirect(f) || f.isTop {
+		if !f.isPlaced() || !f.isLate() || p.isDirect(f) || f.isTop {
 			f.lateSince = 0
 		} else if f.lateSince == 0 {
 			f.lateSince = p.now
@@ -117,7 +127,7 @@ func (p *Peer) runPlacement() {
 			}
 		case needsParent && !f.hasQueried && f.proof != nil && p.isWorthQuery(f):
 			f.hasQueried, unqueried = true, append(unqueried, f)
-			if f.hasChildren() {
+			if f.node.HasPlacedChild() {
 				due = append(due, f)
 			}
 		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.now >= f.searchAt && f.proof != nil:
@@ -131,16 +141,30 @@ func (p *Peer) runPlacement() {
 		return cmp.Or(cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
 	})
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
-		if p.hasLinkCapacity(reserveParent+openCount) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		if p.hasLinkCapacity(p.getParentReserve()+openCount) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
 		}
 	}
 }
 
+// isParentLink reports whether this peer dialed l for a tree and does not need it for the overlay.
+func (l *link) isParentLink() bool {
+	return l.isForSlot && l.isOfferer && l.declaredRole == roleLeaf && (l.isRemoteSpare || l.state < linkReady)
+}
+
+// releaseParentLink gives a router's link to a parent back to the overlay, if that needs it.
+func (p *Peer) releaseParentLink() {
+	if p.role == roleRouter && !p.hasLinkCapacity(minRouterFreeLinks) {
+		if index := slices.IndexFunc(p.links.all, (*link).isParentLink); index >= 0 {
+			p.closeLink(p.links.all[index])
+		}
+	}
+}
+
 // isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
 func (p *Peer) isWorthQuery(f *feed) bool {
-	return float64(uint64(1)<<f.popularity)*float64(queryRatio) >= p.estimateTabCount() || !p.hasLinkCapacity(reserveParent)
+	return float64(uint64(1)<<f.popularity)*float64(queryRatio) >= p.estimateTabCount() || !p.hasLinkCapacity(p.getParentReserve())
 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
@@ -157,8 +181,11 @@ func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
 
 func (p *Peer) searchParent(f *feed) {
 	report := f.node.BuildReport(f.isWatched, tree.NoSlot)
-	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.hasChildren(), Limit: tree.NoSlot, Excluded: f.excluded}
-	if f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
+	search := tree.Search{Weight: max(report.Weight, 1), HasChildren: f.node.HasPlacedChild(), Limit: tree.NoSlot, Excluded: f.excluded}
+	if !search.HasChildren {
+		search.Weight = 1
+	}
+	if p.role == roleLeaf && f.isLarge() && !p.isSlowFor(f) && p.getCopyTime(f) < f.getCopyTime(transport.AssumedUplinkRate)/2 {
 		// A fast uplink can carry a subtree, and is placed like one.
 		search.Weight = max(search.Weight, 2)
 	}
@@ -173,7 +200,12 @@ func (p *Peer) searchParent(f *feed) {
 		}
 	}
 	f.searchingUntil = p.now + max(searchTimeout, 12*p.transport.GetTypicalRoundTrip())
-	f.searchAt = p.now + p.addJitter(min(searchTimeout<<min(f.searchCount, 6), maxSearchInterval))
+	backoff := f.searchCount
+	if f.placed == nil {
+		// Routers drop searches until a young tree has enough entries.
+		backoff /= 4
+	}
+	f.searchAt = p.now + p.addJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
 	w := newWriter()
 	search.Encode(&w)
@@ -232,12 +264,12 @@ func (p *Peer) greetNeighbor(l *link) {
 }
 
 func (p *Peer) querySlots(l *link, feeds []*feed) {
-	if len(feeds) == 0 || !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) {
+	if len(feeds) == 0 || !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) || (p.role != roleLeaf && l.declaredRole != roleLeaf) {
 		return
 	}
 	w := newWriter()
 	// A peer that has no link to spare takes any slot.
-	w.PutFlags(!p.hasLinkCapacity(reserveParent))
+	w.PutFlags(!p.hasLinkCapacity(p.getParentReserve()))
 	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
 		w.PutUint64(uint64(f.id))
 	}
@@ -252,7 +284,7 @@ func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 			continue
 		}
 		if isBetter := p.needsParent(f) || (f.placed != nil && slot < addPercent(f.placedSlot, -reuseSlack) && p.now-f.parentSince < searchTimeout); isBetter &&
-			(!f.hasChildren() || (depth < f.depth && slot <= f.node.GetArrival())) {
+			(!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
 			p.place(f, l, slot, false)
 		}
 	}

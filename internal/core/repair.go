@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,6 +20,11 @@ const (
 
 	// transferCopyCount copies may be ahead in the uplinks on the way.
 	transferCopyCount = 4
+
+	// A subtree that is smaller than the tree by more than unstaggeredBits waits staggerPerBit for each further bit.
+	unstaggeredBits = 5
+	staggerPerBit   = 300 * time.Millisecond
+	maxStagger      = 1500 * time.Millisecond
 
 	maxRepairInterval = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
@@ -68,6 +74,12 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + p.getOverdueMargin()
 }
 
+// getRepairStagger returns how much longer a subtree waits for its backup, the smaller its part of the tree is.
+// A late request or a failure near the top would otherwise make every watcher subscribe a second time.
+func (f *feed) getRepairStagger() time.Duration {
+	return min(time.Duration(max(int(f.popularity)-bits.Len32(f.sumWeights())-unstaggeredBits, 0))*staggerPerBit, maxStagger)
+}
+
 func (p *Peer) repairFeed(f *feed) {
 	f.repairAt = 0
 	if f.parent == nil {
@@ -96,6 +108,9 @@ func (p *Peer) repairFeed(f *feed) {
 		}
 	}
 	f.repairAt = p.now + min((p.getBackupDelay()+p.getTransferTime(f))<<min(f.repairCount, 4), maxRepairInterval)
+	if f.repairCount == 0 {
+		f.repairAt += f.getRepairStagger()
+	}
 	f.repairCount = min(f.repairCount+1, 100)
 }
 

@@ -63,7 +63,7 @@ func (p *Peer) getLoad() overlay.Load {
 	for _, l := range p.links.all {
 		if l.isAttachedLeaf() {
 			leafCount++
-		} else if l.isReplaceable(p.now) {
+		} else if l.isReplaceable(p.now) || (p.role == roleRouter && l.isParentLink()) {
 			freeCount++
 		}
 	}

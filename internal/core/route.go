@@ -181,8 +181,10 @@ func (p *Peer) receiveRouted(m *routed) {
 	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
 	case m.kind == msgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
-	case m.kind == msgSearch && p.isCongested():
+	case (m.kind == msgSearch || m.kind == msgEntry) && p.isCongested():
 		// A search is an optimization, which its origin repeats.
+	case m.kind == msgEntry:
+		p.routeEntry(m)
 	case m.kind == msgSearch:
 		p.routeSearch(m)
 	case m.kind == msgPublish && p.isDestination(m):

@@ -23,10 +23,7 @@ const (
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second
-	// A router passes one search per minRootSearchInterval on to a feed's root.
-	minRootSearchInterval = 500 * time.Millisecond
-	maxEntryAge           = 30 * time.Second
-	idleLinkTimeout       = 8 * time.Second
+	idleLinkTimeout    = 8 * time.Second
 	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
 	updateOverheadBytes = 110
 	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
@@ -110,7 +107,7 @@ func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration 
 	case weight > 1 || f.root != nil:
 		reserve = reserveSubtree + p.countLinksKeptForLeaves()
 	}
-	isServing := p.isHolding(f) || (f.isHub() && f.parent != nil && (f.isPlaced() || p.role == roleRouter))
+	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced())
 	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
 		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now))) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
@@ -122,78 +119,6 @@ func (p *Peer) buildReport(f *feed) tree.Report {
 	return f.node.BuildReport(f.isWatched, p.computeSlot(f, 1, false))
 }
 
-// routeSearch passes a search for a parent one step on, or grants it a slot.
-func (p *Peer) routeSearch(m *routed) {
-	r := &wire.Reader{Bytes: m.payload}
-	search, f := tree.DecodeSearch(r), p.feeds.getPublic(m.feed)
-	if r.HasFailed {
-		return
-	}
-	if search.Phase == tree.PhaseRoute && (f == nil || !p.isDestination(m)) {
-		// A subtree's search starts at the top, because any other entry could be below it.
-		if f != nil && m.mode == routeToKey && !search.HasChildren && !search.WasTop {
-			p.divertSearch(f, m)
-		}
-		if next, _ := p.selectRoute(m); next != nil {
-			p.sendRoutedOver(next, m)
-		}
-		return
-	}
-	if f == nil || m.origin.Peer == p.id {
-		return
-	}
-	at := tree.Situation{
-		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
-		OwnSlot: p.computeSlot(f, search.Weight, p.links.getUsable(m.origin.Peer) != nil),
-	}
-	if isLinked := p.links.getUsable(m.origin.Peer) != nil; search.MayBeTop && p.hasTopVacancy(f, search.WasTop) &&
-		(isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.id) {
-		p.grantSlot(f, m.origin, search.Weight, getTopSlot(at.Costs), true)
-		return
-	}
-	if search.Phase == tree.PhaseDescend {
-		// The parent has raised its estimate for this subtree, and is told if that was wrong.
-		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
-	}
-	p.scheduleReview(f, p.now+reportDelay)
-	p.scheduleFeed(f)
-	w := newWriter()
-	action, child := f.node.Route(&search, at)
-	search.Encode(&w)
-	switch m.payload = w.Bytes; action {
-	case tree.ActionGrant:
-		p.grantSlot(f, m.origin, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
-	case tree.ActionClimb:
-		f.reported.BestSlot = search.SenderSlot
-		p.sendRoutedOver(f.parent, m)
-	case tree.ActionDescend:
-		p.sendRoutedOver(child.Link, m)
-	}
-}
-
-// divertSearch addresses a search to an earlier searcher if another has just passed toward the root.
-func (p *Peer) divertSearch(f *feed, m *routed) {
-	e := &f.entry
-	if age := p.now - e.candidateAt; age > maxEntryAge {
-		*e = searchEntry{candidate: m.origin, candidateAt: p.now}
-	} else if age > reservationTimeout {
-		e.known, e.candidate, e.candidateAt = e.candidate, m.origin, p.now
-	}
-	if p.now-e.passedAt < minRootSearchInterval && e.known.Peer != 0 && e.known.Peer != m.origin.Peer {
-		m.addressTo(e.known)
-	} else {
-		e.passedAt = p.now
-	}
-}
-
-func (p *Peer) grantSlot(f *feed, to address, weight uint32, slot time.Duration, isTop bool) {
-	f.node.Reserve(to.Peer, weight, isTop, p.now+reservationTimeout, p.now)
-	w := newWriter()
-	tree.PutTime(&w, slot)
-	w.PutFlags(isTop)
-	p.sendToPeer(to, msgSlot, f.id, w.Bytes, nil)
-}
-
 // handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link.
 func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 	var takesAnySlot bool
@@ -203,10 +128,9 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
 			continue
 		}
-		slot := p.computeSlot(f, 1, true)
-		if penalty := p.getCosts(f).Penalty; slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)) {
+		if slot := p.computeSlot(f, 1, true); slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)) {
 			w.PutUint64(uint64(f.id))
-			tree.PutTime(&w, slot-penalty)
+			tree.PutTime(&w, slot-p.getCosts(f).Penalty)
 			w.PutByte(f.depth)
 		}
 	}

@@ -25,7 +25,7 @@ type subscription struct {
 	parent      *link
 	parentSince Time
 	placement
-	entry searchEntry
+	gate *searchGate
 	// backup is a second parent, kept until backupUntil or until the parent delivers.
 	backup      *link
 	backupUntil Time
@@ -54,7 +54,7 @@ type subscription struct {
 }
 
 // childFlags are the flags of a tree.Child.
-type childFlags struct{ isPlaced, isDirect, isTop bool }
+type childFlags struct{ isPlaced, isDirect, isTop, needsRoute bool }
 
 func (f *feed) hasChildren() bool { return len(f.node.ListChildren()) > 0 }
 
@@ -113,10 +113,11 @@ func (p *Peer) reviewFeed(f *feed) {
 func (p *Peer) selectParent(f *feed, route *link) *link {
 	switch l := f.placed; {
 	case l == nil || l.state < linkReady && l.state != linkClosed:
-	case p.role != roleLeaf || p.isBuyingAlone(f) || !f.isHub():
+	case !p.mayLeaveRoute(f) || (route == nil && p.role == roleRouter):
 		p.dropPlacement(f, false)
 	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.now < l.distrustedUntil:
 		p.dropPlacement(f, l.state != linkClosed || l != f.parent)
+	case p.role != roleLeaf && f.node.HasChildOnRoute():
 	case !l.isAvoided(p.now) || route == nil:
 		return l
 	}
@@ -172,7 +173,9 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 		f.backup = nil
 	}
 	if parent != nil {
-		p.sendSubscribe(f, parent)
+		if p.sendSubscribe(f, parent); f.isPlaced() && !f.hasChildren() {
+			p.sendEntry(f)
+		}
 		if f.repairAt == 0 {
 			f.repairAt = p.now + 2*p.getBackupDelay() + p.getTransferTime(f)
 		}
@@ -207,27 +210,37 @@ func (p *Peer) encodeChild(w *wire.Writer, f *feed, l *link) {
 		f.reported, f.reportedFlags = report, flags
 	}
 	w.PutUint64(uint64(f.id))
-	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isTop)
+	w.PutFlags(flags.isPlaced, flags.isDirect, flags.isTop, flags.needsRoute)
 	report.Encode(w)
 }
 
 func (p *Peer) getChildFlags(f *feed, l *link) childFlags {
-	return childFlags{isPlaced: l == f.placed, isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop}
+	return childFlags{
+		isPlaced: l == f.placed, isDirect: p.isDirect(f), isTop: l == f.placed && f.isTop,
+		needsRoute: l != f.placed && (f.node.HasPlacedChild() || f.node.HasChildOnRoute()),
+	}
 }
 
 func decodeChild(l *link, r *wire.Reader) (FeedID, tree.Child[*link]) {
 	id, child := FeedID(r.GetUint64()), tree.Child[*link]{Link: l, Peer: l.peer}
-	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsTop)
+	r.GetFlags(&child.IsPlaced, &child.IsDirect, &child.IsTop, &child.NeedsRoute)
 	child.Report = tree.DecodeReport(r)
 	return id, child
 }
 
 // sendReport tells the parent of a change in this subtree that is large enough to matter.
 func (p *Peer) sendReport(f *feed) {
-	if p.buildReport(f).Supersedes(f.reported, f.frontier) || p.getChildFlags(f, f.parent) != f.reportedFlags {
-		w := newWriter()
-		p.encodeChild(&w, f, f.parent)
-		p.send(f.parent, message{kind: msgReport, head: w.Bytes})
+	hasNewFlags := p.getChildFlags(f, f.parent) != f.reportedFlags
+	if !hasNewFlags && !p.buildReport(f).Supersedes(f.reported, f.frontier, f.isPlaced()) {
+		return
+	}
+	w, formerWeight := newWriter(), f.reported.Weight
+	p.encodeChild(&w, f, f.parent)
+	if m := (message{kind: msgReport, head: w.Bytes}); hasNewFlags || f.reported.Weight > 2*formerWeight || !p.transport.HasRoom() {
+		p.send(f.parent, m)
+	} else {
+		// An acknowledgement would cost as much again, and a search corrects a report that was lost.
+		p.transport.SendOnce(&f.parent.Link, m.toTransport())
 	}
 }
 
@@ -341,7 +354,7 @@ func (p *Peer) removeChild(l *link) {
 }
 
 func (p *Peer) noteChildChange(f *feed) {
-	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() {
+	if f.parent == nil || f.reported.Weight == 0 || !f.isCarried() || (!f.reportedFlags.needsRoute && f.node.HasChildOnRoute()) {
 		p.reviewFeed(f)
 	} else {
 		p.scheduleReview(f, p.now+reportDelay)

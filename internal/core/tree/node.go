@@ -51,7 +51,11 @@ func DecodeReport(r *wire.Reader) Report {
 }
 
 // Supersedes reports whether r differs enough from the last report to be sent. frontier is the feed's.
-func (r Report) Supersedes(sent Report, frontier time.Duration) bool {
+func (r Report) Supersedes(sent Report, frontier time.Duration, isPlaced bool) bool {
+	if !isPlaced && min(r.BestSlot, sent.BestSlot) >= NoSlot {
+		// A route's watchers are about to leave it.
+		return r.Weight > 2*sent.Weight || 2*r.Weight < sent.Weight
+	}
 	tolerance := max(frontier/16, 2*timeUnit)
 	isSlotUseful := min(r.BestSlot, sent.BestSlot) <= frontier+4*tolerance || r.Weight > 1
 	return 4*r.Weight > 5*sent.Weight || 5*r.Weight < 4*sent.Weight || (r.MeanArrival-sent.MeanArrival).Abs() > 2*tolerance ||
@@ -67,6 +71,9 @@ type Child[L comparable] struct {
 	IsPlaced bool
 	// IsDirect means that the fetchers send to the child too, and IsTop that they do so although it is not a holder.
 	IsDirect, IsTop bool
+	// NeedsRoute means that the child is on its route and has placed watchers below it. A parent
+	// that took a placed parent itself could get its updates from one of those.
+	NeedsRoute bool
 	// isSuspended marks a child whose link fails. It keeps its subscription, but its subtree is not counted or searched.
 	isSuspended bool
 }
@@ -90,6 +97,7 @@ type reservation struct {
 type Node[L comparable] struct {
 	children     []Child[L]
 	reservations []reservation
+	climbLimiter Limiter
 	// arrivals holds the last samples, in units of timeUnit. Their median ignores a single lost packet.
 	arrivals [3]uint16
 	// arrival follows that median, slowly unless it jumps.
@@ -167,6 +175,11 @@ func (n *Node[L]) SumWeights() (weight uint32) {
 // HasPlacedChild reports whether some child chose this peer by its slot.
 func (n *Node[L]) HasPlacedChild() bool {
 	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return c.IsPlaced })
+}
+
+// HasChildOnRoute reports whether some child has NeedsRoute.
+func (n *Node[L]) HasChildOnRoute() bool {
+	return slices.ContainsFunc(n.children, func(c Child[L]) bool { return c.NeedsRoute })
 }
 
 // Reserve counts peer as a child until it subscribes, or until the given time.

@@ -11,7 +11,9 @@ const (
 	// minClimbWeight is the subtree in which a search looks, unless that has no good slot. It spreads a popular feed's searches.
 	minClimbWeight = 600
 	// climbRatio times a subtree's own weight is the least that it looks in.
-	climbRatio       = 32
+	climbRatio = 32
+	// climbInterval is the spacing of the searches that a peer passes to its parent. It serves the others from its own subtree.
+	climbInterval    = 500 * time.Millisecond
 	maxReturnCount   = 3
 	maxExcludedCount = 3
 )
@@ -91,6 +93,7 @@ type Situation struct {
 	Costs    Costs
 	// Fraction is uniform in [0, 1).
 	Fraction float64
+	Now      wire.Time
 }
 
 // Route decides the next step of search, and updates it for the next peer. The child is set for ActionDescend.
@@ -113,7 +116,7 @@ func (n *Node[L]) Route(search *Search, at Situation) (Action, *Child[L]) {
 		search.ReturnCount++
 	}
 	search.Sender, search.SenderSlot = at.Self, best
-	if at.HasParent && (isMisled || (search.Phase != PhaseDescend && !isWide && search.ReturnCount == 0)) {
+	if at.HasParent && (isMisled || (search.Phase != PhaseDescend && !isWide && search.ReturnCount == 0)) && n.climbLimiter.Take(climbInterval, at.Now) {
 		search.Phase = PhaseClimb
 		return ActionClimb, nil
 	}

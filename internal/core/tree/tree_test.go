@@ -17,6 +17,7 @@ type model struct {
 	parents    []int
 	childLimit int
 	random     *rand.Rand
+	now        wire.Time
 }
 
 func newModel(seed uint64, childLimit int) *model {
@@ -43,6 +44,7 @@ func (m *model) sendReports(index int) {
 
 // search returns the peer that grants origin a slot, or -1, and the number of hops.
 func (m *model) search(t *testing.T, origin, start int, search Search) (granter, hopCount int) {
+	m.now += time.Second
 	frontier := m.nodes[0].ComputeFrontier(m.computeSlot(0, 1))
 	for index := start; hopCount < 100; hopCount++ {
 		if m.isBelow(index, origin) {
@@ -50,7 +52,7 @@ func (m *model) search(t *testing.T, origin, start int, search Search) (granter,
 		}
 		switch action, child := m.nodes[index].Route(&search, Situation{
 			Self: toPeer(index), Origin: toPeer(origin), HasParent: index != 0, OwnSlot: m.computeSlot(index, search.Weight),
-			Frontier: frontier, Costs: testCosts, Fraction: m.random.Float64(),
+			Frontier: frontier, Costs: testCosts, Fraction: m.random.Float64(), Now: m.now,
 		}); action {
 		case ActionGrant:
 			return index, hopCount

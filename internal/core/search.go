@@ -1,0 +1,118 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A search for a parent follows the route toward the feed's id, and then the reports in the tree. A popular feed's root could
+// not take all of them, so each router passes on only a few per second. It sends the others to watchers that have just been placed.
+const (
+	// passInterval is the spacing of the searches, and of the entries, that a router passes on.
+	passInterval = 200 * time.Millisecond
+	// minEntryPopularity is the number of bits in the watcher count from which placed watchers announce themselves as entries.
+	minEntryPopularity = 9
+)
+
+// searchGate is a router's state for the searches of one feed.
+type searchGate struct {
+	entries                     tree.Entries[address]
+	searchLimiter, entryLimiter tree.Limiter
+}
+
+func (f *feed) openSearchGate() *searchGate {
+	if f.gate == nil {
+		f.gate = &searchGate{}
+	}
+	return f.gate
+}
+
+// sendEntry tells the routers on f's route that this newly placed peer has slots.
+func (p *Peer) sendEntry(f *feed) {
+	if slot := p.computeSlot(f, 1, false); f.popularity >= minEntryPopularity && slot < tree.NoSlot {
+		w := newWriter()
+		tree.PutTime(&w, slot)
+		p.sendToRoot(f, msgEntry, w.Bytes, nil)
+	}
+}
+
+// routeEntry remembers an entry, and passes it on.
+func (p *Peer) routeEntry(m *routed) {
+	r := &wire.Reader{Bytes: m.payload}
+	if slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed); f != nil && !r.HasFailed {
+		gate := f.openSearchGate()
+		if gate.entries.Add(m.origin, slot, p.now); !gate.entryLimiter.Take(passInterval, p.now) {
+			return
+		}
+	}
+	p.forwardRouted(m)
+}
+
+// admitSearch reports whether a single watcher's search goes on: toward the root, or else to an entry.
+func (p *Peer) admitSearch(f *feed, m *routed) bool {
+	gate := f.openSearchGate()
+	if gate.searchLimiter.Take(passInterval, p.now) {
+		return true
+	}
+	entry, isFound := gate.entries.Take(p.now)
+	m.addressTo(entry)
+	return isFound
+}
+
+// routeSearch passes a search for a parent one step on, or grants it a slot.
+func (p *Peer) routeSearch(m *routed) {
+	r := &wire.Reader{Bytes: m.payload}
+	search, f := tree.DecodeSearch(r), p.feeds.getPublic(m.feed)
+	switch {
+	case r.HasFailed:
+	case search.Phase == tree.PhaseRoute && !p.isDestination(m):
+		// A subtree's search starts at the top, because any other entry could be below it.
+		if f == nil || m.mode != routeToKey || search.HasChildren || search.WasTop || p.admitSearch(f, m) {
+			p.forwardRouted(m)
+		}
+	case f != nil && m.origin.Peer != p.id:
+		p.searchSubtree(f, m, &search)
+	}
+}
+
+// searchSubtree takes a search's step at a peer of the tree.
+func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
+	isLinked := p.links.getUsable(m.origin.Peer) != nil
+	at := tree.Situation{
+		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
+		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.now,
+	}
+	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.id) {
+		p.grantSlot(f, m.origin, search.Weight, getTopSlot(at.Costs), true)
+		return
+	}
+	if search.Phase == tree.PhaseDescend {
+		// The parent has raised its estimate for this subtree, and is told if that was wrong.
+		f.reported.BestSlot = search.SenderSlot + at.Costs.CopyTime
+	}
+	p.scheduleReview(f, p.now+reportDelay)
+	p.scheduleFeed(f)
+	w := newWriter()
+	action, child := f.node.Route(search, at)
+	search.Encode(&w)
+	switch m.payload = w.Bytes; action {
+	case tree.ActionGrant:
+		p.grantSlot(f, m.origin, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
+	case tree.ActionClimb:
+		f.reported.BestSlot = search.SenderSlot
+		p.sendRoutedOver(f.parent, m)
+	case tree.ActionDescend:
+		p.sendRoutedOver(child.Link, m)
+	}
+}
+
+func (p *Peer) grantSlot(f *feed, to address, weight uint32, slot time.Duration, isTop bool) {
+	f.node.Reserve(to.Peer, weight, isTop, p.now+reservationTimeout, p.now)
+	w := newWriter()
+	tree.PutTime(&w, slot)
+	w.PutFlags(isTop)
+	p.sendToPeer(to, msgSlot, f.id, w.Bytes, nil)
+}
