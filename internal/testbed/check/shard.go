@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 )
 
 // initialSubscriptionDelay is how long after a tab opens a subscription counts as made at opening.
@@ -123,6 +124,12 @@ func (s *Shard) openTab(tab *Tab, now int64, event *Event) {
 		feeds: feeds, watches: watches, id: event.Tab, openedAt: now, isOpen: true,
 		class: internName(&s.observer.classNames, event.Class), isBlocked: event.NAT == "blocked",
 	}
+}
+
+// Prefetch loads the tab's watches into the cache.
+func (t *Tab) Prefetch() {
+	prefetch.Slice(t.feeds)
+	prefetch.Slice(t.watches)
 }
 
 func (t *Tab) getWatch(feed int) *watch {

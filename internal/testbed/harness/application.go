@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
@@ -38,6 +39,12 @@ func (s *Slot) getSubscription(id core.FeedID) *subscription {
 	}
 	s.subscriptions = append(s.subscriptions, subscription{id: id, feed: int32(feed)})
 	return &s.subscriptions[len(s.subscriptions)-1]
+}
+
+// PrefetchSubscriptions loads what Display searches into the cache.
+func (s *Slot) PrefetchSubscriptions() {
+	prefetch.Slice(s.subscriptions)
+	s.Observed.Prefetch()
 }
 
 func (s *Slot) listWatchedFeeds() []int {

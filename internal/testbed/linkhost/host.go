@@ -5,9 +5,9 @@ package linkhost
 import (
 	"math/rand/v2"
 	"time"
-	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkmodel"
@@ -101,14 +101,16 @@ func (h *Host) FlushTraffic(secondStart, until time.Duration, isSignaling bool) 
 	h.Traffic = check.Traffic{MaxLinkCount: h.Uplink.AddLinks(until, 0)}
 }
 
-// GetLinkMemory returns the memory that a lookup of linkID will probably read, for prefetching.
-func (h *Host) GetLinkMemory(linkID uint32) (start unsafe.Pointer, size uintptr) {
-	entries := h.links.entries
-	if len(entries) == 0 {
-		return nil, 0
+// PrefetchLink loads the memory that a lookup of linkID will probably read into the cache.
+func (h *Host) PrefetchLink(linkID uint32) {
+	if entries := h.links.entries; len(entries) > 0 {
+		index := int(linkID) & (len(entries) - 1)
+		prefetch.Appendable(entries[index:index], 2)
 	}
-	return unsafe.Pointer(&entries[int(linkID)&(len(entries)-1)]), 2 * unsafe.Sizeof(link{})
 }
+
+// PrefetchLinks is PrefetchLink for all links.
+func (h *Host) PrefetchLinks() { prefetch.Slice(h.links.entries) }
 
 // ListLinkedSlots returns the remote slot of each link that is open on this side, still exists on the
 // remote side, and is not cut by a partition at now. getHost returns the Host of a slot.

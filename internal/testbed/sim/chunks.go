@@ -2,110 +2,95 @@ package sim
 
 import (
 	"sync"
-	"unsafe"
+
+	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 )
 
 // Events and payloads in flight live in pooled chunks, so that memory follows
 // the current load. Growing slices would each keep the size of their busiest window.
 const (
-	// eventsPerChunk makes an eventChunk fit the allocator's size class of 1 KiB.
-	eventsPerChunk = 15
-	// payloadChunkBytes makes a payloadChunk fit the size class of 8 KiB.
-	payloadChunkBytes    = 8<<10 - 64
+	eventsPerChunk       = 16
+	payloadChunkBytes    = 8 << 10
 	payloadPrefetchBytes = 512
 )
 
 var (
-	eventChunks   = sync.Pool{New: func() any { return new(eventChunk) }}
-	payloadChunks = sync.Pool{New: func() any { return new(payloadChunk) }}
+	eventChunks   = newChunkPool[event](eventsPerChunk)
+	payloadChunks = newChunkPool[byte](payloadChunkBytes)
 )
 
-type eventChunk struct {
-	next   *eventChunk
-	count  int
-	events [eventsPerChunk]event
+type chunk[T any] struct {
+	next *chunk[T]
+	pool *sync.Pool
+	// elements is cut to those in use when the chunk is sealed.
+	elements []T
 }
 
-// eventList is an unordered collection of events.
-type eventList struct{ first, last *eventChunk }
+func newChunkPool[T any](capacity int) *sync.Pool {
+	pool := &sync.Pool{}
+	pool.New = func() any { return &chunk[T]{pool: pool, elements: make([]T, capacity)} }
+	return pool
+}
 
-func (l *eventList) push(e *event) {
-	chunk := l.first
-	if chunk == nil || chunk.count == eventsPerChunk {
-		chunk = eventChunks.Get().(*eventChunk)
-		prefetch(unsafe.Pointer(chunk), unsafe.Sizeof(*chunk))
-		chunk.next, chunk.count = l.first, 0
-		if l.first = chunk; l.last == nil {
-			l.last = chunk
+// chunkList is an unordered collection whose elements keep their addresses until it is released.
+type chunkList[T any] struct {
+	first, last *chunk[T]
+	// free is the unused end of first. It is here so that allocate reads no chunk.
+	free []T
+}
+
+// allocate returns count adjacent elements, at most a chunk of pool, with arbitrary values.
+func (l *chunkList[T]) allocate(pool *sync.Pool, count int) []T {
+	if count > len(l.free) {
+		l.seal()
+		added := pool.Get().(*chunk[T])
+		added.elements = added.elements[:cap(added.elements)]
+		added.next, l.first, l.free = l.first, added, added.elements
+		if l.last == nil {
+			l.last = added
 		}
 	}
-	chunk.events[chunk.count] = *e
-	chunk.count++
+	elements := l.free[:count:count]
+	l.free = l.free[count:]
+	return elements
 }
 
-// takeChunks moves the events of other to l.
-func (l *eventList) takeChunks(other *eventList) {
-	if other.first == nil {
+// seal ends the use of the first chunk.
+func (l *chunkList[T]) seal() {
+	if len(l.free) > 0 {
+		l.first.elements, l.free = l.first.elements[:len(l.first.elements)-len(l.free)], nil
+	}
+}
+
+// takeChunks moves the elements of other to l, and seals all chunks.
+func (l *chunkList[T]) takeChunks(other *chunkList[T]) {
+	if l.seal(); other.first == nil {
 		return
 	}
+	other.seal()
 	other.last.next, l.first = l.first, other.first
 	if l.last == nil {
 		l.last = other.last
 	}
-	*other = eventList{}
+	*other = chunkList[T]{}
 }
 
-func (l *eventList) release() {
+func (l *chunkList[T]) release() {
 	for l.first != nil {
-		chunk := l.first
-		l.first, chunk.next = chunk.next, nil
-		eventChunks.Put(chunk)
+		released := l.first
+		l.first, released.next = released.next, nil
+		released.pool.Put(released)
 	}
-	l.last = nil
+	*l = chunkList[T]{}
 }
 
-type payloadChunk struct {
-	next  *payloadChunk
-	bytes [payloadChunkBytes]byte
-}
-
-// arena stores payloads of at most payloadChunkBytes until it is released.
-type arena struct {
-	first, last *payloadChunk
-	free        []byte
-}
-
-func (a *arena) store(payload []byte) []byte {
-	if len(payload) > len(a.free) {
-		chunk := payloadChunks.Get().(*payloadChunk)
-		chunk.next, a.free = a.first, chunk.bytes[:]
-		if a.first = chunk; a.last == nil {
-			a.last = chunk
-		}
+// storeEvent adds a copy of e to events, and of its payload to payloads.
+func storeEvent(e *event, events *chunkList[event], payloads *chunkList[byte]) {
+	stored := &events.allocate(eventChunks, 1)[0]
+	if *stored = *e; e.payload != nil {
+		stored.payload = payloads.allocate(payloadChunks, len(e.payload))
+		copy(stored.payload, e.payload)
+		prefetch.Appendable(payloads.free[:0], payloadPrefetchBytes)
 	}
-	stored := a.free[:len(payload):len(payload)]
-	a.free = a.free[copy(stored, payload):]
-	prefetch(unsafe.Pointer(unsafe.SliceData(a.free)), payloadPrefetchBytes)
-	return stored
-}
-
-// takeChunks makes a responsible for releasing the payloads of other.
-func (a *arena) takeChunks(other *arena) {
-	if other.first == nil {
-		return
-	}
-	other.last.next, a.first = a.first, other.first
-	if a.last == nil {
-		a.last = other.last
-	}
-	*other = arena{}
-}
-
-func (a *arena) release() {
-	for a.first != nil {
-		chunk := a.first
-		a.first, chunk.next = chunk.next, nil
-		payloadChunks.Put(chunk)
-	}
-	*a = arena{}
+	prefetch.Appendable(events.free[:0], 1)
 }

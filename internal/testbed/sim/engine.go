@@ -8,8 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
+	"github.com/fetchmesh/fetchmesh/internal/prefetch"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
 )
 
@@ -31,8 +31,8 @@ const (
 // outbox holds what one worker sent during one window.
 type outbox struct {
 	// events is indexed by queue: the partitions, then the services.
-	events   []eventList
-	payloads arena
+	events   []chunkList[event]
+	payloads chunkList[byte]
 }
 
 // worker is the state of one goroutine. It runs any partition.
@@ -41,12 +41,13 @@ type worker struct {
 	recorder   *harness.Recorder
 	// sending is written during this window, while other workers read sent.
 	sending, sent outbox
-	expired       arena
+	expired       chunkList[byte]
 	eventCount    int64
 	// due, sorted, offsets and active are the scratch space of runPartition.
 	due, sorted []*event
 	offsets     []int32
 	active      []activeTab
+	prefetchers prefetchers
 	// consumed holds the memory of due until the next collectDue.
 	consumed bucket
 	// current is the tab that is running, for the message of a panic.
@@ -62,8 +63,8 @@ type activeTab struct {
 
 // bucket holds the events of one queue that are due in one later window.
 type bucket struct {
-	events   eventList
-	payloads arena
+	events   chunkList[event]
+	payloads chunkList[byte]
 }
 
 // queue receives the events of a partition or a service.
@@ -96,16 +97,13 @@ func computeWindow(minLatency time.Duration) time.Duration {
 }
 
 // send passes e, which must be due in a later window, to its target. It copies the payload.
-func (w *worker) send(e event) {
+func (w *worker) send(e *event) {
 	s := w.simulation
 	index := int(e.target.slot) & (len(s.partitions) - 1)
 	if service := int(e.target.slot) - s.slotCount; service >= 0 {
 		index = len(s.partitions) + service
 	}
-	if e.payload != nil {
-		e.payload = w.sending.payloads.store(e.payload)
-	}
-	w.sending.events[index].push(&e)
+	storeEvent(e, &w.sending.events[index], &w.sending.payloads)
 }
 
 // swapOutboxes runs between windows. The worker releases the expired payloads when it starts.
@@ -132,9 +130,12 @@ func (w *worker) collectDue(q *queue) []*event {
 	}
 	var later *bucket
 	for chunk := w.consumed.events.first; chunk != nil; chunk = chunk.next {
-		prefetch(unsafe.Pointer(chunk.next), unsafe.Sizeof(*chunk))
-		for index := range chunk.count {
-			e := &chunk.events[index]
+		if next := chunk.next; next != nil {
+			prefetch.Slice(next.elements)
+			prefetch.Value(next.next)
+		}
+		for index := range chunk.elements {
+			e := &chunk.elements[index]
 			if e.time < s.windowEnd {
 				due = append(due, e)
 				continue
@@ -142,10 +143,7 @@ func (w *worker) collectDue(q *queue) []*event {
 			if dueWindow := int64(e.time / s.window); later == nil || dueWindow != window {
 				later, window = q.getBucket(dueWindow), dueWindow
 			}
-			if e.payload != nil {
-				e.payload = later.payloads.store(e.payload)
-			}
-			later.events.push(e)
+			storeEvent(e, &later.events, &later.payloads)
 		}
 	}
 	w.due, w.eventCount = due, w.eventCount+int64(len(due))
@@ -193,14 +191,11 @@ func (w *worker) runPartition(p *partition) {
 		start = offsets[index]
 	}
 	w.active, w.recorder.CrashTokenCount = active, p.crashTokenCount
+	for position := -prefetchDistance; position < 0; position++ {
+		w.prefetchAhead(p, position)
+	}
 	for position, current := range active {
-		// The two stages overlap the cache misses of the next tabs with the work of this one.
-		if position+2 < len(active) {
-			p.tabs[active[position+2].index].prefetchFields(active[position+2].inbox)
-		}
-		if position+1 < len(active) {
-			p.tabs[active[position+1].index].prefetchReferences(active[position+1].inbox)
-		}
+		w.prefetchAhead(p, position)
 		if len(current.inbox) > 1 {
 			slices.SortFunc(current.inbox, compareEvents)
 		}
@@ -231,10 +226,10 @@ func (v *service) runWindow(w *worker, handle func(*event)) {
 	}
 }
 
-func (v *service) stamp(e event) event {
+func (v *service) stamp(e event) *event {
 	v.sequence++
 	e.sourceSlot, e.sequence = v.slot, v.sequence
-	return e
+	return &e
 }
 
 // runParallel calls run for each task index, on all workers. It returns a panic as an error.

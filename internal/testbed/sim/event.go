@@ -54,7 +54,7 @@ type event struct {
 	// linkKind and isLost belong to an eventLink.
 	linkKind linkhost.Kind
 	isLost   bool
-	// payload points into an arena that is reused two windows later.
+	// payload points into a chunk that is reused two windows later.
 	payload []byte
 	detail  *detail
 }

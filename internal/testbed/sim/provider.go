@@ -127,7 +127,7 @@ func (p *provider) admitRequest(key connectionKey, e *event) {
 }
 
 func (p *provider) scheduleReply(open *openRequest, cause *event) {
-	p.pending.push(p.stamp(event{time: open.replies[0].SentAt, kind: eventSendReply, id: cause.id, detail: cause.detail}))
+	p.pending.push(*p.stamp(event{time: open.replies[0].SentAt, kind: eventSendReply, id: cause.id, detail: cause.detail}))
 }
 
 func (p *provider) closeRequest(key connectionKey, final mockprovider.Reply) {

@@ -135,7 +135,7 @@ func newSimulation(source *workload.Workload, options Options) *simulation {
 	for range min(cmp.Or(max(options.WorkerCount, 0), runtime.GOMAXPROCS(0)), len(s.partitions)) {
 		queueCount := len(s.partitions) + serviceCount
 		w := &worker{simulation: s, recorder: s.harness.NewRecorder()}
-		w.sending.events, w.sent.events = make([]eventList, queueCount), make([]eventList, queueCount)
+		w.sending.events, w.sent.events = make([]chunkList[event], queueCount), make([]chunkList[event], queueCount)
 		s.workers = append(s.workers, w)
 	}
 	return s

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"time"
-	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/harness"
@@ -13,9 +12,6 @@ import (
 
 // maxIdleHeapCapacity is the capacity above which an empty heap of local events is released.
 const maxIdleHeapCapacity = 4
-
-// maxPrefetchedEventCount keeps a busy tab from evicting the state of the running one.
-const maxPrefetchedEventCount = 16
 
 // tab is the harness.Driver of one slot. Fields that every event uses come first.
 type tab struct {
@@ -60,25 +56,6 @@ func (t *tab) runWindow(w *worker, inbox []*event) time.Duration {
 			t.advanceClock(next)
 			t.handleEvent(&e)
 			w.eventCount++
-		}
-	}
-}
-
-// prefetchFields loads the tab's own fields and its events.
-func (t *tab) prefetchFields(inbox []*event) {
-	prefetch(unsafe.Pointer(t), unsafe.Offsetof(t.Observed))
-	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
-		prefetch(unsafe.Pointer(e), unsafe.Sizeof(*e))
-	}
-}
-
-// prefetchReferences loads what the results of prefetchFields point to.
-func (t *tab) prefetchReferences(inbox []*event) {
-	prefetch(unsafe.Pointer(t.Peer), unsafe.Sizeof(*t.Peer))
-	for _, e := range inbox[:min(len(inbox), maxPrefetchedEventCount)] {
-		if start, size := t.GetLinkMemory(e.id); e.kind == eventLink && size > 0 {
-			prefetch(start, size)
-			prefetch(unsafe.Pointer(unsafe.SliceData(e.payload)), uintptr(len(e.payload)))
 		}
 	}
 }
@@ -177,7 +154,7 @@ func (t *tab) stamp(e *event) {
 // post sends e to another tab or a service.
 func (t *tab) post(e event) {
 	t.stamp(&e)
-	t.worker.send(e)
+	t.worker.send(&e)
 }
 
 // schedule queues e for this tab. It keeps the payload.

@@ -54,7 +54,7 @@ func (k *tracker) scheduleOutages() {
 	for index := range events {
 		if outage := &events[index]; outage.Type == scenario.EventSignalingOutage {
 			k.outages = append(k.outages, outage)
-			k.pending.push(k.stamp(event{time: outage.Start, kind: eventOutage}))
+			k.pending.push(*k.stamp(event{time: outage.Start, kind: eventOutage}))
 		}
 	}
 }

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetch(address unsafe.Pointer, byteCount uintptr)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
+// func load(address unsafe.Pointer, byteCount uintptr)
+TEXT ·load(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ byteCount+8(FP), BX
 	ADDQ AX, BX

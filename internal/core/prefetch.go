@@ -1,0 +1,128 @@
+//go:build !wasm
+
+package core
+
+import (
+	"encoding/binary"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/prefetch"
+)
+
+// Prefetcher loads what the next calls into one Peer will probably read into the processor's cache. It is for a
+// driver that alternates between so many peers that a call would wait for each pointer that it follows.
+//
+// The driver calls Start, AddPacket for each coming packet, and then the Load methods in their order here, and runs
+// other peers in between. None of them changes the Peer, so a wrong guess costs only time.
+type Prefetcher struct {
+	peer    *Peer
+	end     Time
+	packets []comingPacket
+	// feeds are those that a packet names or whose timer is due.
+	feeds []*feed
+}
+
+type comingPacket struct {
+	link  LinkID
+	bytes []byte
+}
+
+// Start loads the fields of peer, whose timers will run until end.
+func (h *Prefetcher) Start(peer *Peer, end Time) {
+	h.peer, h.end, h.packets, h.feeds = peer, end+clockBase, h.packets[:0], h.feeds[:0]
+	prefetch.Value(peer)
+}
+
+// AddPacket loads a packet that HandlePacket will get.
+func (h *Prefetcher) AddPacket(id LinkID, packet []byte) {
+	h.packets = append(h.packets, comingPacket{id, packet})
+	prefetch.Slice(packet)
+}
+
+// LoadIndexes loads the slices in which the peer finds its links and feeds.
+func (h *Prefetcher) LoadIndexes() {
+	p := h.peer
+	hasOnlyAcks := p.deadline >= h.end
+	for _, packet := range h.packets {
+		hasOnlyAcks = hasOnlyAcks && len(packet.bytes) > 0 && messageType(packet.bytes[0]) == wire.MsgAck
+	}
+	prefetch.Value(p.store)
+	prefetch.Slice(p.links.ids)
+	prefetch.Slice(p.links.all)
+	if p.transport.Prefetch(!hasOnlyAcks); hasOnlyAcks {
+		return
+	}
+	prefetch.Slice(p.feeds.entries)
+	prefetch.Slice(p.table.ListRouters())
+	prefetch.Slice(p.clocks)
+	if p.role != roleLeaf {
+		prefetch.Slice(p.links.peers)
+	}
+}
+
+// LoadOwners loads the links and feeds that the packets and timers belong to.
+func (h *Prefetcher) LoadOwners() {
+	p := h.peer
+	for _, packet := range h.packets {
+		prefetch.Value(p.links.getByID(packet.link))
+		if kind, body := transport.PeekMessage(packet.bytes); len(body) >= 8 && startsWithFeedID(kind) {
+			if f := p.feeds.get(FeedID(binary.BigEndian.Uint64(body))); f != nil {
+				h.addFeed(f)
+			}
+		}
+	}
+	isTickDue := p.tickAt < h.end
+	if isTickDue || p.table.maintainAt < h.end {
+		for _, l := range p.links.all {
+			prefetch.Value(l)
+		}
+	}
+	if isTickDue || p.feeds.deadline < h.end {
+		for _, entry := range p.feeds.entries {
+			if entry.deadline < h.end {
+				h.addFeed(entry.feed)
+			} else if isTickDue {
+				prefetch.Value(entry.feed)
+			}
+		}
+	}
+}
+
+func startsWithFeedID(kind messageType) bool {
+	return kind == msgUpdate || kind == msgReport || kind == msgSubscribe || kind == msgUnsubscribe
+}
+
+func (h *Prefetcher) addFeed(f *feed) {
+	h.feeds = append(h.feeds, f)
+	prefetch.Value(f)
+}
+
+// LoadFeedReferences loads what the feeds point to.
+func (h *Prefetcher) LoadFeedReferences() {
+	for _, f := range h.feeds {
+		prefetch.Slice(f.node.ListChildren())
+		prefetch.Value(f.descriptor)
+		prefetch.Value(f.record)
+		prefetch.Value(f.parent)
+	}
+	if p := h.peer; p.tickAt < h.end {
+		for _, entry := range p.feeds.entries {
+			prefetch.Slice(entry.feed.node.ListChildren())
+		}
+	}
+}
+
+// LoadChildren loads the links over which updates will be forwarded.
+func (h *Prefetcher) LoadChildren() {
+	for _, f := range h.feeds {
+		if f.reviewAt == 0 || f.reviewAt >= h.end {
+			for _, c := range f.node.ListChildren() {
+				prefetch.Value(c.Link)
+			}
+		}
+	}
+}
+
+// HasFeeds reports whether a packet or a timer is for a feed.
+func (h *Prefetcher) HasFeeds() bool { return len(h.feeds) > 0 }

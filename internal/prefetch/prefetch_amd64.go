@@ -1,0 +1,6 @@
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func load(address unsafe.Pointer, byteCount uintptr)
