@@ -133,7 +133,7 @@ func (p *Peer) handleGossip(l *link, r *wire.Reader) {
 	if report := decodeLoadReport(r); !r.HasFailed {
 		p.mergeLoad(l, report)
 	}
-	p.mergeShare(l, decodeShareReport(r))
+	p.mergeShare(l, p.decodeShareReport(l, r))
 	p.mergeEstimates(l, r, p.role == roleRouter && l.role == roleRouter)
 }
 

@@ -272,7 +272,7 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 		p.closeLink(l)
 		return
 	}
-	shareReport := decodeShareReport(r)
+	shareReport := p.decodeShareReport(l, r)
 	if len(r.Bytes) > 0 && l.hasHello && l.via != nil && count == 1 && l.remoteHelloCount > 0 && l.state == linkReady {
 		// The other side of a relayed link started over and needs this side's hello again.
 		l.remoteHelloCount, l.linkShare = 0, linkShare{loss: l.loss}
@@ -294,7 +294,7 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 			}
 			if remoteRole != roleRouter && p.role == roleRouter {
 				// The neighbor may have forgotten the share in a pause.
-				p.sendShare(l, shareNotice, 0)
+				p.sendShareNotice(l)
 			}
 			if !wasRouter && l.role == roleRouter {
 				p.introduceRouter(l)

@@ -132,6 +132,7 @@ func (p *Peer) reviewSample() {
 		return
 	}
 	loss := s.countLoss()
+	loss.SampleTime = p.now - s.startedAt
 	// Links that were not probed are no evidence of a split.
 	ofAllLinks := share.Loss{LinkCount: len(s.links), LostCount: loss.LostCount}
 	if s.isComplete && ofAllLinks.IsSignificant() && p.role == roleRouter {

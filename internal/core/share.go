@@ -158,7 +158,7 @@ func (p *Peer) announceShare() {
 	s.announced = current
 	for _, l := range p.links.all {
 		if l.state >= linkOpen && (!l.hasHello || l.declaredRole != roleRouter) {
-			p.sendShare(l, shareNotice, 0)
+			p.sendShareNotice(l)
 		}
 	}
 }
@@ -177,7 +177,7 @@ func (p *Peer) exchangeShare() {
 	for offset, index := p.drawIndex(len(p.table.ListRouters())), 0; index < len(p.table.ListRouters()); index++ {
 		if l := p.table.ListRouters()[(offset+index)%len(p.table.ListRouters())].Link; !l.IsSilent() {
 			s.exchangeAt = p.now + 3*l.GetRetryTimeout()
-			p.sendShare(l, shareRequest, 0)
+			p.sendShare(l, shareRequest, share.Transfer{})
 			return
 		}
 	}
@@ -195,11 +195,13 @@ const (
 	shareReply
 )
 
-func (p *Peer) sendShare(l *link, kind shareKind, transfer float64) {
+func (p *Peer) sendShareNotice(l *link) { p.sendShare(l, shareNotice, share.Transfer{}) }
+
+func (p *Peer) sendShare(l *link, kind shareKind, transfer share.Transfer) {
 	w := newWriter()
 	w.PutByte(byte(kind))
 	w.PutFlags(p.share.account.HasRecentLoss(p.now))
-	share.EncodeDeficit(&w, transfer)
+	transfer.Encode(&w)
 	p.encodeShare(&w)
 	p.sendNow(l, message{kind: msgShare, head: w.Bytes})
 }
@@ -208,7 +210,7 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 	s, kind := &p.share, shareKind(r.GetByte())
 	var hasRecentLoss bool
 	r.GetFlags(&hasRecentLoss)
-	transfer, report := share.DecodeDeficit(r), decodeShareReport(r)
+	transfer, report := share.DecodeTransfer(r), p.decodeShareReport(l, r)
 	if p.mergeShare(l, report); r.HasFailed || p.role != roleRouter || l.declaredRole != roleRouter {
 		return
 	}
@@ -218,14 +220,14 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 	switch {
 	case kind == shareRequest && s.sample.isOpen():
 		// A deficit that still lacks this router's loss would raise the neighbor's share.
-		p.sendShare(l, shareReply, 0)
+		p.sendShare(l, shareReply, share.Transfer{})
 	case kind == shareRequest:
 		p.sendShare(l, shareReply, s.account.Average(report.state))
 	case kind == shareReply:
-		s.account.AddTransfer(report.state.Grant, transfer)
+		s.account.AddTransfer(report.state, transfer)
 		s.exchangeAt = min(s.exchangeAt, p.now+shareExchangeInterval)
 	}
-	if math.Abs(transfer) > share.Tolerance {
+	if transfer.IsSignificant() {
 		s.exchangeCount = shareExchangeCount
 	}
 	p.announceShare()
@@ -235,7 +237,7 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 func (p *Peer) encodeShare(w *wire.Writer) {
 	p.share.sendCount++
 	w.PutUvarint(p.share.sendCount)
-	p.share.account.GetState().Encode(w)
+	p.share.account.GetState().Encode(w, p.now)
 	share.EncodeShare(w, p.getShare())
 	w.PutDuration(max(p.share.account.GetLimit().Until-p.now, 0))
 }
@@ -249,8 +251,8 @@ type shareReport struct {
 	limitTime time.Duration
 }
 
-func decodeShareReport(r *wire.Reader) shareReport {
-	if report := (shareReport{r.GetUvarint(), share.DecodeState(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime)}); !r.HasFailed {
+func (p *Peer) decodeShareReport(l *link, r *wire.Reader) shareReport {
+	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.now-l.GetRoundTrip()/2), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime)}); !r.HasFailed {
 		return report
 	}
 	return shareReport{}

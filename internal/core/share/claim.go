@@ -11,6 +11,7 @@ import (
 // offers and answers. While its share is under 1, each of them watches the
 // current attempt. One that sees a contender starts the next attempt, which
 // aborts this one everywhere. One that sees none for claimTime grants the share.
+// A loss does not abort the attempt, so a mesh that keeps losing routers gets back all but its latest losses.
 const (
 	// claimTime covers spreadTime and the time in which another component returns to a tracker and sends an offer.
 	claimTime = 16 * time.Second
@@ -24,6 +25,8 @@ const (
 	minEvidence = 5
 	// averagingTime is the time in which a loss of one router is spread over many, or restored.
 	averagingTime = 1500 * time.Millisecond
+	// minClaimedLevel is the least result for which an attempt continues. Under it, a new id gets more of the share back.
+	minClaimedLevel = 0.5
 	// yieldDelay is the time for which two components try to merge before the lower ranked gives up its share.
 	yieldDelay = 6 * time.Second
 	// A component outranks another with rankFactor times fewer other members, whatever their labels.
@@ -73,13 +76,8 @@ func (d Advertisement) outranks(other Advertisement) bool {
 
 // claim is one peer's view of the current attempt.
 type claim struct {
-	labelAt wire.Time
-	// suspectedAt is the time of a loss that may be this router's alone, and suspectedState the state before it.
-	suspectedAt    wire.Time
-	suspectedState State
-	// splitComponent is the component at the last loss that the neighbors shared. The other side may still use that name.
-	splitComponent uint32
-	isContested    bool
+	labelAt     wire.Time
+	isContested bool
 	// evidence is this peer's part of minEvidence. It leaves out the last announce, whose answers may be on their way.
 	evidence, lastEvidence float64
 	// These are the last times of a loss or tracker outage, of a foreign share, and of any contender.
@@ -89,7 +87,16 @@ type claim struct {
 	superiorSince, superiorSeenAt wire.Time
 }
 
-func (a *Account) setLabel(now wire.Time, label Label) {
+// setLabel starts to watch label's attempt. drawnAt is the State.DrawnAt of its component.
+func (a *Account) setLabel(now wire.Time, label Label, drawnAt wire.Time) {
+	if s := &a.state; label.Component != s.Component {
+		s.DrawnAt, s.RecentDeficit = drawnAt, 0
+		for _, loss := range a.losses {
+			if loss.getStartTime() >= drawnAt {
+				a.addDeficits(Transfer{RecentDeficit: loss.getDeficit()})
+			}
+		}
+	}
 	if c := &a.claim; label != a.state.Label {
 		a.state.Label = label
 		c.labelAt, c.isContested, c.evidence, c.lastEvidence = now, false, 0, 0
@@ -144,7 +151,7 @@ func (a *Account) considerYielding(now wire.Time, superior uint32) {
 	}
 	if superior == c.superior {
 		if c.superiorSeenAt = now; now-c.superiorSince >= yieldDelay {
-			a.addDeficit(-math.Log(Min / 2))
+			a.addDeficits(Transfer{Deficit: -math.Log(Min / 2)})
 		}
 	}
 }
@@ -163,16 +170,8 @@ type Census struct {
 // state changed. It is called by routers on the tracker. entropy is a random number.
 func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (hasChanged bool) {
 	c, s := &a.claim, a.state
-	if s.GetShare() == 1 {
+	if s.GetShare() == 1 || a.hasLossAfter(now-averagingTime) {
 		return false
-	}
-	if c.suspectedAt != 0 {
-		if now-c.suspectedAt < averagingTime {
-			return false
-		}
-		if c.suspectedAt = 0; s.Deficit-c.suspectedState.Deficit >= minLostFraction || s.Grant != c.suspectedState.Grant {
-			c.splitComponent = c.suspectedState.Component
-		}
 	}
 	isNewMesh := s.Grant == 0 && !isRecent(now, c.disruptedAt) && (census.MemberCount == 1 || !isRecent(now, c.shareSeenAt))
 	duration := claimTime
@@ -185,13 +184,16 @@ func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (has
 	watchedSince := max(c.labelAt, census.ConnectedAt)
 	// A new mesh may be all that the tracker counts. Otherwise all its members are assumed to send offers.
 	isSearched := census.MemberCount == 1 || (s.IsNewMesh && census.Size >= float64(census.MemberCount)) || c.evidence*census.Size >= minEvidence
+	isAborted, claimedLevel := c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh), math.Exp(-s.RecentDeficit)
+	// Only an attempt under a new id can cancel the recent losses. An id that stays keeps the ranks of components stable.
+	needsNewID := claimedLevel <= minClaimedLevel || (claimedLevel < fullLevel && (isAborted || s.Deficit-s.RecentDeficit < Tolerance))
 	switch {
-	case s.Component == 0 || s.Component == c.splitComponent:
-		a.setLabel(now, Label{max(entropy, 1), s.Attempt + 1, isNewMesh})
-	case c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh):
-		a.setLabel(now, Label{s.Component, s.Attempt + 1, isNewMesh})
+	case s.Component == 0 || needsNewID:
+		a.setLabel(now, Label{max(entropy, 1), s.Attempt + 1, isNewMesh}, now)
+	case isAborted:
+		a.setLabel(now, Label{s.Component, s.Attempt + 1, isNewMesh}, s.DrawnAt)
 	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay && isSearched:
-		a.setGrant(now, s.getGrant(), 0)
+		a.completeAttempt()
 	default:
 		return false
 	}

@@ -5,12 +5,15 @@
 //
 // Three operations change a share. A loss multiplies it by the fraction of
 // links that survived, and is undone for each link that answers again. Routers
-// that meet keep the higher share or an average, never the sum. A claim raises
-// it to 1, after the tracker has shown no component with a share or a higher rank.
+// that meet keep the higher share or an average, never the sum. A claim cancels
+// the losses that are older than the component's id, after the tracker has shown
+// no other id with a share or a higher rank. Routers that were lost later have
+// the same id, so the tracker shows nothing about them, and their loss stays.
 package share
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -34,13 +37,15 @@ const (
 	mergeTimePerDoubling = 1500 * time.Millisecond
 	// MaxLimitTime bounds the duration of a Limit.
 	MaxLimitTime = minMergeTime + 20*mergeTimePerDoubling
+	// lossLifetime exceeds the time for which a lost link stays open, and that in which an id spreads.
+	lossLifetime = time.Minute
 	// Tolerance is the difference of deficits under which two routers agree.
 	Tolerance = 0.03
 )
 
 // Label names a component, and one attempt of it to claim the whole share. The highest label spreads over all links.
 type Label struct {
-	// Component is drawn again after each loss, so that the sides of a split differ. Zero means no label.
+	// Component is drawn again after losses, so that the sides of a split differ. Zero means no label.
 	Component uint32
 	Attempt   uint32
 	// IsNewMesh shortens the attempt: no member has seen a share, a loss or a tracker outage.
@@ -70,6 +75,9 @@ type State struct {
 	Grant uint32
 	// Deficit is the negative logarithm of the level. Losses add to it, so they commute with averaging.
 	Deficit float64
+	// RecentDeficit is the part of Deficit from the losses since DrawnAt, which is when Component was drawn.
+	RecentDeficit float64
+	DrawnAt       wire.Time
 }
 
 // GetLevel returns the estimated fraction, in [0, 1], of the granted mesh that is in this component.
@@ -94,43 +102,43 @@ func Round(level float64) float64 {
 	return 0
 }
 
-// Encode appends s to w.
-func (s State) Encode(w *wire.Writer) {
+// Encode appends s to w, with its time relative to now.
+func (s State) Encode(w *wire.Writer, now wire.Time) {
 	w.PutUint32(s.Component)
 	w.PutUvarint(uint64(s.Attempt))
 	w.PutFlags(s.IsNewMesh)
 	w.PutUint32(s.Grant)
-	EncodeDeficit(w, s.Deficit)
+	encodeDeficit(w, s.Deficit)
+	encodeDeficit(w, s.RecentDeficit)
+	w.PutDuration(min(now-s.DrawnAt, lossLifetime))
 }
 
-// DecodeState reads what State.Encode wrote.
-func DecodeState(r *wire.Reader) (s State) {
+// DecodeState reads what State.Encode wrote at sentAt, on the reader's clock.
+func DecodeState(r *wire.Reader, sentAt wire.Time) (s State) {
 	s.Component, s.Attempt = r.GetUint32(), uint32(r.GetUvarint())
 	r.GetFlags(&s.IsNewMesh)
-	s.Grant, s.Deficit = r.GetUint32(), DecodeDeficit(r)
+	s.Grant, s.Deficit, s.RecentDeficit = r.GetUint32(), decodeDeficit(r), decodeDeficit(r)
+	s.DrawnAt = sentAt - min(max(r.GetDuration(), 0), lossLifetime)
 	return s
 }
 
 const deficitUnit = 1.0 / 4096
 
-// EncodeDeficit appends a deficit or a transfer to w.
-func EncodeDeficit(w *wire.Writer, deficit float64) {
+func encodeDeficit(w *wire.Writer, deficit float64) {
 	w.PutVarint(int64(math.Round(deficit / deficitUnit)))
 }
 
-// DecodeDeficit reads what EncodeDeficit wrote.
-func DecodeDeficit(r *wire.Reader) float64 { return clampDeficit(float64(r.GetVarint()) * deficitUnit) }
+func decodeDeficit(r *wire.Reader) float64 { return clampDeficit(float64(r.GetVarint()) * deficitUnit) }
 
 func clampDeficit(deficit float64) float64 { return min(max(deficit, -maxDeficit), maxDeficit) }
 
 // Account is one peer's view of its component's share. The zero value has no share.
 type Account struct {
 	state State
-	// generation counts the times that the deficit was replaced, which voids earlier losses.
-	generation uint32
-	lastLoss   *Loss
-	claim      claim
-	limit      Limit
+	// losses are this router's own that state.Deficit includes, oldest first.
+	losses []*Loss
+	claim  claim
+	limit  Limit
 }
 
 // Limit keeps the level that a component had before it met one with a higher
@@ -156,9 +164,8 @@ func (a *Account) GetState() State { return a.state }
 
 // Inherit replaces the state. It is for a peer that is no router, or a router without other neighbors.
 func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
-	a.setLabel(now, other.Label)
-	a.state, a.limit = other, limit
-	a.generation++
+	a.setLabel(now, other.Label, other.DrawnAt)
+	a.state, a.limit, a.losses = other, limit, nil
 }
 
 // Merge takes in a neighboring router's state, and reports whether the two still have to exchange anything.
@@ -166,17 +173,19 @@ func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
 func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent bool) {
 	own := a.state
 	isFull, isOtherFull := own.GetShare() == 1, other.GetShare() == 1
+	if other.Grant == own.getGrant() && other.Grant != own.Grant {
+		a.completeAttempt()
+	}
 	// A group that rejoins a whole mesh takes its label, and does not flood it with another.
 	if (isFull == isOtherFull && other.isAfter(own.Label)) || (isOtherFull && !isFull) {
-		a.setLabel(now, other.Label)
+		a.setLabel(now, other.Label, other.DrawnAt)
 	}
-	if other.Grant != own.Grant && other.isPreferredTo(own) {
-		if other.Grant != own.getGrant() {
-			a.limit = Limit{a.GetLevel(now), now + minMergeTime + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
-		}
-		a.setGrant(now, other.Grant, other.Deficit)
+	if grant := a.state.Grant; grant != other.Grant && grant != other.getGrant() && other.isPreferredTo(own) {
+		a.limit = Limit{a.GetLevel(now), now + minMergeTime + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
+		a.adoptGrant(now, other)
 	}
-	return own.Label != other.Label || own.Grant != other.Grant || math.Abs(own.Deficit-other.Deficit) > Tolerance
+	isDeficitDifferent := max(math.Abs(own.Deficit-other.Deficit), math.Abs(own.RecentDeficit-other.RecentDeficit)) > Tolerance
+	return own.Label != other.Label || own.Grant != other.Grant || isDeficitDifferent
 }
 
 // isPreferredTo orders states of different grants: by the number of requests per version, then arbitrarily.
@@ -187,41 +196,83 @@ func (s State) isPreferredTo(other State) bool {
 	return s.Grant > other.Grant
 }
 
-// setGrant replaces the deficit. A loss so recent that the grant may predate it stays in force.
-func (a *Account) setGrant(now wire.Time, grant uint32, deficit float64) {
-	a.generation++
-	if loss := a.lastLoss; loss != nil && loss.generation == a.generation-1 && now-loss.recordedAt < spreadTime {
-		loss.generation = a.generation
-		deficit += loss.getDeficit()
-	}
-	a.state.Grant, a.state.Deficit = grant, clampDeficit(deficit)
+// completeAttempt cancels the losses that are older than the component's id.
+func (a *Account) completeAttempt() {
+	a.removeLossesBefore(a.state.DrawnAt)
+	a.state.Grant, a.state.Deficit = a.state.getGrant(), a.state.RecentDeficit
 }
 
-// Average moves the deficit halfway to a neighbor's, and returns the transfer
-// that the neighbor must pass to AddTransfer, so that their sum is conserved.
-func (a *Account) Average(other State) (transfer float64) {
-	if other.Grant == a.state.Grant {
-		transfer = (a.state.Deficit - other.Deficit) / 2
-		a.state.Deficit -= transfer
-	}
-	return transfer
-}
-
-// AddTransfer completes an Average of a neighbor that had the given grant.
-func (a *Account) AddTransfer(grant uint32, transfer float64) {
-	if grant == a.state.Grant {
-		a.addDeficit(transfer)
+// adoptGrant replaces the deficit by that of another component. A loss so recent that its grant may predate it stays in force.
+func (a *Account) adoptGrant(now wire.Time, other State) {
+	a.losses = slices.DeleteFunc(a.losses, func(loss *Loss) bool { return now-loss.recordedAt >= spreadTime })
+	a.state.Grant, a.state.Deficit, a.state.RecentDeficit = other.Grant, other.Deficit, other.RecentDeficit
+	for _, loss := range a.losses {
+		a.addLossDeficit(loss, loss.getDeficit())
 	}
 }
 
-func (a *Account) addDeficit(change float64) {
-	a.state.Deficit = clampDeficit(a.state.Deficit + change)
+func (a *Account) removeLossesBefore(at wire.Time) {
+	a.losses = slices.DeleteFunc(a.losses, func(loss *Loss) bool { return loss.getStartTime() < at })
+}
+
+// Transfer is a change of a State's two deficits.
+type Transfer struct{ Deficit, RecentDeficit float64 }
+
+// IsSignificant reports whether either change exceeds Tolerance.
+func (t Transfer) IsSignificant() bool {
+	return max(math.Abs(t.Deficit), math.Abs(t.RecentDeficit)) > Tolerance
+}
+
+// Encode appends t to w.
+func (t Transfer) Encode(w *wire.Writer) {
+	encodeDeficit(w, t.Deficit)
+	encodeDeficit(w, t.RecentDeficit)
+}
+
+// DecodeTransfer reads what Transfer.Encode wrote.
+func DecodeTransfer(r *wire.Reader) Transfer { return Transfer{decodeDeficit(r), decodeDeficit(r)} }
+
+// Average moves the deficits halfway to a neighbor's, and returns the transfer
+// that the neighbor must pass to AddTransfer, so that their sums are conserved.
+func (a *Account) Average(other State) Transfer {
+	t := a.restrictTransfer(other, Transfer{(a.state.Deficit - other.Deficit) / 2, (a.state.RecentDeficit - other.RecentDeficit) / 2})
+	a.addDeficits(Transfer{-t.Deficit, -t.RecentDeficit})
+	return t
+}
+
+// AddTransfer completes an Average of a neighbor whose state is other.
+func (a *Account) AddTransfer(other State, t Transfer) { a.addDeficits(a.restrictTransfer(other, t)) }
+
+// restrictTransfer leaves out a deficit that other counts from a different grant or id.
+func (a *Account) restrictTransfer(other State, t Transfer) Transfer {
+	if other.Grant != a.state.Grant {
+		t.Deficit = 0
+	}
+	if other.Component != a.state.Component {
+		t.RecentDeficit = 0
+	}
+	return t
+}
+
+func (a *Account) addDeficits(t Transfer) {
+	a.state.Deficit, a.state.RecentDeficit = clampDeficit(a.state.Deficit+t.Deficit), clampDeficit(a.state.RecentDeficit+t.RecentDeficit)
+}
+
+func (a *Account) addLossDeficit(loss *Loss, change float64) {
+	t := Transfer{Deficit: change}
+	if loss.getStartTime() >= a.state.DrawnAt {
+		t.RecentDeficit = change
+	}
+	a.addDeficits(t)
 }
 
 // Decay is called once a second. It keeps small losses from accumulating, and a negative deficit from hiding a later loss.
 func (a *Account) Decay() {
 	if a.state.GetShare() == 1 {
 		a.state.Deficit *= deficitDecay
+	}
+	if a.state.GetShare() == 1 || a.state.RecentDeficit < -Tolerance {
+		a.state.RecentDeficit *= deficitDecay
 	}
 }
 
@@ -230,10 +281,13 @@ type Loss struct {
 	LinkCount, LostCount int
 	// RouterCount estimates the routers before the loss. It only weighs the sampling router itself.
 	RouterCount float64
+	// SampleTime is the time for which the lost links have been silent when the loss is recorded.
+	SampleTime time.Duration
 
 	recordedAt wire.Time
-	generation uint32
 }
+
+func (l *Loss) getStartTime() wire.Time { return l.recordedAt - l.SampleTime }
 
 // IsSignificant reports whether the lost part may be large enough to pay. A smaller loss is churn.
 func (l *Loss) IsSignificant() bool {
@@ -254,24 +308,23 @@ func (l *Loss) getDeficit() float64 { return -math.Log(l.GetSurvivingFraction())
 
 // RecordLoss lowers the share by a significant loss. The Account keeps the pointer.
 func (a *Account) RecordLoss(now wire.Time, loss *Loss) {
-	loss.recordedAt, loss.generation = now, a.generation
-	a.lastLoss = loss
-	if c := &a.claim; c.suspectedAt == 0 || now-c.suspectedAt > claimTime {
-		c.suspectedAt, c.suspectedState = now, a.state
-	}
-	a.addDeficit(loss.getDeficit())
+	a.removeLossesBefore(now - lossLifetime)
+	loss.recordedAt, a.losses = now, append(a.losses, loss)
+	a.addLossDeficit(loss, loss.getDeficit())
 	a.NoteDisruption(now)
 }
 
 // RestoreLink undoes the loss of one link of a recorded loss, because it has answered.
 func (a *Account) RestoreLink(loss *Loss) {
 	previous := loss.getDeficit()
-	if loss.LostCount--; loss.generation == a.generation {
-		a.addDeficit(loss.getDeficit() - previous)
+	if loss.LostCount--; slices.Contains(a.losses, loss) {
+		a.addLossDeficit(loss, loss.getDeficit()-previous)
 	}
 }
 
 // HasRecentLoss reports whether the neighbors may not have sampled their own links yet.
-func (a *Account) HasRecentLoss(now wire.Time) bool {
-	return a.lastLoss != nil && a.lastLoss.LostCount > 0 && now-a.lastLoss.recordedAt < spreadTime
+func (a *Account) HasRecentLoss(now wire.Time) bool { return a.hasLossAfter(now - spreadTime) }
+
+func (a *Account) hasLossAfter(at wire.Time) bool {
+	return slices.ContainsFunc(a.losses, func(loss *Loss) bool { return loss.LostCount > 0 && loss.recordedAt > at })
 }

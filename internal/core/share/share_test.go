@@ -66,8 +66,6 @@ func (g *testGraph) split(fractions []float64) {
 		}
 		if loss.IsSignificant() {
 			r.RecordLoss(g.now, loss)
-		} else {
-			loss.generation = math.MaxUint32
 		}
 		g.exchange(r)
 	}
@@ -81,7 +79,7 @@ func (g *testGraph) exchange(r *testRouter) {
 		other.Merge(g.now, r.GetState(), 1)
 		transfer := other.Average(r.GetState())
 		r.Merge(g.now, other.GetState(), 1)
-		r.AddTransfer(other.GetState().Grant, transfer)
+		r.AddTransfer(other.GetState(), transfer)
 	}
 }
 
@@ -225,17 +223,17 @@ func TestForgedValuesNeitherExceedOneNorHideALaterLoss(t *testing.T) {
 			bytes[index] = byte(random.Uint32())
 		}
 		r := &wire.Reader{Bytes: bytes}
-		forged := DecodeState(r)
+		forged := DecodeState(r, testStart)
 		a.Merge(testStart, forged, 1)
 		a.Average(forged)
-		a.AddTransfer(a.GetState().Grant, DecodeDeficit(r))
+		a.AddTransfer(a.GetState(), DecodeTransfer(r))
 		for _, value := range []float64{a.GetLevel(testStart), DecodeShare(r), DecodeAdvertisement(r).Share} {
 			if !(value >= 0 && value <= 1) {
 				t.Fatalf("got a share of %v, expected 0 to 1", value)
 			}
 		}
 	}
-	a.AddTransfer(a.GetState().Grant, -2*maxDeficit)
+	a.AddTransfer(a.GetState(), Transfer{-2 * maxDeficit, -2 * maxDeficit})
 	for range 30 {
 		a.Decay()
 	}
@@ -245,13 +243,13 @@ func TestForgedValuesNeitherExceedOneNorHideALaterLoss(t *testing.T) {
 }
 
 func TestEncodingsRoundTrip(t *testing.T) {
-	state := State{Label{1 << 31, 300, true}, 5, 0.25}
+	state := State{Label{1 << 31, 300, true}, 5, 0.25, 0.125, testStart - time.Second}
 	for _, advertised := range []Advertisement{{9, 1, 1}, {9, Min, 1024}, {9, 0, 2}} {
 		w := wire.Writer{}
-		state.Encode(&w)
+		state.Encode(&w, testStart)
 		advertised.Encode(&w)
 		r := &wire.Reader{Bytes: w.Bytes}
-		gotState, got := DecodeState(r), DecodeAdvertisement(r)
+		gotState, got := DecodeState(r, testStart), DecodeAdvertisement(r)
 		if gotState != state || got.Component != 9 || got.Size != advertised.Size || math.Abs(got.Share-advertised.Share) > 1e-9 {
 			t.Errorf("got %+v and %+v, expected %+v and %+v", gotState, got, state, advertised)
 		}
