@@ -214,6 +214,8 @@ func (p *Peer) explainStatus(f *feed, status Status) Status {
 	case f.cooldown.failedAt > f.notice.checkedAt:
 		// No other tab has had an answer since this one's request failed.
 		status = f.cooldown.status
+	case p.share.isJoined && p.share.isSmallSide && !p.isBuyingAlone(f):
+		status = StatusIsolated
 	}
 	return status
 }

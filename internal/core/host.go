@@ -203,7 +203,7 @@ const (
 	StatusExpired
 	// StatusTrackerUnreachable: the peer has no link and cannot reach a tracker.
 	StatusTrackerUnreachable
-	// StatusIsolated: the peer has no link to the mesh.
+	// StatusIsolated: the peer has no link to the mesh, or only to a part whose share does not pay for the feed.
 	StatusIsolated
 	// StatusProviderThrottled: the last request was throttled.
 	StatusProviderThrottled

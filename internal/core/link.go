@@ -292,8 +292,8 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 			if wasRouter != (l.role == roleRouter) || len(p.table.ListRouters()) == 0 {
 				p.rebuildRouters()
 			}
-			if remoteRole != roleRouter && p.role == roleRouter {
-				// The neighbor may have forgotten the share in a pause.
+			if p.isShareSourceOf(l) {
+				// The neighbor may have forgotten the share in a pause, or lost its routers.
 				p.sendShareNotice(l)
 			}
 			if !wasRouter && l.role == roleRouter {

@@ -24,8 +24,8 @@ type linkShare struct {
 	share          float64
 	hasShare       bool
 	shareSendCount uint64
-	// isJoined is the neighbor's Peer.isJoined.
-	isJoined bool
+	// recordedShare is the neighbor's Peer.getRecordedShare.
+	recordedShare float64
 	// loss is the recorded loss that counts this link, until the link answers.
 	loss *share.Loss
 	// routerCount is the neighbor's estimate of the number of routers.
@@ -50,24 +50,26 @@ type shareState struct {
 	sendCount uint64
 	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
 	isJoined, wasJoined bool
-	sample              linkSample
+	// isSmallSide means that the recorded share was last under splitShare, so that the ledgers may not allow every version.
+	isSmallSide bool
+	sample      linkSample
 }
 
 // getShare returns the fraction of the deployment's request budget that this peer's component may spend.
 func (p *Peer) getShare() float64 {
 	if p.role != roleRouter {
-		return p.getNeighborShare()
+		return p.getNeighborShare(func(l *link) float64 { return l.share })
 	}
 	return share.Round(p.share.account.GetLevel(p.now) * p.share.sample.getSurvivingFraction())
 }
 
 // getNeighborShare returns the lowest share of the neighboring routers. One on
 // the other side of a split still shows the share from before it.
-func (p *Peer) getNeighborShare() float64 {
+func (p *Peer) getNeighborShare(getValue func(*link) float64) float64 {
 	lowest := math.Inf(1)
 	for _, r := range p.table.ListRouters() {
 		if r.Link.hasShare {
-			lowest = min(lowest, r.Link.share)
+			lowest = min(lowest, getValue(r.Link))
 		}
 	}
 	if lowest > 1 {
@@ -76,18 +78,23 @@ func (p *Peer) getNeighborShare() float64 {
 	return lowest
 }
 
-// isJoined reports whether the peer is in a component that has a share. Links that are being probed do not count against it.
-func (p *Peer) isJoined() bool {
-	if p.role != roleRouter {
-		return p.table.uplink != nil || slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Link.hasShare }) &&
-			!slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Link.hasShare && !r.Link.isJoined })
+// getRecordedShare returns the share of the peer's component. Links that are being probed do not count against it.
+func (p *Peer) getRecordedShare() float64 {
+	switch {
+	case p.role == roleRouter:
+		return share.Round(p.share.account.GetLevel(p.now))
+	case p.table.uplink != nil:
+		return p.table.uplink.recordedShare
 	}
-	return share.Round(p.share.account.GetLevel(p.now)) > 0
+	return p.getNeighborShare(func(l *link) float64 { return l.recordedShare })
 }
+
+// isJoined reports whether the peer is in a component that has a share.
+func (p *Peer) isJoined() bool { return p.getRecordedShare() > 0 }
 
 // lacksWholeShare reports whether this router's component may be one of several.
 func (p *Peer) lacksWholeShare() bool {
-	return p.role == roleRouter && share.Round(p.share.account.GetLevel(p.now)) < 1
+	return p.role == roleRouter && p.getRecordedShare() < 1
 }
 
 // forgetShare is for a peer whose neighbors have had time to claim its share.
@@ -95,7 +102,7 @@ func (p *Peer) forgetShare() {
 	p.share.account.Inherit(p.now, share.State{}, share.Limit{})
 	p.share.sample = linkSample{}
 	for _, l := range p.links.all {
-		l.hasShare = false
+		l.hasShare, l.recordedShare = false, 0
 	}
 }
 
@@ -143,24 +150,31 @@ func (p *Peer) spreadShare() {
 // announceShare passes a changed share to the feeds, and to the neighbors that are no routers.
 func (p *Peer) announceShare() {
 	s := &p.share
-	isJoined := p.isJoined()
-	hasJoinChanged := isJoined != s.isJoined
-	if hasJoinChanged {
-		s.isJoined, s.wasJoined, p.table.hasChanged = isJoined, true, true
+	recorded := p.getRecordedShare()
+	isJoined, isSmallSide := recorded > 0, recorded < splitShare
+	hasStatusChanged := isJoined != s.isJoined || isSmallSide != s.isSmallSide
+	if hasStatusChanged {
+		p.table.hasChanged = p.table.hasChanged || isJoined != s.isJoined
+		s.isJoined, s.wasJoined, s.isSmallSide = isJoined, s.wasJoined || isJoined, isSmallSide
 		p.updateAllStatuses()
 	}
 	current := p.getShare()
 	isExtreme := current == 0 || current == 1 || s.announced == 0
 	hasShareChanged := current != s.announced && (isExtreme || math.Abs(current-s.announced) >= shareStep)
-	if p.role != roleRouter || (!hasShareChanged && !hasJoinChanged) {
+	if !hasStatusChanged && (!hasShareChanged || p.role != roleRouter) {
 		return
 	}
 	s.announced = current
 	for _, l := range p.links.all {
-		if l.state >= linkOpen && (!l.hasHello || l.declaredRole != roleRouter) {
+		if p.isShareSourceOf(l) {
 			p.sendShareNotice(l)
 		}
 	}
+}
+
+// isShareSourceOf reports whether l's neighbor takes its share from this router, or may take this peer as its uplink.
+func (p *Peer) isShareSourceOf(l *link) bool {
+	return l.state >= linkOpen && (!l.hasHello || l.declaredRole != roleRouter) && (p.role == roleRouter || !l.hasRouter)
 }
 
 // exchangeShare waits for the reply before the next exchange: averages with an outdated value overshoot.
@@ -239,6 +253,7 @@ func (p *Peer) encodeShare(w *wire.Writer) {
 	w.PutUvarint(p.share.sendCount)
 	p.share.account.GetState().Encode(w, p.now)
 	share.EncodeShare(w, p.getShare())
+	share.EncodeShare(w, p.getRecordedShare())
 	w.PutDuration(max(p.share.account.GetLimit().Until-p.now, 0))
 }
 
@@ -246,26 +261,32 @@ func (p *Peer) encodeShare(w *wire.Writer) {
 type shareReport struct {
 	sendCount uint64
 	state     share.State
-	share     float64
+	// share and recordedShare are the results of Peer.getShare and Peer.getRecordedShare.
+	share, recordedShare float64
 	// limitTime is what remains of the sender's share.Limit.
 	limitTime time.Duration
 }
 
 func (p *Peer) decodeShareReport(l *link, r *wire.Reader) shareReport {
-	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.now-l.GetRoundTrip()/2), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime)}); !r.HasFailed {
+	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime)}); !r.HasFailed {
 		return report
 	}
 	return shareReport{}
 }
 
-// mergeShare takes in a router's report, unless a later one has overtaken it or it may have waited through a pause.
+// mergeShare takes in a neighbor's report, unless a later one has overtaken it or it may have waited through a pause.
 func (p *Peer) mergeShare(l *link, report shareReport) {
-	if report.sendCount <= l.shareSendCount || l.declaredRole != roleRouter || l.IsUnverified() {
+	if report.sendCount <= l.shareSendCount || l.IsUnverified() {
+		return
+	}
+	if l.shareSendCount, l.recordedShare = report.sendCount, report.recordedShare; l.declaredRole != roleRouter {
+		if l == p.table.uplink {
+			p.announceShare()
+		}
 		return
 	}
 	account, other := &p.share.account, report.state
-	l.shareSendCount, l.share, l.hasShare = report.sendCount, report.share, true
-	l.isJoined = report.share > 0 || (other.GetShare() > 0 && report.limitTime == 0)
+	l.share, l.hasShare = report.share, true
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
 	// Just after a split, the other router may not have measured its own loss yet.

@@ -101,6 +101,38 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 	}
 }
 
+func TestSideWhoseShareDoesNotPayForAFeedShowsIsolated(t *testing.T) {
+	// Of 50 tabs, 10 have a share for one request per version, and 15 stay live until the ledger's surplus is spent.
+	for sideCount, liveSeconds := range map[int]int{10: 0, 15: 30} {
+		n := newTestNetwork(t, 50)
+		descriptor := newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(10 * time.Second)
+		side := n.tabs[:sideCount]
+		n.partition(func(tab *testTab) int { return min(tab.index/sideCount, 1) })
+		n.run(15 * time.Second)
+		n.requireShare(side, 0.125, 0.35)
+		isolatedCount := 0
+		for second := range 200 {
+			if second < liveSeconds {
+				n.requireLive(side, descriptor)
+			}
+			for _, tab := range side {
+				if status := tab.values[descriptor.ComputeID("test")].Status; status == StatusIsolated {
+					isolatedCount++
+				} else if status != StatusLive {
+					t.Fatalf("tab %d of %d is %v at %v, expected live or isolated", tab.index, sideCount, status, n.now)
+				}
+			}
+			n.run(time.Second)
+		}
+		if isolatedCount == 0 {
+			t.Errorf("the side of %d was live throughout, expected it to spend its share", sideCount)
+		}
+		n.requireLive(n.tabs[sideCount:], descriptor)
+	}
+}
+
 func TestLinksThatAnswerAgainRestoreTheShareWithoutATracker(t *testing.T) {
 	n := newTestNetwork(t, 60)
 	descriptor := newTestDescriptor("eth")
@@ -307,4 +339,61 @@ func TestRouterWhoseLinksAreAllSilentAdvertisesOnlyItself(t *testing.T) {
 			t.Fatalf("tab %d advertises %.0f tabs, expected 1", tab.index, size)
 		}
 	}
+}
+
+func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
+	n := newTestNetwork(t, 60)
+	leaf, neighbor := n.addTab(Options{IsMobile: true}), n.addTab(Options{IsMobile: true})
+	n.run(10 * time.Second)
+	n.subscribeAll(newTestDescriptor("eth"))
+	// Both start as phones so that they stay leaves, but only a desktop tab accepts a leaf's link.
+	neighbor.peer.options.IsMobile = false
+	leaf.call(func(now Time) {
+		p := leaf.peer
+		p.beginCall(now)
+		offer := p.newRouted(msgOffer, 0, nil).addressTo(neighbor.peer.getAddress(0))
+		p.dial(neighbor.peer.id, offer, offerTerms{reserve: 1, purpose: purposeSlot}).pinnedUntil = never
+		p.finishCall()
+	})
+	n.run(3 * time.Second)
+	neighbor.peer.options.IsMobile = true
+	n.stopTracker()
+	isLeafCut := func(from, to *testTab) bool {
+		return (from == leaf || to == leaf) && from != neighbor && to != neighbor
+	}
+	n.isCut = isLeafCut
+	if n.run(30 * time.Second); leaf.peer.table.uplink == nil || !leaf.peer.GetStats().IsJoined {
+		t.Fatalf("the leaf has uplink %p and %+v, expected it to be joined through an uplink", leaf.peer.table.uplink, leaf.peer.GetStats())
+	}
+	side := []*testTab{leaf, neighbor}
+	for _, r := range neighbor.peer.table.ListRouters() {
+		tab := n.findTab(r.Peer)
+		side = append(side, tab, n.findTab(tab.peer.table.ListRouters()[0].Peer))
+	}
+	n.isCut = func(from, to *testTab) bool {
+		return isLeafCut(from, to) || slices.Contains(side, from) != slices.Contains(side, to)
+	}
+	if n.run(15 * time.Second); leaf.peer.table.uplink == nil || leaf.peer.GetStats().IsJoined {
+		t.Errorf("the leaf has uplink %p and %+v, expected an uplink and not to be joined", leaf.peer.table.uplink, leaf.peer.GetStats())
+	}
+}
+
+func TestShareReturnsWhileRoutersKeepCrashing(t *testing.T) {
+	n := newTestNetwork(t, 150)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	// A sixth of the mesh is replaced every 10 s, which leaves 0.11 of it after 2 minutes.
+	for range 12 {
+		running := n.listRunning()
+		for _, tab := range running[:len(running)/6] {
+			tab.isStopped = true
+			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+		}
+		n.run(10 * time.Second)
+		n.requireShare(running[len(running)/6:], 0.25, 1)
+	}
+	n.run(35 * time.Second)
+	n.requireShare(n.listRunning(), 1, 1)
+	n.requireLive(n.listRunning(), descriptor)
 }

@@ -147,3 +147,64 @@ func TestLossThatIsRestoredDoesNotAbortAnAttempt(t *testing.T) {
 		t.Errorf("got %+v, expected a share of 1", c.GetState())
 	}
 }
+
+func TestClaimCancelsOnlyTheLossesThatAreOlderThanTheID(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The loss's sample starts at this time after the id was drawn.
+		startTime time.Duration
+		expected  float64
+	}{"older": {-time.Second, 1}, "later": {time.Second, 0.7}} {
+		// The claimant is on the tracker. The neighbor hears of the id only after it has recorded its own part of the loss.
+		claimant, neighbor, drawnAt := newComponent(0.5, 10), newComponent(0.5, 10), testStart+averagingTime
+		claimant.ReviewClaim(drawnAt, Census{testStart, 1, drawnAt, 10}, 77)
+		now := drawnAt + 2*time.Second
+		for _, c := range []testComponent{claimant, neighbor} {
+			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 3, RouterCount: math.Inf(1), SampleTime: now - drawnAt - test.startTime})
+		}
+		neighbor.Merge(now, claimant.GetState(), 10)
+		now = drawnAt + claimTime
+		claimant.ReviewClaim(now, Census{testStart, 1, now, 10}, 78)
+		neighbor.Merge(now, claimant.GetState(), 10)
+		for _, c := range []testComponent{claimant, neighbor} {
+			if level := c.GetLevel(now); math.Abs(level-test.expected) > 1e-9 {
+				t.Errorf("%s: the level is %v, expected %v", name, level, test.expected)
+			}
+		}
+	}
+}
+
+func TestSidesThatSplitDuringAnAttemptKeepSharesOfAtMostOne(t *testing.T) {
+	for splitTime := time.Duration(0); splitTime < 2*claimTime; splitTime += time.Second {
+		first, second := newComponent(0.3, 50), newComponent(0.3, 50)
+		for elapsed := time.Duration(0); elapsed < 2*time.Minute; elapsed += time.Second {
+			now, sides := testStart+elapsed, []testComponent{first, second}
+			for index, c := range sides {
+				if elapsed == splitTime {
+					c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 3 + 4*index, RouterCount: math.Inf(1)})
+				}
+				c.NoteOffers(1, 2)
+				c.Observe(now, sides[1-index].Advertise(c.size), c.size)
+				if c.ReviewClaim(now, Census{testStart, 2, now, c.size}, uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
+					sides[1-index].Merge(now, c.GetState(), c.size)
+				}
+			}
+			// A side without a share lets the other claim all of it.
+			if sum := first.GetState().GetShare() + second.GetState().GetShare(); elapsed >= splitTime && sum > 1+1e-9 {
+				t.Fatalf("split after %v: the shares add up to %v after %v, expected at most 1", splitTime, sum, elapsed)
+			}
+		}
+	}
+}
+
+func TestSteadyLossDoesNotKeepTheShareFromReturning(t *testing.T) {
+	c := newComponent(1, 100)
+	for elapsed := time.Duration(0); elapsed < 10*time.Minute; elapsed += time.Second {
+		now := testStart + elapsed
+		if elapsed%(5*time.Second) == 0 {
+			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 1, RouterCount: math.Inf(1), SampleTime: time.Second})
+		}
+		if c.ReviewClaim(now, Census{testStart, 1, now, c.size}, uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
+			t.Fatalf("the level is %v after %v of losing 2%% a second, expected at least 0.4", c.GetLevel(now), elapsed)
+		}
+	}
+}
