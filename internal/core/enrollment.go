@@ -28,7 +28,9 @@ type groupNotice struct {
 	requestCount uint8
 }
 
-func (n *groupNotice) encode(w *wire.Writer) { w.PutRaw([]byte{n.level, byte(n.itemError), n.requestCount}) }
+func (n *groupNotice) encode(w *wire.Writer) {
+	w.PutRaw([]byte{n.level, byte(n.itemError), n.requestCount})
+}
 
 func decodeGroupNotice(r *wire.Reader) groupNotice {
 	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte()}

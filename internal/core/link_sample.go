@@ -24,7 +24,9 @@ type linkSample struct {
 	links       []*link
 	routerCount float64
 	// isComplete means that all links are probed, and count as lost until they answer.
-	isComplete                 bool
+	isComplete bool
+	// hasLostMost means that most links are silent, and the other neighbors have been told.
+	hasLostMost                bool
 	startedAt, reviewAt, endAt Time
 }
 
@@ -121,6 +123,15 @@ func (p *Peer) reviewSample() {
 	if !s.isComplete && (silent.LostCount >= completeSampleCount || silent.IsSignificant()) {
 		s.isComplete, s.endAt = true, p.now+p.getSampleTimeout()
 	}
+	if !s.hasLostMost && 2*silent.LostCount > len(s.links) {
+		// The few links that remain are a poor estimate, which can be averaged only once those neighbors have their own.
+		s.hasLostMost = true
+		for _, l := range s.links {
+			if l.state == linkReady && !l.IsSilent() {
+				p.sendShareNotice(l)
+			}
+		}
+	}
 	if p.now < s.endAt {
 		// A probe sent later could not be answered before the end.
 		for index, l := range s.links {
@@ -144,7 +155,7 @@ func (p *Peer) reviewSample() {
 		p.share.account.RecordLoss(p.now, &loss)
 		p.share.exchangeCount = shareExchangeCount
 	}
-	s.links, s.isComplete = nil, false
+	s.links, s.isComplete, s.hasLostMost = nil, false, false
 	p.announceShare()
 }
 

@@ -214,7 +214,7 @@ func (p *Peer) sendShareNotice(l *link) { p.sendShare(l, shareNotice, share.Tran
 func (p *Peer) sendShare(l *link, kind shareKind, transfer share.Transfer) {
 	w := newWriter()
 	w.PutByte(byte(kind))
-	w.PutFlags(p.share.account.HasRecentLoss(p.now))
+	w.PutFlags(p.share.account.HasRecentLoss(p.now) || p.share.sample.hasLostMost)
 	transfer.Encode(&w)
 	p.encodeShare(&w)
 	p.sendNow(l, message{kind: msgShare, head: w.Bytes})
