@@ -100,9 +100,20 @@ func (p *Peer) maintainAttachments() {
 		links = append(links, r.Link)
 	}
 	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(p.rankAttachment(b), p.rankAttachment(a)) })
-	attachedCount := 0
+	attachedCount, targetCount := 0, overlay.AttachmentCount
+	if p.now < p.getStalledUntil {
+		// A stalled Get needs minProxyCount neighbors of any role.
+		otherCount := 0
+		for _, l := range p.links.all {
+			if l.isUsable() && l.role != roleRouter && l.hasRouter {
+				otherCount++
+			}
+		}
+		targetCount = max(targetCount, minProxyCount-otherCount)
+		t.maintainAt = min(t.maintainAt, p.getStalledUntil)
+	}
 	for index, l := range links {
-		isSpare := index >= overlay.AttachmentCount
+		isSpare := index >= targetCount
 		if !isSpare && p.rankAttachment(l) > 0 {
 			attachedCount++
 		}
@@ -113,7 +124,7 @@ func (p *Peer) maintainAttachments() {
 			p.sendHello(l)
 		}
 	}
-	if attachedCount >= min(overlay.AttachmentCount, int(p.estimatePeerCount()+0.5)) && attachedCount > 0 {
+	if attachedCount >= min(targetCount, int(p.estimatePeerCount()+0.5)) && attachedCount > 0 {
 		t.attachAttempts, t.attachAt = 0, min(t.attachAt, p.now)
 		return
 	}

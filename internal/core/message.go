@@ -144,9 +144,9 @@ func (p *Peer) deliverRouted(m *routed) {
 	case msgCopy:
 		p.handleCopy(m, r)
 	case msgGet:
-		p.handleGet(m, r)
+		p.handleGet(m)
 	case msgGot:
-		p.handleGot(m, r)
+		p.handleGot(m)
 	case msgSlot:
 		p.handleSlot(m, r)
 	}

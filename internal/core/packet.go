@@ -129,6 +129,8 @@ func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind messag
 		(*Peer)(h).streamUpdate(getOwner(from), a)
 	case msgPublish:
 		(*Peer)(h).streamPublication(getOwner(from), a)
+	case msgGot:
+		(*Peer)(h).streamAnswer(getOwner(from), a)
 	}
 }
 

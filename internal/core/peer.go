@@ -65,6 +65,7 @@ type Peer struct {
 	caps               requestCaps
 	gets               []*pendingGet
 	getAt              Time // When retryGets is due.
+	getStalledUntil    Time // See noteRetry.
 	getOverdraftAt     Time // See takeGetToken.
 	lastRequestID      RequestID
 	relayBuffer        []byte

@@ -15,8 +15,11 @@ import (
 // GetTimeout is the time after which a Get completes without a record.
 const GetTimeout = 30 * time.Second
 
-// An attempt travels toward the feed's id, and its cost is bounded: the root passes it to at most 2*maxAskedHolders peers and
-// routes it once more around itself, the root and the caller ask sweepCount neighbors each, and no other peer multiplies it.
+// No single peer is on the path of all attempts of a Get. The first travels toward the feed's id. Each retry leaves through another
+// neighbor, its proxy, to which the holders address their answers on random routes. A leaf that runs out of neighbors dials more.
+//
+// The cost of an attempt is bounded: the root and the caller ask sweepCount neighbors each, the root asks maxAskedNeighbors more and
+// routes the attempt once around itself, and a peer to which holders have reported asks up to maxAskedHolders of them.
 //
 // After a mass failure a route can end short of its key, in either direction. So every second attempt
 // starts with a random walk, which needs only a connected graph, and its answer returns along the same path.
@@ -26,8 +29,12 @@ const (
 	getTimeLimit         = 10 * time.Second
 	slowGetRetryInterval = 3 * time.Second
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
-	getPollInterval = 200 * time.Millisecond
-	maxAskedHolders = 2
+	getPollInterval   = 200 * time.Millisecond
+	maxAskedHolders   = 4
+	maxAskedNeighbors = 2
+	// A leaf at either end of a Get that reaches attempt stalledAttempt dials routers until it has minProxyCount neighbors.
+	stalledAttempt = 2
+	minProxyCount  = 6
 	// A walk ends after maxWalkHops, or at a peer whose table is complete: under damagedLossCount of its links failed in tableRepairTime.
 	damagedLossCount = 3
 	tableRepairTime  = time.Minute
@@ -52,6 +59,33 @@ type pendingGet struct {
 	attemptCount uint8
 	retryAt      Time
 	startedAt    Time
+	// proxies are the neighbors that attempts have left through, since the last time that all had been used.
+	proxies []PeerID
+}
+
+// getQuery is the payload of an attempt, and of its answer.
+type getQuery struct {
+	requester    PeerID
+	version      uint64
+	attemptCount int
+	// isFinal marks an attempt that is sent to a known holder, which does not pass it on.
+	isFinal bool
+}
+
+func (q getQuery) encode() []byte {
+	w := newWriter()
+	w.PutUint64(uint64(q.requester))
+	w.PutUvarint(q.version)
+	w.PutByte(byte(q.attemptCount))
+	w.PutFlags(q.isFinal)
+	return w.Bytes
+}
+
+func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
+	r := wire.Reader{Bytes: m.payload}
+	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
+	r.GetFlags(&q.isFinal)
+	return q, !r.HasFailed && q.requester != 0
 }
 
 // recentAnswer is an answer of several packets that may still be on its way until expiresAt.
@@ -131,34 +165,58 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 	}
 }
 
-// sendGet sends one attempt. Those after the first take random routes, in both directions.
+// sendGet sends one attempt.
 func (p *Peer) sendGet(get *pendingGet) {
-	w := wire.Writer{}
-	w.PutUvarint(get.version)
-	w.PutByte(get.attemptCount)
-	m := p.newRouted(msgGet, get.feed, w.Bytes)
-	if m.isScattered = get.attemptCount > 0; m.isScattered && p.role != roleRouter {
-		m.origin = p.getAddress(p.random.Uint64())
+	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount)}
+	m := p.newRouted(msgGet, get.feed, q.encode())
+	if m.isScattered = q.attemptCount > 0; !m.isScattered {
+		get.proxies = append(get.proxies[:0], m.origin.Gateway)
+		p.forwardRouted(m)
+		return
 	}
-	if m.isScattered && get.attemptCount%2 == 0 {
-		m.path = []PeerID{p.id}
-	}
-	if !p.walkGet(m) {
+	if proxy := p.selectProxy(get); proxy != nil {
+		p.sendRoutedOver(proxy, m)
+	} else {
 		p.forwardRouted(m)
 	}
-	p.sweepNeighbors(m, int(get.attemptCount))
+	p.sweepNeighbors(m, q.attemptCount)
+	p.noteRetry(q)
 }
 
-// sweepNeighbors passes an attempt to its part of the neighbors. In a small mesh whose routes are broken, a holder is probably one of them.
+// selectProxy returns a random neighbor that can route and that get has not used yet, or nil if none can route.
+func (p *Peer) selectProxy(get *pendingGet) *link {
+	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool {
+		return !l.isUsable() || l.IsSilent() || l.IsSlow() || (l.role != roleRouter && !l.hasRouter)
+	})
+	if unused := slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return slices.Contains(get.proxies, l.peer) }); len(unused) > 0 {
+		links = unused
+	} else if get.proxies = nil; len(links) == 0 {
+		return nil
+	}
+	proxy := links[p.drawIndex(len(links))]
+	get.proxies = append(get.proxies, proxy.peer)
+	return proxy
+}
+
+// noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
+func (p *Peer) noteRetry(q getQuery) {
+	if q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.role == roleLeaf {
+		p.getStalledUntil = p.now + slowGetRetryInterval
+		p.invalidateTable()
+	}
+}
+
+// sweepNeighbors passes an attempt to its part of the neighbors, those closest to the feed first. In a small mesh whose routes are broken, a holder is probably one of them.
 func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
 	if attemptCount < sweepAttempt || p.isCongested() || (isRepeated && p.hasCompleteTable()) {
 		return
 	}
 	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() })
+	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(a.peer^PeerID(m.feed), b.peer^PeerID(m.feed)) })
 	start := (attemptCount - sweepAttempt) % max((len(links)+sweepCount-1)/sweepCount, minSweepPeriod) * sweepCount
 	for _, l := range links[min(start, len(links)):min(start+sweepCount, len(links))] {
-		p.forwardGet(m, address{Peer: l.peer, Gateway: l.peer})
+		p.forwardGet(*m, address{Peer: l.peer, Gateway: l.peer})
 	}
 }
 
@@ -167,10 +225,8 @@ func (p *Peer) hasCompleteTable() bool {
 }
 
 // walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
-func (p *Peer) walkGet(m *routed) bool {
-	r := wire.Reader{Bytes: m.payload}
-	r.GetUvarint()
-	if len(m.path) == 0 || m.excluded != 0 || p.hasCompleteTable() || int(m.hopCount) >= min(int(r.GetByte())-2, maxWalkHops) {
+func (p *Peer) walkGet(m *routed, q getQuery) bool {
+	if len(m.path) == 0 || m.excluded != 0 || p.hasCompleteTable() || int(m.hopCount) >= min(q.attemptCount-1, maxWalkHops) {
 		return false
 	}
 	routers := slices.DeleteFunc(slices.Clone(p.table.ListRouters()), func(r router) bool { return r.IsAvoided || slices.Contains(m.path, r.Peer) })
@@ -198,74 +254,111 @@ func (p *Peer) isUpToDate(f *feed) bool {
 }
 
 // answerGet reports whether the peer has the version that m asks for.
-func (p *Peer) answerGet(m *routed) bool {
-	r := wire.Reader{Bytes: m.payload}
-	found := p.feeds.getPublic(m.feed).findVersion(r.GetUvarint())
-	if r.HasFailed || found == nil {
-		return false
+func (p *Peer) answerGet(m *routed, q getQuery) bool {
+	found := p.feeds.getPublic(m.feed).findVersion(q.version)
+	if found == nil || q.requester == p.id {
+		return found != nil // retryGets decides when the peer's own copy is the answer.
 	}
-	if m.origin.Peer == p.id {
-		return true // retryGets decides when the peer's own copy is the answer.
-	}
+	p.noteRetry(q)
+	transferTime := estimateTransferTime(found)
 	if len(found.Encoded) > maxBodyBytes {
 		if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
-			return a.requester == m.origin.Peer && a.record == found && p.now < a.expiresAt
+			return a.requester == q.requester && a.record == found && p.now < a.expiresAt
 		}) {
 			return true
 		}
-		answer := recentAnswer{m.origin.Peer, found, p.now + 2*getRetryInterval + estimateTransferTime(found)}
+		answer := recentAnswer{q.requester, found, p.now + transferTime + min(3*transferTime, 2*getRetryInterval)}
 		p.recentAnswers = appendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	}
-	reply := p.newReply(m, msgGot, nil)
+	reply := p.newReply(m, msgGot, m.payload)
 	reply.record, reply.isScattered = found.Encoded, m.isScattered
-	p.forwardRouted(reply)
+	p.forwardAnswer(reply)
+	if q.attemptCount >= stalledAttempt && transferTime < getRetryInterval/2 && !p.isCongested() {
+		// This may be the only holder that answers, and the path of m is the same for all.
+		copied := p.newRouted(msgGot, m.feed, m.payload).addressTo(m.origin)
+		copied.record, copied.isScattered = found.Encoded, true
+		p.forwardAnswer(copied)
+	}
 	return true
 }
 
 // interceptGet lets a peer on the route answer, and reports whether m needs no further routing.
 // A retry travels on, in case that answer was withheld.
 func (p *Peer) interceptGet(m *routed) bool {
-	isWalking := p.walkGet(m)
+	q, isValid := decodeGetQuery(m)
+	if !isValid {
+		return true
+	}
+	if m.isScattered && m.origin.Peer == q.requester {
+		// This peer is the proxy.
+		if m.origin = p.getAddress(p.random.Uint64()); q.attemptCount%2 == 0 {
+			m.path = []PeerID{p.id}
+		}
+	}
+	isWalking := p.walkGet(m, q)
 	if !isWalking && p.selectNextHop(m.key, m.excluded) == nil {
 		return false // handleGet answers.
 	}
-	if m.isScattered {
-		p.answerGet(m)
-		return isWalking
+	if !m.isScattered {
+		return p.isUpToDate(p.feeds.getPublic(m.feed)) && p.answerGet(m, q)
 	}
-	return p.isUpToDate(p.feeds.getPublic(m.feed)) && p.answerGet(m)
+	if !p.answerGet(m, q) {
+		p.askKnownHolders(*m, q)
+	}
+	return isWalking
 }
 
-func (p *Peer) handleGet(m *routed, r *wire.Reader) {
-	isAnswered, version, attemptCount := p.answerGet(m), r.GetUvarint(), int(r.GetByte())
-	if r.HasFailed || m.mode != routeToKey || (isAnswered && !m.isScattered) {
+func (p *Peer) handleGet(m *routed) {
+	q, isValid := decodeGetQuery(m)
+	if !isValid {
+		return
+	}
+	isAnswered := p.answerGet(m, q)
+	if m.mode != routeToKey {
+		if !isAnswered && !q.isFinal {
+			// This peer may have been the root, or may be the root to which the holders report.
+			p.askKnownHolders(*m, q)
+		}
+		return
+	}
+	if isAnswered && !m.isScattered {
 		return
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
-	askedCount := 1
+	asked, askedCount := p.askKnownHolders(*m, q), 1
 	if !isAnswered && m.excluded == 0 && !p.isCongested() {
-		askedCount = maxAskedHolders
-		if !m.isLocal {
-			p.sweepNeighbors(m, attemptCount)
+		if q.attemptCount < sweepAttempt {
+			askedCount = maxAskedNeighbors
+		}
+		if q.requester != p.id {
+			p.sweepNeighbors(m, q.attemptCount)
 		}
 	}
-	asked := selectRoundRobin(p.listKnownHolders(m.feed, version), attemptCount, askedCount)
 	// A new root has not heard from the holders yet. They are most likely its closest neighbors.
-	if attemptCount >= sweepAttempt {
-		askedCount = 1
-	}
-	for _, r := range selectRoundRobin(p.table.ListClosest(uint64(m.feed), replicaCount*askedCount), attemptCount, askedCount) {
+	for _, r := range selectRoundRobin(p.table.ListClosest(uint64(m.feed), replicaCount*askedCount), q.attemptCount, askedCount) {
 		if holder := (address{Peer: r.Peer, Gateway: r.Peer}); !slices.Contains(asked, holder) {
-			asked = append(asked, holder)
+			p.forwardGet(*m, holder)
 		}
-	}
-	for _, holder := range asked {
-		p.forwardGet(m, holder)
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.isScattered && m.excluded == 0 && (m.isLocal || attemptCount%2 == 1) {
+	if !isAnswered && m.isScattered && m.excluded == 0 && (q.requester == p.id || q.attemptCount%2 == 1 || !p.hasCompleteTable()) {
 		p.routeAroundSelf(*m)
 	}
+}
+
+// askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
+func (p *Peer) askKnownHolders(m routed, q getQuery) []address {
+	count := maxAskedHolders
+	if f := p.feeds.getPublic(m.feed); q.attemptCount == 0 || p.isCongested() || (f != nil && f.findVersion(q.version) != nil) {
+		count /= 2
+	}
+	holders := selectRoundRobin(p.listKnownHolders(m.feed, q.version), q.attemptCount, count)
+	q.isFinal = true
+	m.payload = q.encode()
+	for _, holder := range holders {
+		p.forwardGet(m, holder)
+	}
+	return holders
 }
 
 // listKnownHolders returns the holders whose last inventory covers version, the most recently heard first.
@@ -296,13 +389,26 @@ func (p *Peer) routeAroundSelf(m routed) {
 	}
 }
 
-func (p *Peer) forwardGet(m *routed, holder address) {
-	if forwarded := *m; holder.Peer != m.origin.Peer {
-		p.forwardRouted(forwarded.addressTo(holder))
+func (p *Peer) forwardGet(m routed, holder address) {
+	if holder.Peer != m.origin.Peer {
+		p.forwardRouted(m.addressTo(holder))
 	}
 }
 
-func (p *Peer) handleGot(m *routed, _ *wire.Reader) {
+// redirectAnswer addresses an answer that has reached its proxy to the requester.
+func (p *Peer) redirectAnswer(m *routed) {
+	if q, isValid := decodeGetQuery(m); isValid && q.requester != p.id && p.isDestination(m) {
+		m.addressTo(address{Peer: q.requester, Gateway: q.requester})
+		m.path, m.isScattered = nil, false
+	}
+}
+
+func (p *Peer) forwardAnswer(m *routed) {
+	p.redirectAnswer(m)
+	p.forwardRouted(m)
+}
+
+func (p *Peer) handleGot(m *routed) {
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		if get.feed != m.feed {
 			return false

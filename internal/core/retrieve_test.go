@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
-	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
@@ -77,10 +76,7 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
 	requester := n.findTab(replica.table.ListRouters()[len(replica.table.ListRouters())-1].Peer).peer
-	w := wire.Writer{}
-	w.PutUvarint(n.getVersion(descriptor) - 3)
-	w.PutByte(1)
-	m := requester.newRouted(msgGet, id, w.Bytes)
+	m := requester.newRouted(msgGet, id, getQuery{requester: requester.id, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
 	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.id
 	closest[1].call(func(now Time) {
 		replica.beginCall(now)

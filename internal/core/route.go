@@ -179,6 +179,10 @@ func (p *Peer) receiveRouted(m *routed) {
 	switch {
 	case m.kind == msgFind && m.mode == routeToKey && p.answerFind(m, false):
 	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
+	case m.kind == msgGot:
+		if len(p.transport.AcceptStream(0)) == 0 {
+			p.forwardAnswer(m)
+		}
 	case m.kind == msgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
 	case (m.kind == msgSearch || m.kind == msgEntry) && p.isCongested():
@@ -198,11 +202,11 @@ func (p *Peer) receiveRouted(m *routed) {
 // forwardRouted sends m one hop further, or queues it for delivery if it ends here.
 func (p *Peer) forwardRouted(m *routed) {
 	next, isDestination := p.selectRoute(m)
-	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == msgOffer || m.kind == msgAnswer) {
-		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer, which only its neighbor can reach.
+	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == msgOffer || m.kind == msgAnswer || m.kind == msgGot) {
+		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer or a leaf, which only its neighbor can reach.
 		last := len(m.path) - 1
 		m.addressTo(address{Peer: m.path[last], Gateway: m.path[last]})
-		if m.kind == msgAnswer && m.path[last-1] != p.id {
+		if m.kind != msgOffer && m.path[last-1] != p.id {
 			m.key = uint64(m.path[last-1])
 		}
 		m.path = nil
@@ -248,7 +252,7 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 	if m.isSearch() {
 		excluded = m.origin.Peer
 	}
-	if m.isScattered {
+	if m.isScattered && p.isScatteredHere(m) {
 		next = p.selectRandomCloser(m.key, excluded)
 	} else {
 		next = p.selectNextHop(m.key, excluded)
@@ -262,6 +266,18 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 		return nil, false
 	}
 	return next, next == nil && m.mode == routeToKey && p.role == roleRouter
+}
+
+// isScatteredHere reports whether this hop of a scattered message is random. A random hop makes less progress. The routes
+// of a Get already differ at their proxy, so they need random hops only next to the holders.
+func (p *Peer) isScatteredHere(m *routed) bool {
+	switch m.kind {
+	case msgGet:
+		return !p.table.ExpectsRouterNear(m.key)
+	case msgGot:
+		return m.hopCount == 0
+	}
+	return true
 }
 
 func (p *Peer) sendRoutedOver(l *link, m *routed) {

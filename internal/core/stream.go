@@ -31,6 +31,20 @@ func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
 	}
 }
 
+// streamAnswer passes the answer to a Get on as its fragments arrive. Only the requester verifies it.
+func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
+	m := p.decodeRouted(msgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
+	if m == nil || m.hopCount >= maxHops || p.faults.RewriteRecord != nil {
+		return
+	}
+	p.redirectAnswer(m)
+	if next, _ := p.selectRoute(m); next != nil {
+		// An answer has no times, and its header must not outgrow the fragment.
+		m.hopCount, m.stampUncertainty = m.hopCount+1, 0
+		p.transport.Stream(a, msgGot, 0, append(m.encode().head, m.record...), []*transport.Link{&next.Link})
+	}
+}
+
 // startStream verifies the announcement in the first fragment of a record. forwardUpdate releases the last fragment.
 func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []byte, n notice, originAt Time) {
 	if !f.hasChildren() || p.faults.RewriteRecord != nil {

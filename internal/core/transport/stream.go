@@ -32,14 +32,18 @@ func (l *Link) IsReceivingFragments(now wire.Time) bool {
 	return len(l.assemblies) > 0 && now-l.heardAt < 2*l.GetRetryTimeout()
 }
 
-// Stream passes a on to recipients as an update of feed, with firstFragment in place of its own.
+// Stream passes a on to recipients with firstFragment in place of its own: as an update of feed or, if that is zero, as an interactive message.
 func (t *Transport) Stream(a *Assembly, kind wire.MessageType, feed wire.FeedID, firstFragment []byte, recipients []*Link) {
 	if len(firstFragment) > fragmentBytes {
 		return
 	}
 	a.restated, a.feed = firstFragment, feed
+	class := ClassControl
+	if feed == 0 {
+		class = ClassInteractive
+	}
 	for _, l := range recipients {
-		if t.queueTransfer(&bulkTransfer{link: l, feed: feed, stream: a, byteCount: a.GetSizeLimit(), Message: Message{Type: kind}}) {
+		if t.queueTransfer(&bulkTransfer{link: l, feed: feed, class: class, stream: a, byteCount: a.GetSizeLimit(), Message: Message{Type: kind}}) {
 			a.recipients = append(a.recipients, l)
 		}
 	}
