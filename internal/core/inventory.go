@@ -39,7 +39,9 @@ type inventoryState struct {
 	// inventoryLink is the first hop of the last inventory.
 	inventoryLink *link
 	inventoryAt   Time
-	// inventoryDelay is the wait before the next inventory without a confirmedRoot. It doubles with each.
+	// lastRoot sent the last answer.
+	lastRoot PeerID
+	// inventoryDelay is the wait before the next inventory. It starts again when the root changes, because a root that has just changed often changes again.
 	inventoryDelay time.Duration
 	// knownHolders have reported to this peer, the latest last.
 	knownHolders []knownHolder
@@ -70,13 +72,11 @@ func (p *Peer) sendDueInventory(f *feed) {
 	if next == nil && len(h.knownHolders) > 0 && p.now-h.knownHolders[len(h.knownHolders)-1].seenAt <= knownHolderLifetime {
 		return
 	}
-	interval := inventoryInterval
+	interval := h.inventoryDelay
 	switch {
 	case next != h.inventoryLink:
 		interval, h.inventoryDelay = 0, 0
-	case h.confirmedRoot == 0:
-		interval = h.inventoryDelay
-	case next == nil || h.confirmedRoot == next.peer:
+	case h.confirmedRoot != 0 && (next == nil || h.confirmedRoot == next.peer):
 		interval = neighborInventoryInterval
 	}
 	if dueAt := h.inventoryAt + interval; p.now < dueAt {
@@ -86,7 +86,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	if h.inventoryLink != nil && h.inventoryLink.peer == h.confirmedRoot && next != h.inventoryLink {
 		h.confirmedRoot = 0
 	}
-	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(2*h.inventoryDelay, holderWatchInterval), inventoryInterval)
+	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
 	ids := h.history.ListIDs(p.now + inventoryCutoff)
 	if len(ids) == 0 {
 		return
@@ -168,6 +168,9 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 		h.history.MarkSuperseded(p.now)
 	}
 	h.history.DropRestored(floor)
+	if h.lastRoot != m.origin.Peer {
+		h.lastRoot, h.inventoryDelay = m.origin.Peer, holderWatchInterval
+	}
 	if h.confirmedRoot = m.origin.Peer; len(requested) > 0 {
 		h.confirmedRoot = 0
 	}

@@ -24,14 +24,16 @@ const GetTimeout = 30 * time.Second
 // After a mass failure a route can end short of its key, in either direction. So every second attempt
 // starts with a random walk, which needs only a connected graph, and its answer returns along the same path.
 const (
-	// getRetryInterval applies for getTimeLimit, which is the promised time, unless the peer is congested.
+	// getRetryInterval applies for getTimeLimit, which is the promised time.
 	getRetryInterval     = time.Second
 	getTimeLimit         = 10 * time.Second
 	slowGetRetryInterval = 3 * time.Second
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval   = 200 * time.Millisecond
-	maxAskedHolders   = 4
-	maxAskedNeighbors = 2
+	maxAskedHolders   = 6
+	maxAskedNeighbors = 3
+	// minAskedHolders applies to a first attempt, and at a peer that has answered.
+	minAskedHolders = 2
 	// A leaf at either end of a Get that reaches attempt stalledAttempt dials routers until it has minProxyCount neighbors.
 	stalledAttempt = 2
 	minProxyCount  = 6
@@ -159,7 +161,7 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 			continue
 		}
 		get.attemptCount, get.retryAt = sent.attemptCount, p.now+getRetryInterval
-		if get.retryAt >= get.startedAt+getTimeLimit || p.isCongested() {
+		if get.retryAt >= get.startedAt+getTimeLimit {
 			get.retryAt = p.now + slowGetRetryInterval
 		}
 	}
@@ -296,7 +298,12 @@ func (p *Peer) interceptGet(m *routed) bool {
 		}
 	}
 	isWalking := p.walkGet(m, q)
-	if !isWalking && p.selectNextHop(m.key, m.excluded) == nil {
+	next := p.selectNextHop(m.key, m.excluded)
+	if !isWalking && (next == nil || (m.isScattered && next.IsSilent() && p.role == roleRouter)) {
+		if next != nil {
+			// A retry does not wait for the verdict on the only closer neighbor.
+			p.handleGet(m)
+		}
 		return false // handleGet answers.
 	}
 	if !m.isScattered {
@@ -326,8 +333,9 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
+	isSettled := p.hasCompleteTable() && p.now-max(p.table.nearChangedAt, p.table.nearLostAt) >= getTimeLimit
 	if !isAnswered && m.excluded == 0 && !p.isCongested() {
-		if q.attemptCount < sweepAttempt {
+		if q.attemptCount < sweepAttempt || !isSettled {
 			askedCount = maxAskedNeighbors
 		}
 		if q.requester != p.id {
@@ -341,7 +349,7 @@ func (p *Peer) handleGet(m *routed) {
 		}
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.isScattered && m.excluded == 0 && (q.requester == p.id || q.attemptCount%2 == 1 || !p.hasCompleteTable()) {
+	if !isAnswered && m.isScattered && m.excluded == 0 && (q.requester == p.id || q.attemptCount%2 == 1 || !isSettled) {
 		p.routeAroundSelf(*m)
 	}
 }
@@ -349,8 +357,8 @@ func (p *Peer) handleGet(m *routed) {
 // askKnownHolders passes m to holders that have reported its version to this peer, and returns them.
 func (p *Peer) askKnownHolders(m routed, q getQuery) []address {
 	count := maxAskedHolders
-	if f := p.feeds.getPublic(m.feed); q.attemptCount == 0 || p.isCongested() || (f != nil && f.findVersion(q.version) != nil) {
-		count /= 2
+	if q.attemptCount == 0 || p.feeds.getPublic(m.feed).findVersion(q.version) != nil {
+		count = minAskedHolders
 	}
 	holders := selectRoundRobin(p.listKnownHolders(m.feed, q.version), q.attemptCount, count)
 	q.isFinal = true
