@@ -31,6 +31,12 @@ does help. The times are of two mesh tests of the core, compiled for WASI and ru
 | off except in the runtime, `crypto` and `math` | 940 KB | not measured | no |
 | off everywhere | 886 KB | over 40 s | no |
 
+At 949 KB the module was 668 KB of code and 285 KB of data, and over 100 KB of the data described functions. The build now also drops what only a traceback
+or asynchronous preemption reads (inlining trees, argument layouts, unsafe points), and stores each shortened name once: 894 KB. The two were not measured apart, because
+the inlining trees refer to the names. A panic still names its functions, without arguments and inlined callees. As a check, the transport's tests
+and a program that collects on a stack of 5,000 frames ran stripped under `GOGC=10`. Not taken: 10 KB in the runtime's `findfunctab`, whose indexes may be rounded down, and the
+132 instantiations of sorting (144 KB before compression).
+
 Packing candidate addresses with the standard library later took the download from 882 to 966 KB: `hex.DecodeString` links `fmt` through
 its error type (57 KB), and `net/netip` adds 16 KB. Later protocol work reached 900,125 B; minifying the Worker, which bundlers may serve unchanged, saved 2.0 KB.
 

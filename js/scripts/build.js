@@ -7,7 +7,7 @@ import process from 'node:process';
 import { build } from 'esbuild';
 import { mergeDataSegments } from './merge-data-segments.js';
 import { shortenFunctionNames } from './shorten-function-names.js';
-import { stripLineTables } from './strip-line-tables.js';
+import { stripTracebackTables } from './strip-traceback-tables.js';
 
 const root = join(import.meta.dirname, '../..');
 rmSync(join(root, 'dist'), { recursive: true, force: true });
@@ -24,7 +24,7 @@ try {
   if (error.code !== 'ENOENT') throw error;
   throw new Error('building fetchmesh from source needs Go on PATH; a packed tarball does not', { cause: error });
 }
-writeFileSync(modulePath, shortenFunctionNames(stripLineTables(mergeDataSegments(readFileSync(modulePath)))));
+writeFileSync(modulePath, shortenFunctionNames(stripTracebackTables(mergeDataSegments(readFileSync(modulePath)))));
 
 const options = { absWorkingDir: root, outdir: 'dist', bundle: true, format: 'esm', target: 'es2022' };
 await build({ ...options, entryPoints: { index: 'js/src/index.ts', react: 'js/src/react.ts' }, external: ['react'] });
