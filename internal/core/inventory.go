@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,13 +10,15 @@ import (
 
 // Every holder, router or leaf, routes the list of its versions to the root. The root copies
 // what it lacks, fills its replicas, and knows where to send a Get. A new root hears from
-// every holder within inventoryInterval and a route's delay, which leaves time for the Get.
+// every holder within inventoryInterval and a route's delay. The last routers on that route
+// remember the holder too, so a Get need not wait for that when the root has just crashed.
 const (
 	inventoryInterval = 6 * time.Second
 	// neighborInventoryInterval applies to a holder that watches its own link to the root, and so sees the root change.
 	neighborInventoryInterval = 15 * time.Second
 	knownHolderLifetime       = 2 * neighborInventoryInterval
-	maxKnownHolders           = 64
+	// maxKnownHolders is the limit over all feeds.
+	maxKnownHolders = 1024
 	// maxCopyBytes and maxCopyCount bound the copies that answer one inventory or one request.
 	maxCopyBytes = 512 << 10
 	maxCopyCount = 128
@@ -27,6 +28,7 @@ const (
 
 type knownHolder struct {
 	address
+	feed   FeedID
 	seenAt Time
 	// first and last bound its version numbers, over all epochs.
 	first, last uint64
@@ -43,8 +45,8 @@ type inventoryState struct {
 	lastRoot PeerID
 	// inventoryDelay is the wait before the next inventory. It starts again when the root changes, because a root that has just changed often changes again.
 	inventoryDelay time.Duration
-	// knownHolders have reported to this peer, the latest last.
-	knownHolders []knownHolder
+	// reportedAt is when another holder last reported to this peer as the root, or zero.
+	reportedAt Time
 }
 
 // requestInventory makes an inventory due now, and repeats it until a root answers. h may be nil.
@@ -69,7 +71,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	if next == nil && f.root == nil {
 		p.reviewFeed(f)
 	}
-	if next == nil && len(h.knownHolders) > 0 && p.now-h.knownHolders[len(h.knownHolders)-1].seenAt <= knownHolderLifetime {
+	if next == nil && h.reportedAt != 0 && p.now-h.reportedAt <= knownHolderLifetime {
 		return
 	}
 	interval := h.inventoryDelay
@@ -103,15 +105,49 @@ func (p *Peer) sendDueInventory(f *feed) {
 	}
 }
 
-func (p *Peer) handleInventory(m *routed, r *wire.Reader) {
-	descriptor, expectedRoot := r.GetBytes(), PeerID(r.GetUint64())
-	var isSuperseded bool
-	r.GetFlags(&isSuperseded)
-	ids := store.ReadIDs(r, store.MaxVersionCount)
-	if r.HasFailed || len(ids) == 0 || m.origin.Peer == p.id || p.selectNextHop(uint64(m.feed), 0) != nil {
+// inventory is the payload of msgInventory.
+type inventory struct {
+	descriptor   []byte
+	expectedRoot PeerID
+	isSuperseded bool
+	ids          []store.ID
+}
+
+// readInventory notes m's origin as a known holder, and returns nil if m is malformed or this peer's own.
+func (p *Peer) readInventory(m *routed) *inventory {
+	r := &wire.Reader{Bytes: m.payload}
+	received := &inventory{descriptor: r.GetBytes(), expectedRoot: PeerID(r.GetUint64())}
+	r.GetFlags(&received.isSuperseded)
+	received.ids = store.ReadIDs(r, store.MaxVersionCount)
+	if r.HasFailed || len(received.ids) == 0 || m.origin.Peer == p.id {
+		return nil
+	}
+	known := knownHolder{address: m.origin, feed: m.feed, seenAt: p.now, first: received.ids[0].Version}
+	for _, id := range received.ids {
+		known.first, known.last = min(known.first, id.Version), max(known.last, id.Version)
+	}
+	p.knownHolders = slices.DeleteFunc(p.knownHolders, func(k knownHolder) bool {
+		return (k.feed == known.feed && k.Peer == known.Peer) || p.now-k.seenAt > knownHolderLifetime
+	})
+	p.knownHolders = appendBounded(p.knownHolders, known, maxKnownHolders)
+	return received
+}
+
+// forwardInventory also notes the holder if this router is on the last hops to the root.
+func (p *Peer) forwardInventory(m *routed) {
+	if p.role == roleRouter && !p.table.ExpectsRouterNear(m.key) && !p.isDestination(m) {
+		p.readInventory(m)
+	}
+	p.forwardRouted(m)
+}
+
+func (p *Peer) handleInventory(m *routed) {
+	received := p.readInventory(m)
+	if received == nil || p.selectNextHop(uint64(m.feed), 0) != nil {
 		return
 	}
-	f := p.openFeed(m.feed, descriptor, false)
+	ids := received.ids
+	f := p.openFeed(m.feed, received.descriptor, false)
 	if f == nil {
 		return
 	}
@@ -122,15 +158,14 @@ func (p *Peer) handleInventory(m *routed, r *wire.Reader) {
 	if f.root == nil {
 		return
 	}
-	h.openedAt = p.now
-	h.noteHolder(m.origin, ids, p.now)
+	h.openedAt, h.reportedAt = p.now, p.now
 
 	floor := h.history.GetFloor(p.now)
 	requested := slices.DeleteFunc(slices.Clone(ids), func(id store.ID) bool { return id.Compare(floor) < 0 || h.history.Get(id) != nil })
 	isReplica := slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.Peer })
 	last := ids[len(ids)-1]
 	isBehind := h.getLatest() != nil && !isReplica && store.ID{Epoch: last.Epoch, Version: last.Version + 1}.Compare(store.GetID(h.getLatest())) <= 0
-	if len(requested) > 0 || expectedRoot != p.id || (isBehind && !isSuperseded) {
+	if len(requested) > 0 || received.expectedRoot != p.id || (isBehind && !received.isSuperseded) {
 		w := newWriter()
 		w.PutFlags(isBehind)
 		store.PutID(&w, floor)
@@ -143,15 +178,6 @@ func (p *Peer) handleInventory(m *routed, r *wire.Reader) {
 			return store.Contains(ids, id) || (id == store.GetID(h.getLatest()) && p.now-h.history.Get(id).StoredAt < inventoryInterval)
 		}))
 	}
-}
-
-func (h *holding) noteHolder(holder address, ids []store.ID, now Time) {
-	compareVersions := func(a, b store.ID) int { return cmp.Compare(a.Version, b.Version) }
-	h.knownHolders = slices.DeleteFunc(h.knownHolders, func(k knownHolder) bool {
-		return k.Peer == holder.Peer || now-k.seenAt > knownHolderLifetime
-	})
-	known := knownHolder{holder, now, slices.MinFunc(ids, compareVersions).Version, slices.MaxFunc(ids, compareVersions).Version}
-	h.knownHolders = appendBounded(h.knownHolders, known, maxKnownHolders)
 }
 
 // handleWant takes the root's answer to an inventory.

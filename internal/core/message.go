@@ -138,7 +138,7 @@ func (p *Peer) deliverRouted(m *routed) {
 	case msgItem:
 		p.handleItem(m, r)
 	case msgInventory:
-		p.handleInventory(m, r)
+		p.handleInventory(m)
 	case msgWant:
 		p.handleWant(m, r)
 	case msgCopy:

@@ -64,9 +64,10 @@ type Peer struct {
 	steps              stepState
 	caps               requestCaps
 	gets               []*pendingGet
-	getAt              Time // When retryGets is due.
-	getStalledUntil    Time // See noteRetry.
-	getOverdraftAt     Time // See takeGetToken.
+	getAt              Time          // When retryGets is due.
+	knownHolders       []knownHolder // The most recently heard last.
+	getStalledUntil    Time          // See noteRetry.
+	getOverdraftAt     Time          // See takeGetToken.
 	lastRequestID      RequestID
 	relayBuffer        []byte
 	store              *store.Store

@@ -182,7 +182,7 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 	holder := holders[slices.IndexFunc(holders, isJoined)]
 	n.run(600 * time.Millisecond)
 	if !slices.ContainsFunc(n.listRoots(id), func(root *testTab) bool {
-		return slices.ContainsFunc(root.peer.feeds.get(id).holding.knownHolders, func(k knownHolder) bool { return k.Peer == holder.peer.id })
+		return slices.ContainsFunc(root.peer.knownHolders, func(k knownHolder) bool { return k.feed == id && k.Peer == holder.peer.id })
 	}) {
 		t.Error("the root does not know the holder 600 ms after it has joined")
 	}

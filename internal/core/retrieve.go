@@ -371,11 +371,9 @@ func (p *Peer) askKnownHolders(m routed, q getQuery) []address {
 
 // listKnownHolders returns the holders whose last inventory covers version, the most recently heard first.
 func (p *Peer) listKnownHolders(id FeedID, version uint64) (holders []address) {
-	if f := p.feeds.getPublic(id); f != nil && f.holding != nil {
-		for _, k := range slices.Backward(f.holding.knownHolders) {
-			if k.first <= version && version <= k.last && p.now-k.seenAt <= knownHolderLifetime {
-				holders = append(holders, k.address)
-			}
+	for _, k := range slices.Backward(p.knownHolders) {
+		if k.feed == id && k.first <= version && version <= k.last && p.now-k.seenAt <= knownHolderLifetime {
+			holders = append(holders, k.address)
 		}
 	}
 	return holders

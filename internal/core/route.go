@@ -179,6 +179,8 @@ func (p *Peer) receiveRouted(m *routed) {
 	switch {
 	case m.kind == msgFind && m.mode == routeToKey && p.answerFind(m, false):
 	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
+	case m.kind == msgInventory:
+		p.forwardInventory(m)
 	case m.kind == msgGot:
 		if len(p.transport.AcceptStream(0)) == 0 {
 			p.forwardAnswer(m)
