@@ -70,8 +70,13 @@ func (p *Peer) runJoin() {
 	}
 	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
 	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || len(p.gets) > 0)
-	isNeeded := lacksRouter || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
-	if p.lacksWholeShare() || p.isGetCutOff() {
+	needsRoutersForGet := p.needsRoutersForGet()
+	isNeeded := lacksRouter || needsRoutersForGet || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
+	switch {
+	case needsRoutersForGet && j.isCutOff:
+		// On the small side of a split, one offer in dozens gives a link.
+		j.announceAt = p.now
+	case needsRoutersForGet || p.lacksWholeShare():
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
 	}
 	if j.tracker.ExpireReply(p.now) {
@@ -121,7 +126,21 @@ func (p *Peer) isDelegate() bool {
 // hasLostMostRouters reports whether failed links left this router with few neighbors. The small side
 // of a partition falls apart into such groups, and most of their offers go to the other side.
 func (p *Peer) hasLostMostRouters() bool {
-	return p.isGetCutOff() || (p.role == roleRouter && len(p.table.ListRouters()) < overlay.NearCount && p.hasLostManyLinks())
+	return p.role == roleRouter && len(p.table.ListRouters()) < overlay.NearCount && p.hasLostManyLinks()
+}
+
+// needsRoutersForGet reports whether a Get's time limit runs while the peer loses its links. A link through the tracker
+// takes a third of that limit, so a stalled Get asks for one before the last router has fallen silent.
+func (p *Peer) needsRoutersForGet() bool {
+	if j := &p.join; j.joinedAt == 0 || len(p.gets) == 0 {
+		return j.joinedAt == 0 && slices.ContainsFunc(p.gets, func(get *pendingGet) bool { return get.startedAt < j.isolatedAt })
+	}
+	workingCount := 0
+	for _, r := range p.table.ListRouters() {
+		workingCount += compareBools(!r.Link.IsSilent(), false)
+	}
+	isStalled := slices.ContainsFunc(p.gets, func(get *pendingGet) bool { return p.now-get.startedAt >= getRetryInterval/2 })
+	return p.isGetCutOff() || (isStalled && workingCount < overlay.AttachmentCount && slices.ContainsFunc(p.links.all, (*link).IsSilent))
 }
 
 func (p *Peer) hasLostManyLinks() bool {
@@ -244,6 +263,8 @@ func (p *Peer) announce() {
 		if offerCount = 0; p.getShare() == 1 {
 			j.announceAt = p.now + p.addJitter(bootstrap.MergeOfferInterval)
 		}
+	case p.needsRoutersForGet():
+		offerCount = bootstrap.MaxOfferCount
 	case p.lacksWholeShare():
 		size := p.getComponentSize()
 		if size > bootstrap.PeerCount && !p.hasLostMostRouters() {

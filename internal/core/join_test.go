@@ -75,3 +75,32 @@ func TestTabsThatWaitedForTheTrackerDoNotBuyVersionsAgainWhileTheyMerge(t *testi
 		n.requireLive([]*testTab{tab}, descriptors[index%feedCount])
 	}
 }
+
+func TestLeafThatLosesARouterAsksTheTrackerOnlyWhileAGetStalls(t *testing.T) {
+	for _, hasGet := range []bool{false, true} {
+		n := newTestNetwork(t, 40)
+		leaf := n.addTab(Options{IsMobile: true})
+		n.run(20 * time.Second)
+		// The leaf keeps one router, and can link to no other.
+		kept, lost := n.findTab(leaf.peer.table.ListRouters()[0].Peer), leaf.peer.table.ListRouters()[1].Link
+		n.isCut = func(from, to *testTab) bool { return (from == leaf || to == leaf) && from != kept && to != kept }
+		leaf.call(func(now Time) {
+			leaf.peer.beginCall(now)
+			leaf.peer.probeLink(lost)
+			leaf.peer.finishCall()
+		})
+		if hasGet {
+			leaf.call(func(now Time) {
+				if _, err := leaf.peer.Get(now, newTestDescriptor("eth"), 1); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
+		if n.run(3 * time.Second); leaf.isOnTracker != hasGet {
+			t.Errorf("with a Get %t: the leaf is on the tracker %t, expected %t", hasGet, leaf.isOnTracker, hasGet)
+		}
+		if n.run(GetTimeout); leaf.isOnTracker {
+			t.Errorf("with a Get %t: the leaf is on the tracker after the Get's timeout", hasGet)
+		}
+	}
+}
