@@ -149,6 +149,11 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}
 	case claimJoin:
+		if header.isForHolder && !isFirstHolder && e.shortlist.IsOverfullWithout(sender, p.now) && !p.faults.IsOverspending {
+			// The holders that have listed the sender may list every volunteer.
+			p.sendRound(f, m.origin, roundReply{}, false)
+			return
+		}
 		if p.hearMember(f, m); isFirstHolder && c.needsReply {
 			p.sendRound(f, m.origin, roundReply{hasState: true}, false)
 		}
@@ -263,6 +268,8 @@ type roundReply struct {
 	confirmedID uint32
 	// hasState means that the reply has the shortlist, and hasRound that it also has the round and the ledger.
 	hasState, hasRound bool
+	// isOverfull means that the holder lists too many members, and not the recipient.
+	isOverfull bool
 	holderView
 	members []election.Member
 	round   round
@@ -278,7 +285,7 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 	state, list, ledger := p.getSentState(f, to)
 	w := wire.Writer{Bytes: make([]byte, 0, 256)}
 	w.PutUvarint(uint64(reply.confirmedID))
-	w.PutFlags(reply.hasState, reply.hasRound)
+	w.PutFlags(reply.hasState, reply.hasRound, list.IsOverfullWithout(to.Peer, p.now))
 	p.getHolderView(f).encode(&w)
 	if reply.hasState {
 		list.Encode(&w)
@@ -308,7 +315,7 @@ func (f *feed) encodeRecord(announced *Record, hasContent bool) []byte {
 
 func decodeRoundReply(r *wire.Reader, stamp Time, uncertainty time.Duration) roundReply {
 	reply := roundReply{confirmedID: uint32(r.GetUvarint())}
-	r.GetFlags(&reply.hasState, &reply.hasRound)
+	r.GetFlags(&reply.hasState, &reply.hasRound, &reply.isOverfull)
 	if reply.holderView = decodeHolderView(r); reply.hasState {
 		reply.members = election.DecodeMembers(r)
 		reply.ledger.Decode(r, stamp)
@@ -345,6 +352,8 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	}
 	switch {
 	case own == nil || own.isAlone:
+	case reply.isOverfull && p.isRefutedBy(f, m.origin.Peer):
+		p.withdraw(f)
 	case reply.confirmedID == 0 && own.isConfirmed && own.request == nil && !e.shortlist.IsRanked(p.id) &&
 		len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer && !isListed(reply.members, p.id):
 		// No fetcher may know this member, and the first holder relays nothing to it.

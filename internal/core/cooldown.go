@@ -36,7 +36,9 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 	if device == 0 {
 		device = uint32(p.id >> 32)
 	}
-	o.failure = election.Failure{Device: device, Kind: uint8(o.outcome), IsProven: c.hasSucceeded}
+	// A long Retry-After may be this device's alone, and would stop the feed for all.
+	isProviderWide := o.outcome != OutcomeRejected && o.retryAfter <= maxCooldown && p.isProviderFailing(q.feed, o.getFailureStatus())
+	o.failure = election.Failure{Device: device, Kind: uint8(o.outcome), IsProven: c.hasSucceeded, IsProviderWide: isProviderWide}
 	delay := min(minCooldown<<min(own.failureCount, 8), maxCooldown)
 	if o.outcome == OutcomeRejected {
 		delay = min(minRejectionCooldown<<min(own.failureCount, 8), maxRejectionCooldown)

@@ -110,7 +110,8 @@ func (p *Peer) planAfterResponse(f *feed, previous *round, current *Record, o *o
 func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedule.Plan {
 	next := previous.plan
 	next.ObserveFailure(&f.election.ledger, schedule.Failure{
-		At: o.servedAt, RetryAfter: o.retryAfter, IsRejected: o.outcome == OutcomeRejected, Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
+		At: o.servedAt, RetryAfter: o.retryAfter, IsRejected: o.outcome == OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
+		Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
 	})
 	return next
 }
@@ -127,38 +128,5 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 		ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval)
 	default:
 		p.planRequest(f, ledger, previous, current, o)
-	}
-}
-
-// publications is what a watcher has seen of a feed's intervals itself.
-type publications struct {
-	lastAt       Time
-	meanInterval time.Duration
-	sampleCount  uint8
-}
-
-// notePublication follows the display of a new version of f. The end of a pause in f makes
-// the provider's other paused feeds due, because the cause is likely to be the same.
-func (p *Peer) notePublication(f *feed) {
-	const maxSampleCount = 16
-	seen, previousAt := &f.publications, f.publications.lastAt
-	if seen.lastAt = p.now; previousAt == 0 {
-		return
-	}
-	if schedule.IsPause(&f.descriptor.Contract, p.now-previousAt, seen.meanInterval) {
-		p.wakeFeeds(f.provider, previousAt)
-		return
-	}
-	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
-	seen.meanInterval += (p.now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
-}
-
-func (p *Peer) wakeFeeds(provider providerKey, pausedAt Time) {
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
-		if f.provider == provider && f.membership != nil && f.election.plan.Wake(pausedAt, p.now) {
-			p.startRound(f, f.election.round)
-			p.reviewElection(f)
-		}
 	}
 }

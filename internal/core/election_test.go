@@ -213,3 +213,29 @@ func TestOverspendingPeerInAnyRoleDoesNotRaiseTheBill(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoOverspendingHoldersDoNotBreakTheCostLimits(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSeededTestNetwork(t, seed, 60)
+			descriptor := newTestDescriptor("eth")
+			_, holders, watchers := n.startWatchers(descriptor, 50)
+			for _, holder := range holders[:2] {
+				holder.peer.SetFaults(Faults{IsOverspending: true})
+			}
+			const updateCount = 60
+			requestCount := 0
+			for index := range updateCount {
+				count := n.countRequests(descriptor.Contract.Period)
+				if requestCount += count; count > 4 {
+					t.Errorf("update %d cost %d requests, expected at most 4", index, count)
+				}
+			}
+			if requestCount > updateCount*3/2 {
+				t.Errorf("%d updates cost %d requests, expected at most 1.5 each", updateCount, requestCount)
+			}
+			n.requireLive(watchers, descriptor)
+		})
+	}
+}

@@ -75,3 +75,26 @@ func TestCongestedMemberKeepsOnlyTheShortlistsThatNeedIt(t *testing.T) {
 	n.run(20 * time.Second)
 	n.requireLive(n.tabs[:1], own)
 }
+
+func TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether(t *testing.T) {
+	const feedCount, outageLength = 12, 45 * time.Second
+	for seed := range uint64(4) {
+		n := newSeededTestNetwork(t, seed, 10)
+		var descriptors []*Descriptor
+		for index := range feedCount {
+			descriptors = append(descriptors, newTestDescriptor(fmt.Sprint("feed", index)))
+			descriptors[index].Contract.Period += time.Duration(index) * 300 * time.Millisecond
+			n.subscribeAll(descriptors[index])
+		}
+		n.run(30 * time.Second)
+		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+		if count := n.countRequests(outageLength); count > 8*feedCount {
+			t.Errorf("seed %d: an outage of %v cost %d requests, expected at most 8 for each of %d feeds", seed, outageLength, count, feedCount)
+		}
+		n.respond = n.buildResponse
+		n.run(6 * time.Second)
+		for _, descriptor := range descriptors {
+			n.requireLive(n.tabs, descriptor)
+		}
+	}
+}

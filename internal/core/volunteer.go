@@ -120,6 +120,14 @@ func (p *Peer) noteListing(f *feed, holder PeerID, isListed bool) {
 	}
 }
 
+// isRefutedBy reports whether the overfull shortlist of holder ends this peer's membership.
+// It does only while that is new and another peer fetches, so one holder cannot stop a feed.
+func (p *Peer) isRefutedBy(f *feed, holder PeerID) bool {
+	own := f.membership
+	isNew := !own.isConfirmed || (own.request == nil && p.now-own.confirmedAt < maxTransitSteps*p.getStep())
+	return isNew && f.isBeingFetched(p.now) && slices.Contains(f.election.holders, holder)
+}
+
 func (p *Peer) confirmRegistration(f *feed) {
 	own := f.membership
 	own.isConfirmed, own.confirmedAt, own.actAt = true, p.now, p.now

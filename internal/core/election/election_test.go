@@ -178,12 +178,13 @@ func TestFailureBelongsToItsFetcherUntilAnotherDeviceHasIt(t *testing.T) {
 		failures []Failure
 		expected bool
 	}{
-		"one device, twice":      {[]Failure{{1, 0, true}, {1, 0, true}}, false},
-		"two devices":            {[]Failure{{1, 0, true}, {2, 0, false}}, true},
-		"two causes":             {[]Failure{{1, 0, true}, {2, 1, true}}, false},
-		"two unproven devices":   {[]Failure{{1, 0, false}, {2, 0, false}}, false},
-		"three unproven devices": {[]Failure{{1, 0, false}, {2, 0, false}, {3, 0, false}}, true},
-		"four devices":           {[]Failure{{1, 0, false}, {2, 1, false}, {3, 2, false}, {4, 0, false}}, true},
+		"one device, twice":      {[]Failure{{1, 0, true, false}, {1, 0, true, false}}, false},
+		"another feed fails too": {[]Failure{{1, 0, false, true}}, true},
+		"two devices":            {[]Failure{{1, 0, true, false}, {2, 0, false, false}}, true},
+		"two causes":             {[]Failure{{1, 0, true, false}, {2, 1, true, false}}, false},
+		"two unproven devices":   {[]Failure{{1, 0, false, false}, {2, 0, false, false}}, false},
+		"three unproven devices": {[]Failure{{1, 0, false, false}, {2, 0, false, false}, {3, 0, false, false}}, true},
+		"four devices":           {[]Failure{{1, 0, false, false}, {2, 1, false, false}, {3, 2, false, false}, {4, 0, false, false}}, true},
 	} {
 		var log FailureLog
 		var isFeedFailure bool
@@ -192,6 +193,18 @@ func TestFailureBelongsToItsFetcherUntilAnotherDeviceHasIt(t *testing.T) {
 		}
 		if isFeedFailure != test.expected {
 			t.Errorf("%s: Add returned %t, expected %t", name, isFeedFailure, test.expected)
+		}
+	}
+}
+
+func TestNamesFromOtherListsDoNotKeepOutAMemberThatIsHeard(t *testing.T) {
+	var list Shortlist
+	for peer := range wire.PeerID(MaxMemberCount) {
+		list.Merge([]Member{{Address: toAddress(peer + 1)}}, true, dueAt)
+	}
+	for peer := wire.PeerID(100); peer <= 100+MaxMemberCount; peer++ {
+		if isMember, expected := list.Hear(toAddress(peer), dueAt, dueAt), peer < 100+MaxMemberCount; isMember != expected {
+			t.Errorf("Hear(%d) returned %t, expected %t", peer, isMember, expected)
 		}
 	}
 }

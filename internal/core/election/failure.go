@@ -22,6 +22,8 @@ type Failure struct {
 	Kind uint8
 	// IsProven means that the device has had a successful response from the provider.
 	IsProven bool
+	// IsProviderWide means that the device has just seen another feed of the provider fail, which took other devices.
+	IsProviderWide bool
 }
 
 // FailureLog holds the last failure of each device since the feed's last successful request.
@@ -47,20 +49,20 @@ func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
 			weight += unprovenWeight
 		}
 	}
-	return weight >= feedFailureWeight || l.count == maxFailureCount
+	return failure.IsProviderWide || weight >= feedFailureWeight || l.count == maxFailureCount
 }
 
 // Encode writes f.
 func (f Failure) Encode(w *wire.Writer) {
 	w.PutUint32(f.Device)
 	w.PutByte(f.Kind)
-	w.PutFlags(f.IsProven)
+	w.PutFlags(f.IsProven, f.IsProviderWide)
 }
 
 // DecodeFailure reads what Failure.Encode wrote.
 func DecodeFailure(r *wire.Reader) Failure {
 	failure := Failure{Device: r.GetUint32(), Kind: r.GetByte()}
-	r.GetFlags(&failure.IsProven)
+	r.GetFlags(&failure.IsProven, &failure.IsProviderWide)
 	return failure
 }
 

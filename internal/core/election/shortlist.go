@@ -113,6 +113,11 @@ func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
 	return count
 }
 
+// IsOverfullWithout reports whether more than ShortlistSize members are available, and peer is no member.
+func (s *Shortlist) IsOverfullWithout(peer wire.PeerID, now wire.Time) bool {
+	return s.CountAvailable(now) > ShortlistSize && !s.Contains(peer)
+}
+
 func (s *Shortlist) findRemoval(peer wire.PeerID, now wire.Time) *removal {
 	for index := range s.removals {
 		if r := &s.removals[index]; r.peer == peer && now-r.at < memberTimeout {
@@ -133,7 +138,7 @@ func (s *Shortlist) IsExcluded(peer wire.PeerID, now wire.Time) bool {
 func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 	index := s.find(address.Peer)
 	if index < 0 {
-		if r := s.findRemoval(address.Peer, now); (r != nil && sentAt <= r.resignedAt) || len(s.members) >= MaxMemberCount {
+		if r := s.findRemoval(address.Peer, now); (r != nil && sentAt <= r.resignedAt) || !s.makeRoom() {
 			return false
 		}
 		s.removals = slices.DeleteFunc(s.removals, func(r removal) bool { return r.peer == address.Peer })
@@ -147,6 +152,16 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 	m.Address, m.isHeard, m.isHearsay, m.heardAt = address, true, false, now
 	s.sortMembers()
 	return true
+}
+
+// makeRoom removes from a full list its last name that is neither heard nor ranked. It reports whether a member can be added.
+func (s *Shortlist) makeRoom() bool {
+	for index := len(s.members) - 1; index >= 0 && len(s.members) >= MaxMemberCount; index-- {
+		if m := &s.members[index]; !m.isHeard && !m.IsRanked {
+			s.members = slices.Delete(s.members, index, index+1)
+		}
+	}
+	return len(s.members) < MaxMemberCount
 }
 
 // Merge adds the members of another peer's list. It never removes one, so a list that omits members has no effect.

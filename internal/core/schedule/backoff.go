@@ -92,6 +92,8 @@ type Failure struct {
 	RetryAfter time.Duration
 	// IsRejected means that the provider refuses the request itself, so a quick repeat would fail too.
 	IsRejected bool
+	// IsProviderWide means that other feeds of the provider fail too, so WakeAfterFailure can end the wait.
+	IsProviderWide bool
 	// Random is a fraction in [0, 1), which keeps the provider's feeds from retrying together.
 	Random float64
 	Share  float64
@@ -111,12 +113,19 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		delay *= 3
 	}
 	elapsed := max(failure.At-p.failedAt, 0)
+	if failure.IsProviderWide && !p.wasWoken {
+		// The other feeds' requests will show the recovery too.
+		delay, limit = max(elapsed, steadyFailureDelay), 2*steadyFailureDelay
+	}
 	// A feed in debt is left to the ledger, which allows it requests at doubling intervals.
 	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
 	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, max(affordableCount, 2*MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
+	p.retryAt = failure.At
 	if failure.RetryAfter > 0 {
-		delay = max(delay, min(failure.RetryAfter, MaxRetryAfter)+clockMargin+time.Duration(failure.Random*float64(time.Second)))
+		p.retryAt += min(failure.RetryAfter, MaxRetryAfter) + clockMargin + time.Duration(failure.Random*float64(time.Second))
 	}
-	p.dueAt, p.failureCount = failure.At+delay, min(p.failureCount+1, 100)
+	if p.dueAt, p.failureCount = max(failure.At+delay, p.retryAt), min(p.failureCount+1, 100); failure.IsRejected {
+		p.retryAt = p.dueAt
+	}
 }

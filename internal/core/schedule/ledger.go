@@ -93,6 +93,8 @@ type Ledger struct {
 	meanInterval  time.Duration
 	// sampleCount is the number of samples in meanInterval: zero until a version is found.
 	sampleCount int
+	// isWoken means that Wake applies to the next request, and hasWokenRequest that it has to one of the current version.
+	isWoken, hasWokenRequest bool
 }
 
 // computeCost returns the cost of a request. A peer whose share allows none can only hear of another peer's, whose ledger has the cost.
@@ -123,8 +125,13 @@ func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 		l.window.add(at, bucket{spending: computeCost(share)})
 		l.recentCount = min(l.recentCount+1, maxRecentCount)
 		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
+		l.isWoken, l.hasWokenRequest = false, l.hasWokenRequest || l.isWoken
 	}
 }
+
+// Wake lets all the updates that are overdue pay for the next request, once for each version. It is
+// for a peer that has seen other feeds of the provider resume, so that the request is expected to find them.
+func (l *Ledger) Wake() { l.isWoken = !l.hasWokenRequest }
 
 func (l *Ledger) start(at wire.Time) {
 	if l.window.usedCount == 0 {
@@ -182,7 +189,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if answer.Kind != AnswerNew {
 		return
 	}
-	l.previousCount, l.recentCount = 0, 0
+	l.previousCount, l.recentCount, l.isWoken, l.hasWokenRequest = 0, 0, false, false
 	for _, other := range l.entries[:l.entryCount] {
 		if other.id != id && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
 			l.previousCount++
@@ -231,6 +238,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 	}
 	l.window.merge(completed, now, l.getInitialBucket())
 	l.previousCount = max(l.previousCount, other.previousCount)
+	l.isWoken, l.hasWokenRequest = l.isWoken && !other.hasWokenRequest, l.hasWokenRequest || other.hasWokenRequest
 }
 
 func (l *Ledger) mergeEntry(e entry, now wire.Time) {
@@ -289,18 +297,23 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 			lateCount++
 		}
 	}
+	coveredAt := lastAt + max(interval*3/2, min(lastAt-l.foundAt, maxCoveredDelay))
 	switch {
 	case computeCost(share) > updateIncome:
 		return wire.Never
 	case hasStopped && longest == 0:
-		return lastAt + max(interval*3/2, maxCoveredDelay)
+		coveredAt = lastAt + max(interval*3/2, maxCoveredDelay)
 	case hasStopped:
 		// Its surplus leaves the window while it is quiet, so it may never be out of debt.
-		return max(lastAt+interval*3/2, min(lastAt+maxCoveredDelay, lateAt+time.Duration(lateCount)*stoppedDelay))
+		coveredAt = max(lastAt+interval*3/2, min(lastAt+maxCoveredDelay, lateAt+time.Duration(lateCount)*stoppedDelay))
 	case lastAt < max(firstAt-timeTolerance, l.foundAt+1):
 		return firstAt
 	}
-	return lastAt + max(interval*3/2, min(lastAt-l.foundAt, maxCoveredDelay))
+	if l.isWoken {
+		// One request per update repays a debt as fast as a surplus can leave the window.
+		return min(coveredAt, l.foundAt+time.Duration(l.recentCount+1)*interval)
+	}
+	return coveredAt
 }
 
 // expiries holds the times, in order, at which requests stop counting toward the limit of one version.
@@ -459,17 +472,23 @@ func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share flo
 		reserve = max(reserve, limit/2)
 	}
 	overdueCount := min(max(at-l.foundAt, 0)/l.getReplacementTime(contract), MaxRequestsPerVersion)
-	if at-l.foundAt < maxCoveredDelay {
+	if at-l.foundAt < maxCoveredDelay && !l.isWoken {
 		// The feed is not quiet yet.
 		overdueCount = min(overdueCount, 2)
 	}
-	return min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
+	allowance := min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
+	if l.entryCount > 0 && l.entries[l.entryCount-1].kind == AnswerFailed && overdueCount > 0 && !l.isWoken && !l.hasWokenRequest {
+		// The last request is kept for the provider's recovery.
+		return allowance - requestCost
+	}
+	return allowance
 }
 
 // Encode writes l with its times relative to stamp.
 func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
 	if l.window.encode(w, stamp); l.window.usedCount > 0 {
 		l.encodeEntries(w, stamp)
+		w.PutFlags(l.hasWokenRequest)
 	}
 }
 
@@ -490,6 +509,7 @@ func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
 	*l = Ledger{}
 	if l.window.decode(r, stamp); l.window.usedCount > 0 {
 		l.decodeEntries(r, stamp)
+		r.GetFlags(&l.hasWokenRequest)
 	}
 }
 

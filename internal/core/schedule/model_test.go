@@ -44,6 +44,9 @@ type world struct {
 	split                    span
 	shares                   []float64
 	terms                    Terms
+	// isAlwaysWoken makes other feeds seem to recover after every request. failedFraction of the requests fail outside the outage.
+	isAlwaysWoken  bool
+	failedFraction float64
 }
 
 type version struct{ slotAt, visibleAt wire.Time }
@@ -98,6 +101,9 @@ func (w *world) run(seed uint64) *trace {
 
 func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until time.Duration, share float64) {
 	for {
+		if w.isAlwaysWoken && c.plan.WakeAfterFailure(c.now) {
+			c.ledger.Wake()
+		}
 		sentAt := c.ledger.GetNextRequestTime(max(c.now, c.plan.GetDueTime()), &w.contract, share)
 		if sentAt >= testStart+until {
 			c.now = max(c.now, testStart+until)
@@ -111,7 +117,7 @@ func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until ti
 		if w.cacheLifetime > 0 {
 			readAt = at.Truncate(w.cacheLifetime)
 		}
-		if !w.outage.contains(at - testStart) {
+		if !w.outage.contains(at-testStart) && (w.failedFraction == 0 || random.Float64() >= w.failedFraction) {
 			request.index = t.findVersion(readAt)
 			if w.lag.contains(at - testStart) {
 				request.index = t.findVersion(testStart+w.lag.from) - 1

@@ -72,7 +72,9 @@ type Plan struct {
 	// overdueAt is the time from which a request that does not find a new version is backed off from.
 	overdueAt wire.Time
 	// failedAt is the time of the first of failureCount consecutive failures.
-	failedAt                        wire.Time
+	failedAt wire.Time
+	// retryAt is the time before which the last failure allows no request, as by its Retry-After.
+	retryAt                         wire.Time
 	failureCount, confirmationCount uint8
 	// lateCount is the number of responses since overdueAt.
 	lateCount uint8
@@ -92,7 +94,7 @@ func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 
 // Observe settles request id in ledger, and plans the next one. It returns what the feed adds to its provider's Pool.
 func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (pooled Pool) {
-	p.failureCount = 0
+	p.failureCount, p.retryAt = 0, 0
 	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
 		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+HeartbeatInterval
 		return pooled
@@ -309,7 +311,17 @@ func (p *Plan) Wake(pausedAt, resumedAt wire.Time) bool {
 	return true
 }
 
-// WasWoken reports whether Wake has made a request of the current version due.
+// WakeAfterFailure makes a feed that is backing off from failures due at recoveredAt, when its provider
+// has served other feeds again. It uses at most one request of each version, and reports whether it did.
+func (p *Plan) WakeAfterFailure(recoveredAt wire.Time) bool {
+	if p.wasWoken || p.failureCount == 0 {
+		return false
+	}
+	p.dueAt, p.wasWoken = min(p.dueAt, max(recoveredAt, p.retryAt)), true
+	return true
+}
+
+// WasWoken reports whether Wake or WakeAfterFailure has made a request of the current version due.
 func (p *Plan) WasWoken() bool { return p.wasWoken }
 
 // Encode writes p with its times relative to stamp.
@@ -339,7 +351,7 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	*p = Plan{overdueAt: wire.Never}
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
-	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4])
+	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &presence[5])
 	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching)
 	for index, t := range times {
 		if presence[index] {
@@ -354,9 +366,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [5]*wire.Time, durations [8]*time.Duration, counts [7]*uint8) {
+func (p *Plan) listFields() (times [6]*wire.Time, durations [8]*time.Duration, counts [7]*uint8) {
 	c := &p.cadence
-	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.phase.expectedAt},
+	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.retryAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
 		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount}
 }

@@ -243,3 +243,39 @@ func TestOneLateMissMovesAPunctualPhaseByAboutASecond(t *testing.T) {
 		t.Errorf("the correction is %v, expected at most 1.25s", correction)
 	}
 }
+
+func TestWakeAfterFailureObeysTheProviderAndAppliesOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		failure  Failure
+		expected time.Duration
+	}{
+		"an error":      {Failure{IsProviderWide: true}, second},
+		"a Retry-After": {Failure{RetryAfter: 30 * second}, 30*second + clockMargin},
+		"a rejection":   {Failure{IsRejected: true}, 7560 * millisecond},
+	} {
+		var plan Plan
+		var ledger Ledger
+		test.failure.At, test.failure.Share = testStart, 1
+		for range 4 {
+			plan.ObserveFailure(&ledger, test.failure)
+		}
+		if plan.WakeAfterFailure(testStart + second); (plan.GetDueTime() - testStart - test.expected).Abs() > millisecond {
+			t.Errorf("after %s the request is due after %v, expected %v", name, plan.GetDueTime()-testStart, test.expected)
+		}
+		if plan.ObserveFailure(&ledger, test.failure); plan.WakeAfterFailure(testStart + second) {
+			t.Errorf("after %s the feed was woken twice for one version", name)
+		}
+	}
+}
+
+func TestBlindFeedSpendsItsSurplusBeforeASmallLossOfShareSlowsIt(t *testing.T) {
+	contract, p := record.Contract{MinInterval: 2 * second, MaxInterval: 12 * second}, pace{gap: 4 * second}
+	for _, test := range []struct {
+		share, surplus float64
+		expected       time.Duration
+	}{{0.8, 20, 4 * second}, {0.8, 4, 5 * second}, {0.5, 20, 8 * second}} {
+		if gap := p.getGap(&contract, &Observation{FreshGap: testFreshGap, Share: test.share}, test.surplus); gap != test.expected {
+			t.Errorf("share %v, surplus %v: the gap is %v, expected %v", test.share, test.surplus, gap, test.expected)
+		}
+	}
+}

@@ -63,10 +63,14 @@ func addFaults(w *world, random *rand.Rand) {
 }
 
 func TestCostLimitsHoldUnderFaults(t *testing.T) {
-	for seed := range uint64(1500) {
+	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		w := drawWorld(random)
 		addFaults(&w, random)
+		if seed >= 1500 {
+			// Failures, like an outage, hide that a feed has stopped.
+			w.isAlwaysWoken, w.failedFraction, w.quiet = true, 0.6*random.Float64(), span{}
+		}
 		result := w.run(seed)
 		// Requests without an answer are counted by the contract, so those of a feed that breaks it can exceed the limit.
 		isContractKept := w.quiet == span{} && w.missedFraction == 0

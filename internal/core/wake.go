@@ -1,0 +1,66 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// recoverySuccessCount successes in a row show that a provider has recovered. One that throttles still serves some requests.
+const recoverySuccessCount = 3
+
+// publications is what a watcher has seen of a feed's intervals itself.
+type publications struct {
+	lastAt       Time
+	meanInterval time.Duration
+	sampleCount  uint8
+}
+
+// notePublication follows the display of a new version of f. The end of a pause in f makes
+// the provider's other paused feeds due, because the cause is likely to be the same.
+func (p *Peer) notePublication(f *feed) {
+	const maxSampleCount = 16
+	seen, previousAt := &f.publications, f.publications.lastAt
+	if seen.lastAt = p.now; previousAt == 0 {
+		return
+	}
+	if schedule.IsPause(&f.descriptor.Contract, p.now-previousAt, seen.meanInterval) {
+		p.wakeFeeds(f.provider, func(plan *schedule.Plan) bool { return plan.Wake(previousAt, p.now) })
+		return
+	}
+	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
+	seen.meanInterval += (p.now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
+}
+
+// noteProviderStatus follows an update of f. A provider's recovery makes its
+// feeds that are backing off due, so they need no requests to detect it.
+func (p *Peer) noteProviderStatus(f *feed) {
+	switch c := p.getConnection(f); {
+	case f.notice.failure == StatusProviderFailed || f.notice.failure == StatusProviderThrottled:
+		c.failedAt, c.successCount = p.now, 0
+	case f.notice.failure == StatusLive && c.failedAt != 0 && f.notice.checkedAt > c.failedAt-p.getStep():
+		if c.successCount++; c.successCount == recoverySuccessCount {
+			c.failedAt = 0
+			p.wakeFeeds(f.provider, func(plan *schedule.Plan) bool { return plan.WakeAfterFailure(p.now) })
+		}
+	}
+}
+
+// isProviderFailing reports whether f's provider has not recovered since another of its feeds failed with status.
+func (p *Peer) isProviderFailing(f *feed, status Status) bool {
+	return p.getConnection(f).failedAt != 0 && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return entry.feed != f && entry.feed.provider == f.provider && entry.feed.notice.failure == status
+	})
+}
+
+// wakeFeeds applies wake to the plan of each feed of provider that this peer may have to fetch.
+func (p *Peer) wakeFeeds(provider providerKey, wake func(*schedule.Plan) bool) {
+	for _, entry := range p.feeds.entries {
+		if f := entry.feed; f.provider == provider && f.membership != nil && wake(&f.election.plan) {
+			f.election.ledger.Wake()
+			p.startRound(f, f.election.round)
+			p.reviewElection(f)
+		}
+	}
+}
