@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -21,8 +20,9 @@ import (
 
 const (
 	maxWorkerCount = 1024
-	// heapBytesPerTab is a generous estimate of the heap, garbage included.
-	heapBytesPerTab = 160 << 10
+	// baseHeapBytes and heapBytesPerTab give a generous estimate of the heap, garbage included.
+	baseHeapBytes   = 8 << 30
+	heapBytesPerTab = 320 << 10
 	// memoryLimitBytes is the default GOMEMLIMIT up to memoryLimitTabCount tabs, and grows in proportion above.
 	memoryLimitBytes    = 20 << 30
 	memoryLimitTabCount = 200_000
@@ -127,12 +127,7 @@ func configureHeap(source *scenario.Scenario) {
 			tabCount += int64(source.CountJoiningTabs(event))
 		}
 	}
-	heapBytes := tabCount * heapBytesPerTab
-	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 && os.Getenv("GOGC") != "" {
-		// With both variables set, the heap may grow to that limit.
-		heapBytes = limit
-	}
-	sim.ReserveHugePages(heapBytes)
+	sim.ReserveHugePages(baseHeapBytes + tabCount*heapBytesPerTab)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

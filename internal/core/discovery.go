@@ -203,7 +203,7 @@ func (p *Peer) seekLinks() (isComplete bool) {
 	t := &p.table
 	p.seekNearRouters()
 	var isFilled, isReady [overlay.SlotCount]bool
-	var distances []uint64
+	distances := make([]uint64, 0, 80)
 	for _, l := range p.links.all {
 		if l.fillsSlot() && !p.isUnwanted(l) && (l.state < linkReady || l.role == roleRouter) {
 			slot := p.getSlot(l.peer)

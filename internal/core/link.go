@@ -369,9 +369,11 @@ func (p *Peer) removeLink(l *link) {
 	if p.isClosed {
 		return
 	}
-	for _, other := range slices.Clone(s.all) {
-		if other.via == l && other.state != linkClosed {
-			p.removeLink(other)
+	if len(s.all) > s.directCount {
+		for _, other := range slices.Clone(s.all) {
+			if other.via == l && other.state != linkClosed {
+				p.removeLink(other)
+			}
 		}
 	}
 	if wasReady {

@@ -19,6 +19,8 @@ type Prefetcher struct {
 	peer    *Peer
 	end     Time
 	packets []comingPacket
+	// scansAll means that a tick or a change of the table is likely to visit all links and feeds.
+	scansAll bool
 	// feeds are those that a packet names or whose timer is due.
 	feeds []*feed
 }
@@ -64,25 +66,31 @@ func (h *Prefetcher) LoadIndexes() {
 // LoadOwners loads the links and feeds that the packets and timers belong to.
 func (h *Prefetcher) LoadOwners() {
 	p := h.peer
+	h.scansAll = p.tickAt < h.end
+	scansLinks := p.table.maintainAt < h.end
 	for _, packet := range h.packets {
 		prefetch.Value(p.links.getByID(packet.link))
-		if kind, body := transport.PeekMessage(packet.bytes); len(body) >= 8 && startsWithFeedID(kind) {
+		switch kind, body := transport.PeekMessage(packet.bytes); {
+		case kind == wire.MsgBye:
+			h.scansAll = true
+		case kind == wire.MsgHello || kind == msgGossip:
+			scansLinks = true
+		case len(body) >= 8 && startsWithFeedID(kind):
 			if f := p.feeds.get(FeedID(binary.BigEndian.Uint64(body))); f != nil {
 				h.addFeed(f)
 			}
 		}
 	}
-	isTickDue := p.tickAt < h.end
-	if isTickDue || p.table.maintainAt < h.end {
+	if h.scansAll || scansLinks {
 		for _, l := range p.links.all {
 			prefetch.Value(l)
 		}
 	}
-	if isTickDue || p.feeds.deadline < h.end {
+	if h.scansAll || p.feeds.deadline < h.end {
 		for _, entry := range p.feeds.entries {
 			if entry.deadline < h.end {
 				h.addFeed(entry.feed)
-			} else if isTickDue {
+			} else if h.scansAll {
 				prefetch.Value(entry.feed)
 			}
 		}
@@ -106,9 +114,13 @@ func (h *Prefetcher) LoadFeedReferences() {
 		prefetch.Value(f.record)
 		prefetch.Value(f.parent)
 	}
-	if p := h.peer; p.tickAt < h.end {
-		for _, entry := range p.feeds.entries {
-			prefetch.Slice(entry.feed.node.ListChildren())
+	if h.scansAll {
+		for _, entry := range h.peer.feeds.entries {
+			if f := entry.feed; f.hasChildren() {
+				prefetch.Slice(f.node.ListChildren())
+				prefetch.Value(f.descriptor)
+				prefetch.Value(f.record)
+			}
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (s *Shortlist) Complete(fetcher, self wire.PeerID, now wire.Time, timing Ti
 			m.state, m.requestDeadline = attemptWaiting, 0
 		}
 	}
-	s.removeMembers(now, func(m *Member) bool {
+	s.removeMembers(now, func(m Member) bool {
 		return m.Peer != self && (m.state == attemptMissed || (m.state == attemptAnnounced && now >= m.requestDeadline+timing.Step))
 	})
 }

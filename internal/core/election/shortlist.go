@@ -250,9 +250,9 @@ func (s *Shortlist) ForgetRemovals() {
 }
 
 // removeMembers removes the members that isGone selects, and excludes those with an unanswered request.
-func (s *Shortlist) removeMembers(now wire.Time, isGone func(*Member) bool) {
+func (s *Shortlist) removeMembers(now wire.Time, isGone func(Member) bool) {
 	s.members = slices.DeleteFunc(s.members, func(m Member) bool {
-		if !isGone(&m) {
+		if !isGone(m) {
 			return false
 		}
 		s.addRemoval(removal{peer: m.Peer, at: now, isExcluded: m.state == attemptAnnounced})
@@ -262,12 +262,12 @@ func (s *Shortlist) removeMembers(now wire.Time, isGone func(*Member) bool) {
 
 // RemoveSilent removes the members, except self, that have not renewed their registration.
 func (s *Shortlist) RemoveSilent(self wire.PeerID, now wire.Time) {
-	s.removeMembers(now, func(m *Member) bool { return m.Peer != self && now-m.heardAt > memberTimeout })
+	s.removeMembers(now, func(m Member) bool { return m.Peer != self && now-m.heardAt > memberTimeout })
 }
 
 // RemoveAvailable removes the members that could have paid, once all their attempts are overdue.
 func (s *Shortlist) RemoveAvailable(self wire.PeerID, now wire.Time) {
-	s.removeMembers(now, func(m *Member) bool { return m.Peer != self && m.deferredUntil <= now })
+	s.removeMembers(now, func(m Member) bool { return m.Peer != self && m.deferredUntil <= now })
 }
 
 // IsSurplus reports whether ShortlistSize members that peer has heard from rank before it.

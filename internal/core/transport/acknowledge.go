@@ -182,7 +182,7 @@ func (t *Transport) release(index int) {
 	if packet.isBulk {
 		packet.link.bulkInFlight--
 	}
-	if t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1); len(t.unacknowledged) == 0 && cap(t.unacknowledged) > 16 {
+	if t.unacknowledged = slices.Delete(t.unacknowledged, index, index+1); len(t.unacknowledged) == 0 && cap(t.unacknowledged) > 48 {
 		t.unacknowledged = nil
 	}
 }

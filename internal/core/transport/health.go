@@ -163,7 +163,8 @@ func (t *Transport) updateCheckDeadline() {
 
 // checkDueLinks probes and grades the links that have missed a timeout.
 func (t *Transport) checkDueLinks() {
-	for _, l := range slices.Clone(t.links) {
+	// The copy stays on the stack.
+	for _, l := range append(make([]*Link, 0, 80), t.links...) {
 		if l.state == stateReady && l.checkAt != 0 && t.now >= l.checkAt {
 			t.checkLink(l)
 		}

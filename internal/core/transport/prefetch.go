@@ -17,10 +17,10 @@ func (t *Transport) Prefetch(maySend bool) {
 	}
 }
 
-// PeekMessage returns what follows the header of packet, or a nil body if it has no header.
+// PeekMessage returns the type of packet, and what follows its header.
 func PeekMessage(packet []byte) (kind wire.MessageType, body []byte) {
-	if len(packet) < headerBytes {
+	if len(packet) == 0 {
 		return 0, nil
 	}
-	return wire.MessageType(packet[0]), packet[headerBytes:]
+	return wire.MessageType(packet[0]), packet[min(headerBytes, len(packet)):]
 }

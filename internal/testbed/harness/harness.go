@@ -32,9 +32,10 @@ type Harness struct {
 	Workload *workload.Workload
 	Observer *check.Observer
 
-	options     Options
-	records     *recordcache.Cache
-	feedIndexes map[core.FeedID]int
+	options Options
+	// verifyRecord is one method value for all tabs, so that it stays in the cache.
+	verifyRecord func(core.FeedID, *core.Descriptor, []byte) (*core.Record, error)
+	feedIndexes  map[core.FeedID]int
 	// actions has the scheduled effects of events on each slot, in time order.
 	actions [][]action
 }
@@ -49,7 +50,7 @@ type action struct {
 // New returns the harness of source.
 func New(source *workload.Workload, options Options) *Harness {
 	h := &Harness{
-		Workload: source, options: options, records: recordcache.New(),
+		Workload: source, options: options, verifyRecord: recordcache.New().VerifyRecord,
 		feedIndexes: map[core.FeedID]int{}, actions: make([][]action, len(source.Slots)),
 	}
 	var declared check.Options

@@ -28,7 +28,10 @@ const (
 	controllerIndex = serviceCount
 )
 
-// outbox holds what one worker sent during one window.
+// outboxCount covers the current window and the next three. A later event waits in a bucket, which costs a second copy.
+const outboxCount = 4
+
+// outbox holds what one worker sent for one window.
 type outbox struct {
 	// events is indexed by queue: the partitions, then the services.
 	events   []chunkList[event]
@@ -39,10 +42,10 @@ type outbox struct {
 type worker struct {
 	simulation *simulation
 	recorder   *harness.Recorder
-	// sending is written during this window, while other workers read sent.
-	sending, sent outbox
-	expired       chunkList[byte]
-	eventCount    int64
+	// outboxes is a ring. Other workers read the one at simulation.windowCount, while this one writes the others.
+	outboxes   [outboxCount]outbox
+	expired    chunkList[byte]
+	eventCount int64
 	// due, sorted, offsets and active are the scratch space of runPartition.
 	due, sorted []*event
 	offsets     []int32
@@ -103,13 +106,13 @@ func (w *worker) send(e *event) {
 	if service := int(e.target.slot) - s.slotCount; service >= 0 {
 		index = len(s.partitions) + service
 	}
-	storeEvent(e, &w.sending.events[index], &w.sending.payloads)
+	box := w.getOutbox(1 + min(max(int((e.time-s.windowEnd)/s.window), 0), outboxCount-2))
+	storeEvent(e, &box.events[index], &box.payloads)
 }
 
-// swapOutboxes runs between windows. The worker releases the expired payloads when it starts.
-func (w *worker) swapOutboxes() {
-	w.expired.takeChunks(&w.sent.payloads)
-	w.sending, w.sent = w.sent, w.sending
+// getOutbox returns the outbox of the window that is offset after the current one.
+func (w *worker) getOutbox(offset int) *outbox {
+	return &w.outboxes[(w.simulation.windowCount+offset)%outboxCount]
 }
 
 // collectDue returns the events of q in the current window, in no particular order,
@@ -126,7 +129,7 @@ func (w *worker) collectDue(q *queue) []*event {
 		q.freeBuckets = append(q.freeBuckets, b)
 	}
 	for _, sender := range s.workers {
-		w.consumed.events.takeChunks(&sender.sent.events[q.index])
+		w.consumed.events.takeChunks(&sender.getOutbox(0).events[q.index])
 	}
 	var later *bucket
 	for chunk := w.consumed.events.first; chunk != nil; chunk = chunk.next {

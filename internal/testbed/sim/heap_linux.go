@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"runtime/debug"
 	"syscall"
 )
 
@@ -25,5 +26,5 @@ func ReserveHugePages(heapBytes int64) {
 		}
 	}
 	runtime.KeepAlive(blocks)
-	runtime.GC()
+	debug.FreeOSMemory()
 }

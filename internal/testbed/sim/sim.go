@@ -91,6 +91,7 @@ type simulation struct {
 
 	// The current window runs from now to windowEnd.
 	now, windowEnd, window time.Duration
+	windowCount            int
 	// observations is the scratch space of observeWindow.
 	observations []*check.Event
 	markers      []check.Event
@@ -133,9 +134,10 @@ func newSimulation(source *workload.Workload, options Options) *simulation {
 	s.createServices()
 	s.createMarkers()
 	for range min(cmp.Or(max(options.WorkerCount, 0), runtime.GOMAXPROCS(0)), len(s.partitions)) {
-		queueCount := len(s.partitions) + serviceCount
 		w := &worker{simulation: s, recorder: s.harness.NewRecorder()}
-		w.sending.events, w.sent.events = make([]chunkList[event], queueCount), make([]chunkList[event], queueCount)
+		for index := range w.outboxes {
+			w.outboxes[index].events = make([]chunkList[event], len(s.partitions)+serviceCount)
+		}
 		s.workers = append(s.workers, w)
 	}
 	return s
@@ -194,8 +196,10 @@ func (s *simulation) runWindow() error {
 	}
 	s.divideCrashTokens(crashTokenCount)
 	for _, w := range s.workers {
-		w.swapOutboxes()
+		// The worker releases these payloads when it starts.
+		w.expired.takeChunks(&w.getOutbox(0).payloads)
 	}
+	s.windowCount++
 	err := s.runParallel(serviceCount+len(s.partitions), func(w *worker, task int) {
 		switch task {
 		case providerIndex:
