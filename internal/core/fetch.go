@@ -40,9 +40,10 @@ type connection struct {
 	// throttledUntil is the end of the Retry-After that the provider gave this peer.
 	throttledUntil Time
 	hasSucceeded   bool
-	// failedAt is when an update last showed a failure of one of the provider's feeds. It is zero once successCount updates have shown that the provider has recovered.
-	failedAt     Time
-	successCount uint8
+	// failedAt is when an update last showed a failure of one of the provider's feeds.
+	failedAt Time
+	// missingSuccessCount further updates without a failure show that the provider has recovered.
+	missingSuccessCount uint8
 }
 
 type fetcherState struct {

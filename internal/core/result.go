@@ -319,7 +319,8 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 }
 
 // isPremature reports whether a result came too early to end the round. A long poll is answered
-// whenever the provider chooses, and a provider that keeps failing may have renewed its Retry-After. A group's fetcher may know of a new feed.
+// whenever the provider chooses, and the fetcher of a failing feed may have seen a new Retry-After or the provider's recovery.
+// A group's fetcher may know of a new feed.
 func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
 	e := f.election
 	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.announcedIDs.contains(o.requestID)
@@ -327,7 +328,7 @@ func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
 		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
 		return true
 	}
-	isExempt := isLongPoll || f.isGroup() || (o.hasFailed() && e.failure != StatusLive)
+	isExempt := isLongPoll || f.isGroup() || e.failure != StatusLive
 	return o.servedAt < e.getDueTime()-p.getStep() && (!isExempt || !isAnnounced)
 }
 

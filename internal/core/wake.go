@@ -7,8 +7,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
-// recoverySuccessCount successes in a row show that a provider has recovered. One that throttles still serves some requests.
-const recoverySuccessCount = 3
+// These numbers of successes in a row show that a provider has recovered. One that throttles still serves many requests.
+const successCountAfterError, successCountAfterThrottle = 2, 8
 
 // publications is what a watcher has seen of a feed's intervals itself.
 type publications struct {
@@ -37,11 +37,12 @@ func (p *Peer) notePublication(f *feed) {
 // feeds that are backing off due, so they need no requests to detect it.
 func (p *Peer) noteProviderStatus(f *feed) {
 	switch c := p.getConnection(f); {
-	case f.notice.failure == StatusProviderFailed || f.notice.failure == StatusProviderThrottled:
-		c.failedAt, c.successCount = p.now, 0
-	case f.notice.failure == StatusLive && c.failedAt != 0 && f.notice.checkedAt > c.failedAt-p.getStep():
-		if c.successCount++; c.successCount == recoverySuccessCount {
-			c.failedAt = 0
+	case f.notice.failure == StatusProviderFailed:
+		c.failedAt, c.missingSuccessCount = p.now, successCountAfterError
+	case f.notice.failure == StatusProviderThrottled:
+		c.failedAt, c.missingSuccessCount = p.now, successCountAfterThrottle
+	case f.notice.failure == StatusLive && c.missingSuccessCount > 0 && f.notice.checkedAt > c.failedAt-p.getStep():
+		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
 			p.wakeFeeds(f.provider, func(plan *schedule.Plan) bool { return plan.WakeAfterFailure(p.now) })
 		}
 	}
@@ -49,7 +50,7 @@ func (p *Peer) noteProviderStatus(f *feed) {
 
 // isProviderFailing reports whether f's provider has not recovered since another of its feeds failed with status.
 func (p *Peer) isProviderFailing(f *feed, status Status) bool {
-	return p.getConnection(f).failedAt != 0 && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+	return p.getConnection(f).missingSuccessCount > 0 && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		return entry.feed != f && entry.feed.provider == f.provider && entry.feed.notice.failure == status
 	})
 }

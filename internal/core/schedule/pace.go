@@ -39,12 +39,16 @@ func (p *pace) getBaseGap(contract *record.Contract, o *Observation) time.Durati
 // getGap returns the gap at which a component spends its share of the budget.
 // It grows as the surplus runs out, because a request that the ledger refuses waits much longer.
 func (p *pace) getGap(contract *record.Contract, o *Observation, surplus float64) time.Duration {
-	factor := getDeficitFactor(surplus)
+	gap, factor := p.getBaseGap(contract, o), getDeficitFactor(surplus)
 	// Slow peers can pass for a small split, in which a surplus lasts for minutes.
 	if surplus < MaxRequestsPerVersion || computeCost(o.Share) > updateIncome {
 		factor *= float64(computeCost(o.Share)) / float64(requestCost)
 	}
-	return time.Duration(float64(p.getBaseGap(contract, o)) * factor)
+	if computeCost(o.Share) > updateIncome {
+		// The learned gap may rely on the savings of other feeds, which do not move during a split.
+		gap = max(gap, (&pace{}).getBaseGap(contract, o))
+	}
+	return time.Duration(float64(gap) * factor)
 }
 
 func getDeficitFactor(surplus float64) float64 {

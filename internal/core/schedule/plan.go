@@ -94,7 +94,8 @@ func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 
 // Observe settles request id in ledger, and plans the next one. It returns what the feed adds to its provider's Pool.
 func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (pooled Pool) {
-	p.failureCount, p.retryAt = 0, 0
+	// A wake that ended a failure leaves the one for the end of a pause.
+	p.failureCount, p.retryAt, p.wasWoken = 0, 0, p.wasWoken && p.failureCount == 0
 	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
 		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+HeartbeatInterval
 		return pooled

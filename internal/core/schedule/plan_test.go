@@ -273,8 +273,8 @@ func TestBlindFeedSpendsItsSurplusBeforeASmallLossOfShareSlowsIt(t *testing.T) {
 	for _, test := range []struct {
 		share, surplus float64
 		expected       time.Duration
-	}{{0.8, 20, 4 * second}, {0.8, 4, 5 * second}, {0.5, 20, 8 * second}} {
-		if gap := p.getGap(&contract, &Observation{FreshGap: testFreshGap, Share: test.share}, test.surplus); gap != test.expected {
+	}{{0.8, 20, 4 * second}, {0.8, 4, 5 * second}, {0.5, 20, 14 * second}} {
+		if gap := p.getGap(&contract, &Observation{FreshGap: testFreshGap, Budget: 0.9, Share: test.share}, test.surplus); gap != test.expected {
 			t.Errorf("share %v, surplus %v: the gap is %v, expected %v", test.share, test.surplus, gap, test.expected)
 		}
 	}
