@@ -236,7 +236,11 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	c, elapsed := p.getConnection(q.feed), p.now-q.sentAt
 	c.usedAt = p.now
 	if q.isWarm && !q.isLongPoll && result.Outcome <= OutcomeUnchanged {
-		c.roundTrip = min(elapsed, cmp.Or(c.roundTrip, elapsed)+c.roundTrip/64)
+		c.roundTrip = cmp.Or(c.roundTrip, elapsed) + c.roundTrip/64
+	}
+	// Any response bounds the round trip. With too long a one, requests would come before their due time.
+	if result.Outcome <= OutcomeUnchanged {
+		c.roundTrip = min(c.roundTrip, elapsed)
 	}
 	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.feed), defaultLead))
 	o := observation{

@@ -98,3 +98,17 @@ func TestProviderOutageCostsFewRequestsAndEndsForAllFeedsTogether(t *testing.T) 
 		}
 	}
 }
+
+func TestOutdatedRoundTripToTheProviderCostsOneEarlyRequest(t *testing.T) {
+	n := newTestNetwork(t, 3)
+	descriptor := newTestDescriptor("eth")
+	descriptor.Contract.Period = time.Minute
+	tab := n.tabs[0]
+	tab.subscribe(descriptor, SubscribeOptions{})
+	n.run(3*time.Minute + 10*time.Second - n.now%time.Minute)
+	tab.peer.getConnection(tab.peer.feeds.get(descriptor.ComputeID("test"))).roundTrip = 4 * time.Second
+	if count := n.countRequests(time.Minute); count > 2 {
+		t.Errorf("one update cost %d requests, expected at most 2", count)
+	}
+	n.requireLive(n.tabs[:1], descriptor)
+}

@@ -208,3 +208,15 @@ func TestNamesFromOtherListsDoNotKeepOutAMemberThatIsHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestNameThatNoFetcherHasHeardFillsNoVacancyAndIsNotPassedOn(t *testing.T) {
+	var list Shortlist
+	list.Hear(toAddress(1), dueAt, dueAt)
+	list.Merge([]Member{{Address: toAddress(2), IsRanked: true}, {Address: toAddress(3)}}, false, dueAt)
+	var w wire.Writer
+	list.Encode(&w)
+	decoded := DecodeMembers(&wire.Reader{Bytes: w.Bytes})
+	if count := list.CountAvailable(dueAt); count != 2 || len(decoded) != 2 || slices.ContainsFunc(decoded, func(m Member) bool { return m.Peer == 3 }) {
+		t.Errorf("%d members are available and %v are encoded, expected peers 1 and 2", count, decoded)
+	}
+}

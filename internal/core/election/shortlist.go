@@ -54,6 +54,10 @@ type Member struct {
 	movedAt wire.Time
 }
 
+// isKnown reports whether this peer or a fetcher has heard from the member. Any other
+// name may be that of a volunteer that has withdrawn, so it fills no vacancy and is not passed on.
+func (m *Member) isKnown() bool { return m.isHeard || m.IsRanked }
+
 // removal keeps the lists of other peers from adding a member again.
 type removal struct {
 	peer wire.PeerID
@@ -106,7 +110,7 @@ func (s *Shortlist) IsFirst(peer wire.PeerID) bool { return s.find(peer) == 0 }
 // CountAvailable returns the number of members that can pay when the round is due.
 func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
 	for index := range s.members {
-		if s.members[index].deferredUntil <= max(now, s.dueAt) {
+		if m := &s.members[index]; m.isKnown() && m.deferredUntil <= max(now, s.dueAt) {
 			count++
 		}
 	}
@@ -154,10 +158,10 @@ func (s *Shortlist) Hear(address wire.Address, sentAt, now wire.Time) bool {
 	return true
 }
 
-// makeRoom removes from a full list its last name that is neither heard nor ranked. It reports whether a member can be added.
+// makeRoom removes from a full list its last name that is not known. It reports whether a member can be added.
 func (s *Shortlist) makeRoom() bool {
 	for index := len(s.members) - 1; index >= 0 && len(s.members) >= MaxMemberCount; index-- {
-		if m := &s.members[index]; !m.isHeard && !m.IsRanked {
+		if !s.members[index].isKnown() {
 			s.members = slices.Delete(s.members, index, index+1)
 		}
 	}
@@ -283,8 +287,13 @@ func (s *Shortlist) IsSurplus(peer wire.PeerID) bool {
 
 // Encode writes the members for Merge.
 func (s *Shortlist) Encode(w *wire.Writer) {
-	w.PutByte(byte(len(s.members)))
+	countIndex := len(w.Bytes)
+	w.PutByte(0)
 	for _, m := range s.members {
+		if !m.isKnown() {
+			continue
+		}
+		w.Bytes[countIndex]++
 		w.PutFlags(m.IsRanked, m.Gateway != m.Peer)
 		if w.PutUint64(uint64(m.Peer)); m.Gateway != m.Peer {
 			w.PutUint64(uint64(m.Gateway))

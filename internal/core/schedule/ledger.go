@@ -264,6 +264,10 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 		return now
 	}
 	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
+	if limit, longest := computeVersionLimit(share), getLongestInterval(contract); l.recentCount+1 >= limit-(limit+1)/4 && limit > 2 && l.sampleCount > 0 {
+		// The last requests of a version wait until it is overdue, or early ones could stop the feed for 10 minutes.
+		at = max(at, l.foundAt+min(longest, costWindow))
+	}
 	// The steps are fixed in time, so that the result does not depend on when it is asked for.
 	for end := l.getCoveredTime(contract, share); at < end && l.getBalance(at)+l.getAllowance(at, contract, share) < computeCost(share); {
 		at = min(at+searchStep-((at-l.foundAt)%searchStep+searchStep)%searchStep, end)

@@ -161,3 +161,20 @@ func TestUnansweredRequestDoesNotShortenTheBackoff(t *testing.T) {
 		t.Errorf("the version's requests must last for %v, expected at least %v", remaining, costWindow)
 	}
 }
+
+func TestEarlyRequestsLeaveOneForTheNextVersion(t *testing.T) {
+	for _, share := range []float64{1, 0.9, 0.6, 0.4} {
+		f := punctualFeed{}
+		f.run(time.Minute, 1)
+		foundAt, at := f.ledger.foundAt, f.ledger.foundAt
+		for id := uint32(1000); at < foundAt+testPeriod; id++ {
+			if at = f.ledger.GetNextRequestTime(at+100*time.Millisecond, &declaredContract, share); at < foundAt+testPeriod {
+				f.ledger.AddRequest(id, at, share)
+				f.ledger.Settle(id, at, Answer{Kind: AnswerSame})
+			}
+		}
+		if at != foundAt+testPeriod {
+			t.Errorf("share %v: the next request is allowed %v after the version was found, expected %v", share, at-foundAt, testPeriod)
+		}
+	}
+}
