@@ -3,6 +3,7 @@ package recordcache
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"hash/maphash"
 	"sync/atomic"
 
@@ -10,8 +11,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-// setCount bounds the cache at twice as many entries: minutes of a large mesh's records.
-const setCount = 1 << 15
+// setCount bounds the cache at twice as many entries: about the versions that the holders of 2,000 feeds keep.
+const setCount = 1 << 17
 
 type entry struct {
 	hash    uint64
@@ -42,7 +43,7 @@ func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, enco
 		}
 	}
 	added := &entry{hash: hash, feed: feed}
-	if added.record, added.err = record.Verify(feed, descriptor, encoded); added.err == nil {
+	if added.record, added.err = c.verifyOnce(feed, descriptor, encoded); added.err == nil {
 		added.encoded = added.record.Encoded
 	} else {
 		added.encoded = bytes.Clone(encoded)
@@ -51,4 +52,16 @@ func (c *Cache) VerifyRecord(feed core.FeedID, descriptor *core.Descriptor, enco
 		set[1].Store(previous)
 	}
 	return added.record, added.err
+}
+
+// verifyOnce is record.Verify, but checks one signature for a record with content and for its announcement.
+func (c *Cache) verifyOnce(feed core.FeedID, descriptor *core.Descriptor, encoded []byte) (*core.Record, error) {
+	decoded, err := record.Decode(encoded)
+	if err != nil || !decoded.HasContent || sha256.Sum256(decoded.Content) != decoded.Hash {
+		return record.Verify(feed, descriptor, encoded)
+	}
+	if _, err := c.VerifyRecord(feed, descriptor, decoded.Announcement); err != nil {
+		return nil, err
+	}
+	return decoded, nil
 }

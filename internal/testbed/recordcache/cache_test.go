@@ -30,4 +30,9 @@ func TestCacheSharesOnlyIdenticalChecks(t *testing.T) {
 			t.Errorf("changed content: error is %v, expected ErrHashMismatch", err)
 		}
 	}
+	signed.Content = []byte("forged")
+	signed.Hash = sha256.Sum256(signed.Content)
+	if forged, err := cache.VerifyRecord(1, descriptor, signed.Encode()); forged != nil || !errors.Is(err, record.ErrInvalidSignature) {
+		t.Errorf("changed content with its hash: result is %v with error %v, expected nil with ErrInvalidSignature", forged, err)
+	}
 }
