@@ -25,7 +25,7 @@ const (
 	heapBytesPerTab = 320 << 10
 	// memoryLimitBytes is the default GOMEMLIMIT up to memoryLimitTabCount tabs, and grows in proportion above.
 	memoryLimitBytes    = 20 << 30
-	memoryLimitTabCount = 200_000
+	memoryLimitTabCount = 150_000
 	// gcPercent is the default GOGC. Collection costs little until memoryLimitBytes is near.
 	gcPercent = 200
 )
