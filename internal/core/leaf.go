@@ -117,7 +117,7 @@ func (p *Peer) maintainAttachments() {
 		if !isSpare && p.rankAttachment(l) > 0 {
 			attachedCount++
 		}
-		if isSpare && !p.isNeededElsewhere(l) && !p.isRouteInUse(l) {
+		if isSpare && !p.isNeededElsewhere(l) && !p.isRouteInUse(l) && !p.mayBeSplit() {
 			p.closeLink(l)
 		} else if isSpare != l.isSpare {
 			l.isSpare, l.spareSince = isSpare, p.now

@@ -68,6 +68,25 @@ func (p *Peer) isUnwanted(l *link) bool {
 	return l.isFull && l.isRemoteSpare && p.role == roleRouter && p.isInLargeBucket(l.peer)
 }
 
+// mayBeSplit reports whether a spare link may be the last between two parts of the mesh: many links are silent, or one
+// has just fallen silent and the probes of the others are under way.
+func (p *Peer) mayBeSplit() bool {
+	return p.hasManySilentLinks() || slices.ContainsFunc(p.links.all, func(l *link) bool { return l.IsSilent() && p.now-l.GetWaitStart() < p.getFindTimeout() })
+}
+
+// hasManySilentLinks reports whether over a third of the links are silent.
+func (p *Peer) hasManySilentLinks() bool {
+	excessCount := 0
+	for _, l := range p.links.all {
+		if l.IsSilent() {
+			excessCount += 2
+		} else if l.state == linkReady {
+			excessCount--
+		}
+	}
+	return excessCount > 0
+}
+
 // releaseSpareLinks tells each router whether this peer needs the link to it,
 // and closes the links that neither side needs. In each slot the link to keep
 // is one that the other side needs too, and then the oldest.
@@ -91,6 +110,7 @@ func (p *Peer) releaseSpareLinks() {
 		}
 	}
 	var released []*link
+	keepsLinks := p.mayBeSplit()
 	for _, r := range p.table.ListRouters() {
 		l := r.Link
 		isNear := p.distanceTo(l.peer) <= p.table.GetNearDistance()
@@ -101,7 +121,7 @@ func (p *Peer) releaseSpareLinks() {
 			isKeeper = getRank(l) > getRank(other) || (getRank(l) == getRank(other) && l.id < other.id)
 		}
 		isSpare := !isKeeper && !isNear && !isRelay && p.now >= l.pinnedUntil && !p.isDataLink(l) && !p.isReplicaLink(l)
-		if isSpare && l.isRemoteSpare {
+		if isSpare && l.isRemoteSpare && !keepsLinks {
 			released = append(released, l)
 		} else if isSpare != l.isSpare {
 			l.isSpare = isSpare

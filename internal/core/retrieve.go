@@ -21,8 +21,8 @@ const GetTimeout = 30 * time.Second
 // The cost of an attempt is bounded: the root and the caller ask sweepCount neighbors each, the root asks maxAskedNeighbors more and
 // routes the attempt once around itself, and a peer to which holders have reported asks up to maxAskedHolders of them.
 //
-// After a mass failure a route can end short of its key, in either direction. So every second attempt
-// starts with a random walk, which needs only a connected graph, and its answer returns along the same path.
+// After a mass failure a route can end short of its key, in either direction. So every second attempt is answered along its path,
+// and every fourth is also flooded by the first peer with a damaged table. That needs only a connected graph, and costs floodBudget messages at most.
 const (
 	// getRetryInterval applies for getTimeLimit, which is the promised time.
 	getRetryInterval     = time.Second
@@ -37,16 +37,17 @@ const (
 	// A leaf at either end of a Get that reaches attempt stalledAttempt dials routers until it has minProxyCount neighbors.
 	stalledAttempt = 2
 	minProxyCount  = 6
-	// A walk ends after maxWalkHops, or at a peer whose table is complete: under damagedLossCount of its links failed in tableRepairTime.
+	// A table is damaged if damagedLossCount of its links failed in tableRepairTime.
 	damagedLossCount = 3
 	tableRepairTime  = time.Minute
-	maxWalkHops      = 8
+	floodPeriod      = 4
+	floodBudget      = 128
 	// From attempt sweepAttempt on, neighbors are asked sweepCount at a time. Only a peer with a damaged table asks them again, after minSweepPeriod attempts.
 	sweepAttempt   = 2
 	sweepCount     = 6
 	minSweepPeriod = 8
 	maxPendingGets = 256
-	// maxRecentAnswers bounds the answers of several packets that a holder remembers.
+	// maxRecentAnswers bounds the answers that a holder remembers.
 	maxRecentAnswers = 32
 )
 
@@ -72,6 +73,11 @@ type getQuery struct {
 	attemptCount int
 	// isFinal marks an attempt that is sent to a known holder, which does not pass it on.
 	isFinal bool
+	// isFlooded marks an attempt that a peer has flooded, and its copies.
+	isFlooded bool
+	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
+	budget  int
+	reached []uint16
 }
 
 func (q getQuery) encode() []byte {
@@ -79,18 +85,27 @@ func (q getQuery) encode() []byte {
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
-	w.PutFlags(q.isFinal)
+	w.PutFlags(q.isFinal, q.isFlooded)
+	w.PutUvarint(uint64(q.budget))
+	w.PutUvarint(uint64(len(q.reached)))
+	for _, id := range q.reached {
+		w.PutUvarint(uint64(id))
+	}
 	return w.Bytes
 }
 
 func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
-	r.GetFlags(&q.isFinal)
+	r.GetFlags(&q.isFinal, &q.isFlooded)
+	q.budget = int(min(r.GetUvarint(), floodBudget))
+	for range r.GetCount(floodBudget + 1) {
+		q.reached = append(q.reached, uint16(r.GetUvarint()))
+	}
 	return q, !r.HasFailed && q.requester != 0
 }
 
-// recentAnswer is an answer of several packets that may still be on its way until expiresAt.
+// recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
 type recentAnswer struct {
 	requester PeerID
 	record    *Record
@@ -176,6 +191,7 @@ func (p *Peer) sendGet(get *pendingGet) {
 		p.forwardRouted(m)
 		return
 	}
+	p.startFlood(m, q)
 	if proxy := p.selectProxy(get); proxy != nil {
 		p.sendRoutedOver(proxy, m)
 	} else {
@@ -188,8 +204,11 @@ func (p *Peer) sendGet(get *pendingGet) {
 // selectProxy returns a random neighbor that can route and that get has not used yet, or nil if none can route.
 func (p *Peer) selectProxy(get *pendingGet) *link {
 	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool {
-		return !l.isUsable() || l.IsSilent() || l.IsSlow() || (l.role != roleRouter && !l.hasRouter)
+		return !l.isUsable() || l.IsSilent() || (l.declaredRole != roleRouter && !l.hasRouter)
 	})
+	if fast := slices.DeleteFunc(slices.Clone(links), (*link).IsSlow); len(fast) > 0 {
+		links = fast
+	}
 	if unused := slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return slices.Contains(get.proxies, l.peer) }); len(unused) > 0 {
 		links = unused
 	} else if get.proxies = nil; len(links) == 0 {
@@ -226,16 +245,38 @@ func (p *Peer) hasCompleteTable() bool {
 	return len(p.table.ListRouters()) >= overlay.NearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
 }
 
-// walkGet sends m to a random router that it has not passed, and reports false if its walk has ended.
-func (p *Peer) walkGet(m *routed, q getQuery) bool {
-	if len(m.path) == 0 || m.excluded != 0 || p.hasCompleteTable() || int(m.hopCount) >= min(q.attemptCount-1, maxWalkHops) {
-		return false
+// startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
+func (p *Peer) startFlood(m *routed, q getQuery) {
+	hasLostLinks := p.hasManySilentLinks() || p.now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
+	if q.isFlooded || q.attemptCount%floodPeriod != sweepAttempt || (!hasLostLinks && (p.role != roleRouter || p.hasCompleteTable())) {
+		return
 	}
-	routers := slices.DeleteFunc(slices.Clone(p.table.ListRouters()), func(r router) bool { return r.IsAvoided || slices.Contains(m.path, r.Peer) })
-	if len(routers) > 0 {
-		p.sendRoutedOver(routers[p.drawIndex(len(routers))].Link, m)
+	q.isFlooded = true
+	m.payload = q.encode()
+	copied := *m
+	if copied.isScattered = false; len(m.path) == 0 {
+		copied.path = []PeerID{p.id}
 	}
-	return len(routers) > 0
+	q.isFinal, q.budget, q.reached = true, floodBudget, []uint16{uint16(p.id)}
+	p.floodGet(copied, q)
+}
+
+// floodGet passes m to the neighbors that it has not reached, and divides the rest of its budget among them.
+func (p *Peer) floodGet(m routed, q getQuery) {
+	var links []*link
+	for _, l := range p.links.all {
+		if len(links) < q.budget && l.isUsable() && !l.IsSilent() && !slices.Contains(q.reached, uint16(l.peer)) {
+			links, q.reached = append(links, l), append(q.reached, uint16(l.peer))
+		}
+	}
+	if len(links) == 0 || p.isCongested() {
+		return
+	}
+	q.budget = q.budget/len(links) - 1
+	m.payload = q.encode()
+	for _, l := range links {
+		p.sendRoutedOver(l, m.addressTo(address{Peer: l.peer, Gateway: l.peer}))
+	}
 }
 
 // findVersion returns the latest stored or relayed record of version, or nil. f may be nil.
@@ -263,21 +304,22 @@ func (p *Peer) answerGet(m *routed, q getQuery) bool {
 	}
 	p.noteRetry(q)
 	transferTime := estimateTransferTime(found)
-	if len(found.Encoded) > maxBodyBytes {
+	if len(found.Encoded) > maxBodyBytes || len(q.reached) > 0 {
 		if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
 			return a.requester == q.requester && a.record == found && p.now < a.expiresAt
 		}) {
 			return true
 		}
-		answer := recentAnswer{q.requester, found, p.now + transferTime + min(3*transferTime, 2*getRetryInterval)}
+		answer := recentAnswer{q.requester, found, p.now + transferTime + min(max(3*transferTime, getRetryInterval/2), 2*getRetryInterval)}
 		p.recentAnswers = appendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	}
-	reply := p.newReply(m, msgGot, m.payload)
+	q.reached = nil
+	reply := p.newReply(m, msgGot, q.encode())
 	reply.record, reply.isScattered = found.Encoded, m.isScattered
 	p.forwardAnswer(reply)
 	if q.attemptCount >= stalledAttempt && transferTime < getRetryInterval/2 && !p.isCongested() {
 		// This may be the only holder that answers, and the path of m is the same for all.
-		copied := p.newRouted(msgGot, m.feed, m.payload).addressTo(m.origin)
+		copied := p.newRouted(msgGot, m.feed, reply.payload).addressTo(m.origin)
 		copied.record, copied.isScattered = found.Encoded, true
 		p.forwardAnswer(copied)
 	}
@@ -297,9 +339,9 @@ func (p *Peer) interceptGet(m *routed) bool {
 			m.path = []PeerID{p.id}
 		}
 	}
-	isWalking := p.walkGet(m, q)
+	p.startFlood(m, q)
 	next := p.selectNextHop(m.key, m.excluded)
-	if !isWalking && (next == nil || (m.isScattered && next.IsSilent() && p.role == roleRouter)) {
+	if next == nil || (m.isScattered && next.IsSilent() && p.role == roleRouter) {
 		if next != nil {
 			// A retry does not wait for the verdict on the only closer neighbor.
 			p.handleGet(m)
@@ -312,7 +354,7 @@ func (p *Peer) interceptGet(m *routed) bool {
 	if !p.answerGet(m, q) {
 		p.askKnownHolders(*m, q)
 	}
-	return isWalking
+	return false
 }
 
 func (p *Peer) handleGet(m *routed) {
@@ -322,7 +364,9 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	isAnswered := p.answerGet(m, q)
 	if m.mode != routeToKey {
-		if !isAnswered && !q.isFinal {
+		if !isAnswered && q.budget > 0 {
+			p.floodGet(*m, q)
+		} else if !isAnswered && !q.isFinal {
 			// This peer may have been the root, or may be the root to which the holders report.
 			p.askKnownHolders(*m, q)
 		}

@@ -300,6 +300,9 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 	case m.kind == msgPublish && m.mode == routeToKey && !m.isInBurst && encoded.size() <= maxBodyBytes && p.transport.HasRoom():
 		// Every watcher waits for this packet, so it is sent twice.
 		p.transport.SendDuplicate(&l.Link, encoded.toTransport(), p.sendNow(l, encoded))
+	case m.kind == msgGot && encoded.size() <= maxBodyBytes && !p.transport.IsUplinkFull():
+		// Long round trips fill the window although the uplink is idle, and a dropped answer costs another attempt.
+		p.sendNow(l, encoded)
 	default:
 		p.send(l, encoded)
 	}
