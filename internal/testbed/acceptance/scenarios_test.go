@@ -83,18 +83,30 @@ const (
 	islandsOutageEnd   = 165 * time.Second
 )
 
-// newIslandsJoinCheck requires the tabs that were joined before the tracker outage to be joined during its rest.
-func newIslandsJoinCheck(t *testing.T) func(sim.Snapshot) {
+// newIslandsJoinCheck requires the tabs that were joined before the tracker outage to be joined during its rest. They must be
+// nine tenths of tabCount at its start, and two thirds throughout: departures are not replaced until the tracker is back.
+func newIslandsJoinCheck(t *testing.T, tabCount int) func(sim.Snapshot) {
 	wasJoined := map[int]bool{}
 	return func(snapshot sim.Snapshot) {
+		joinedCount := 0
 		for tab := range snapshot.Tabs {
-			switch isJoined := tab.Peer.GetStats().IsJoined; {
+			isJoined := tab.Peer.GetStats().IsJoined
+			if isJoined {
+				joinedCount++
+			}
+			switch {
 			case snapshot.Now <= islandsOutageStart:
 				wasJoined[tab.ID] = isJoined
 			case snapshot.Now >= islandsRecovery && snapshot.Now <= islandsOutageEnd && wasJoined[tab.ID] && !isJoined:
 				wasJoined[tab.ID] = false
 				t.Errorf("tab %d was joined before the tracker outage, and is not at %v", tab.ID, snapshot.Now)
 			}
+		}
+		name := fmt.Sprint("the number of joined tabs at ", snapshot.Now)
+		if snapshot.Now == islandsOutageStart {
+			checkAtLeast(t, name, float64(joinedCount), 0.9*float64(tabCount))
+		} else if snapshot.Now >= islandsRecovery && snapshot.Now <= islandsOutageEnd {
+			checkAtLeast(t, name, float64(joinedCount), 2*float64(tabCount)/3)
 		}
 	}
 }
@@ -122,7 +134,7 @@ func TestScenariosHoldThePromises(t *testing.T) {
 				t.Parallel()
 				var onSecond func(sim.Snapshot)
 				if name == "islands" {
-					onSecond = newIslandsJoinCheck(t)
+					onSecond = newIslandsJoinCheck(t, tabCount)
 				}
 				report := runScenarioFile(t, name, tabCount, onSecond)
 				if name == "islands" {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -18,21 +19,39 @@ type componentSample struct {
 	componentByTab map[int]int
 }
 
-// componentHistory has a sample for each second of a tracker outage. The time limits of Get require a path
-// of links from the caller to a holder, and only the tracker can open a link between two components.
-type componentHistory struct{ samples []componentSample }
+// isApart reports whether both tabs are open and have no path.
+func (s componentSample) isApart(first, second int) bool {
+	firstComponent, isFirstOpen := s.componentByTab[first]
+	secondComponent, isSecondOpen := s.componentByTab[second]
+	return isFirstOpen && isSecondOpen && firstComponent != secondComponent
+}
 
-// recordSnapshot adds a sample if a tracker outage is active at snapshot.Now and a partition has
-// begun. Without a partition, the mesh has lost its links by its own fault.
+func (s componentSample) isConnected(first, second int) bool {
+	_, isFirstOpen := s.componentByTab[first]
+	_, isSecondOpen := s.componentByTab[second]
+	return isFirstOpen && isSecondOpen && !s.isApart(first, second)
+}
+
+// componentHistory has a sample for each second of a run with a partition and a tracker outage. The time limits of Get
+// require a path of links from the caller to a holder, and only the tracker can open a link between two components.
+type componentHistory struct {
+	partitions, outages []workload.Event
+	slotCount           int
+	samples             []componentSample
+}
+
 func (h *componentHistory) recordSnapshot(snapshot sim.Snapshot) {
-	hasPartition := slices.ContainsFunc(snapshot.Workload.Events, func(event workload.Event) bool {
-		return event.Type == scenario.EventPartition && event.Start <= snapshot.Now
-	})
-	if hasPartition && slices.ContainsFunc(snapshot.Workload.Events, func(event workload.Event) bool {
-		return event.Type == scenario.EventSignalingOutage && event.IsActive(snapshot.Now)
-	}) {
+	listEvents := func(eventType scenario.EventType) []workload.Event {
+		return slices.DeleteFunc(slices.Clone(snapshot.Workload.Events), func(event workload.Event) bool { return event.Type != eventType })
+	}
+	h.partitions, h.outages, h.slotCount = listEvents(scenario.EventPartition), listEvents(scenario.EventSignalingOutage), len(snapshot.Workload.Slots)
+	if len(h.partitions) > 0 && len(h.outages) > 0 {
 		h.samples = append(h.samples, componentSample{snapshot.Now, computeComponents(snapshot)})
 	}
+}
+
+func (h *componentHistory) isTrackerDown(at time.Duration) bool {
+	return slices.ContainsFunc(h.outages, func(outage workload.Event) bool { return outage.IsActive(at) })
 }
 
 // computeComponents returns componentSample.componentByTab, by union-find.
@@ -56,44 +75,74 @@ func computeComponents(snapshot sim.Snapshot) map[int]int {
 	return parents
 }
 
-// isSeparated reports whether a sample in [from, until] has both tabs open and in different components.
+// isSeparated reports whether, at a sample in [from, until], the tracker is down and a partition has left the tabs without a path.
+// It is false for tabs whose links the mesh itself has closed or lost.
 func (h *componentHistory) isSeparated(caller, holder int, from, until time.Duration) bool {
-	return slices.ContainsFunc(h.samples, func(sample componentSample) bool {
-		callerComponent, isCallerOpen := sample.componentByTab[caller]
-		holderComponent, isHolderOpen := sample.componentByTab[holder]
-		return from <= sample.at && sample.at <= until && isCallerOpen && isHolderOpen && callerComponent != holderComponent
-	})
+	for index, sample := range h.samples {
+		if from <= sample.at && sample.at <= until && h.isTrackerDown(sample.at) && sample.isApart(caller, holder) &&
+			slices.ContainsFunc(h.partitions, func(partition workload.Event) bool { return h.isCutBy(&partition, caller, holder, h.samples[:index+1]) }) {
+			return true
+		}
+	}
+	return false
 }
 
-func TestOnlyTabsWithoutAPathDuringATrackerOutageAreSeparated(t *testing.T) {
-	const second = time.Second
-	source := &workload.Workload{Events: []workload.Event{{Start: 10 * second, End: 20 * second}, {Start: 0, End: 30 * second}}}
-	source.Events[0].Type, source.Events[1].Type = scenario.EventSignalingOutage, scenario.EventPartition
-	var history componentHistory
-	for now := second; now <= 30*second; now += second {
-		// Tabs 1, 2 and 3 form a path, except at 15 s. Tab 4 has no link, and tab 5 is not open.
-		links := map[int]int{1: 2, 3: 2}
-		if now == 15*second {
-			delete(links, 3)
-		}
-		history.recordSnapshot(sim.Snapshot{Now: now, Workload: source, Links: maps.All(links), Tabs: slices.Values([]sim.Tab{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}})})
+// isCutBy reports whether partition explains that the tabs have no path in the last of samples. They must have had none since its
+// start, because they are on different sides or every path between them crossed sides. After its end that is an explanation only
+// if it lasted long enough to close links, and the tracker was down when it ended.
+func (h *componentHistory) isCutBy(partition *workload.Event, caller, holder int, samples []componentSample) bool {
+	start := slices.IndexFunc(samples, func(sample componentSample) bool { return sample.at >= partition.Start })
+	if start < 1 || slices.ContainsFunc(samples[start:], func(sample componentSample) bool { return sample.isConnected(caller, holder) }) {
+		return false
 	}
+	hasDifferentSides := partition.GetSide(caller%h.slotCount) != partition.GetSide(holder%h.slotCount)
+	hadOnlyCrossingPaths := samples[start-1].isConnected(caller, holder) && samples[start].isApart(caller, holder)
+	hasClosedLinks := partition.End-partition.Start >= transport.LinkTimeout && h.isTrackerDown(partition.End)
+	return (hasDifferentSides || hadOnlyCrossingPaths) && (partition.IsActive(samples[len(samples)-1].at) || hasClosedLinks)
+}
+
+func TestOnlyTabsThatAPartitionCutOffDuringATrackerOutageAreSeparated(t *testing.T) {
+	// The partition starts at 10 s. The caller is tab 0. Tab 2 is on its side, and tab 1 on the other.
+	const otherSide, sameSide, notOpen = 1, 2, 3
+	type span struct{ from, until int }
 	for name, test := range map[string]struct {
-		caller, holder int
-		from, until    time.Duration
-		expected       bool
+		holder, partitionEnd int
+		// The tabs have no path during cut.
+		outage, cut, probe span
+		expected           bool
 	}{
-		"direct link":               {1, 2, 0, 30 * second, false},
-		"path before it is cut":     {1, 3, 0, 14 * second, false},
-		"path cut within the span":  {1, 3, 12 * second, 18 * second, true},
-		"path after it is restored": {1, 3, 16 * second, 30 * second, false},
-		"no path before the outage": {1, 4, 0, 9 * second, false},
-		"no path during the outage": {1, 4, 19 * second, 30 * second, true},
-		"no path after the outage":  {1, 4, 20 * second, 30 * second, false},
-		"caller is the holder":      {4, 4, 0, 30 * second, false},
-		"holder is not open":        {1, 5, 0, 30 * second, false},
+		"long partition ends in the outage":      {otherSide, 35, span{30, 60}, span{10, 60}, span{40, 50}, true},
+		"short partition ends in the outage":     {otherSide, 34, span{30, 60}, span{10, 60}, span{40, 50}, false},
+		"long partition ends before the outage":  {otherSide, 35, span{36, 60}, span{10, 60}, span{40, 50}, false},
+		"probe starts after the outage":          {otherSide, 35, span{30, 40}, span{10, 60}, span{40, 50}, false},
+		"links outlast the long partition":       {otherSide, 35, span{30, 60}, span{10, 35}, span{40, 50}, false},
+		"path is lost after the long partition":  {otherSide, 35, span{30, 60}, span{38, 60}, span{40, 50}, false},
+		"path is lost before the partition":      {otherSide, 35, span{0, 60}, span{2, 60}, span{3, 9}, false},
+		"only path crossed sides":                {sameSide, 30, span{5, 60}, span{10, 60}, span{15, 25}, true},
+		"the same, with a tracker":               {sameSide, 30, span{26, 60}, span{10, 60}, span{15, 25}, false},
+		"the same, after a short partition":      {sameSide, 30, span{5, 60}, span{10, 60}, span{40, 50}, false},
+		"the same, after a long partition":       {sameSide, 35, span{5, 60}, span{10, 60}, span{40, 50}, true},
+		"same side loses its path later":         {sameSide, 35, span{5, 60}, span{11, 60}, span{15, 25}, false},
+		"same side has lost its path after it":   {sameSide, 35, span{5, 60}, span{11, 60}, span{40, 50}, false},
+		"same side had no path before the start": {sameSide, 35, span{5, 60}, span{8, 60}, span{15, 25}, false},
+		"same side keeps its path":               {sameSide, 35, span{5, 60}, span{}, span{15, 50}, false},
+		"caller is the holder":                   {0, 35, span{5, 60}, span{10, 60}, span{15, 50}, false},
+		"holder on the other side is not open":   {notOpen, 35, span{5, 60}, span{10, 60}, span{40, 50}, false},
 	} {
-		if actual := history.isSeparated(test.caller, test.holder, test.from, test.until); actual != test.expected {
+		toTime := func(seconds int) time.Duration { return time.Duration(seconds) * time.Second }
+		source := &workload.Workload{Slots: make([]workload.Slot, 4), Events: []workload.Event{
+			{Event: scenario.Event{Type: scenario.EventSignalingOutage}, Start: toTime(test.outage.from), End: toTime(test.outage.until)},
+			{Event: scenario.Event{Type: scenario.EventPartition, Fractions: []float64{0.5, 0.5}}, Start: toTime(10), End: toTime(test.partitionEnd)},
+		}}
+		var history componentHistory
+		for now := range 60 {
+			links := map[int]int{otherSide: 0, sameSide: 0}
+			if test.cut.from <= now && now < test.cut.until {
+				clear(links)
+			}
+			history.recordSnapshot(sim.Snapshot{Now: toTime(now), Workload: source, Links: maps.All(links), Tabs: slices.Values([]sim.Tab{{ID: 0}, {ID: otherSide}, {ID: sameSide}})})
+		}
+		if actual := history.isSeparated(0, test.holder, toTime(test.probe.from), toTime(test.probe.until)); actual != test.expected {
 			t.Errorf("%s: isSeparated is %t, expected %t", name, actual, test.expected)
 		}
 	}
