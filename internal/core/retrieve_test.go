@@ -2,15 +2,19 @@ package core
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
 func (n *testNetwork) storeOnlyCopy(holder *testTab, descriptor *Descriptor) {
-	f := holder.peer.feeds.get(descriptor.ComputeID("test"))
+	var encoded wire.Writer
+	putDescriptor(&encoded, descriptor)
+	f := holder.peer.openFeed(descriptor.ComputeID("test"), (&wire.Reader{Bytes: encoded.Bytes}).GetBytes(), false)
 	result := n.signResponse(descriptor, 1, 0)
 	record := Record{
 		Version: 1, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
@@ -196,5 +200,94 @@ func TestGetIsRetriedWhileOtherRepairsKeepTheBucketEmpty(t *testing.T) {
 				t.Errorf("one of %d calls had %d attempts in %v, expected at least %d", getCount, get.attemptCount, getTimeLimit, minAttemptCount)
 			}
 		}
+	}
+}
+
+func TestGetIsOnTimeWhileAllNeighborsOfALeafWithholdRecords(t *testing.T) {
+	for _, isLeafTheHolder := range []bool{false, true} {
+		n := newTestNetwork(t, 40)
+		leaf, descriptor := n.addTab(Options{IsMobile: true}), newTestDescriptor("eth")
+		id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+		n.run(40 * time.Second)
+		if leaf.peer.role != roleLeaf || len(leaf.peer.links.all) > 3 {
+			t.Fatalf("the tab has role %d and %d links, expected a leaf with at most 3", leaf.peer.role, len(leaf.peer.links.all))
+		}
+		requester, version := leaf, n.getVersion(descriptor)-3
+		for _, l := range leaf.peer.links.all {
+			n.findTab(l.peer).peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+		}
+		if isLeafTheHolder {
+			n.storeOnlyCopy(leaf, descriptor)
+			leaf.peer.feeds.get(id).holding.requestInventory(leaf.peer.now)
+			leaf.peer.scheduleFeed(leaf.peer.feeds.get(id))
+			requester, version = n.listClosestTabs(id)[20], 1
+		}
+		n.requireGet(requester, descriptor, version, 8*time.Second)
+		if n.run(time.Minute); len(leaf.peer.table.ListRouters()) > 3 {
+			t.Errorf("the leaf has %d routers a minute later, expected at most 3", len(leaf.peer.table.ListRouters()))
+		}
+	}
+}
+
+func TestGetFindsAFormerHolderThatOnlyTheHopsBeforeACrashedRootKnow(t *testing.T) {
+	n := newTestNetwork(t, 100)
+	descriptor := newTestDescriptor("eth")
+	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	n.run(10 * time.Second)
+	closest := n.listClosestTabs(id)
+	former, requester := closest[len(closest)-1], closest[len(closest)/2]
+	n.storeOnlyCopy(former, descriptor)
+	h := former.peer.feeds.get(id).holding
+	h.requestInventory(former.peer.now)
+	former.peer.scheduleFeed(former.peer.feeds.get(id))
+	n.run(5 * time.Second)
+	h.maintainAt = never
+	for _, tab := range n.tabs {
+		tab.isStopped = tab != former && tab.peer.feeds.get(id).findVersion(1) != nil
+	}
+	n.requireGet(requester, descriptor, 1, 8*time.Second)
+}
+
+func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
+	n := newTestNetwork(t, 30)
+	descriptor := newTestDescriptor("eth")
+	// The chain starts next to the feed's id and ends far from it, with local minima of the distance in between.
+	others := n.listClosestTabs(descriptor.ComputeID("test"))
+	chain := others[:1:1]
+	for len(chain) < 8 {
+		slices.Reverse(others[1:])
+		chain = append(chain, others[slices.IndexFunc(others, func(tab *testTab) bool {
+			return !slices.Contains(chain, tab) && tab.peer.links.getUsable(chain[len(chain)-1].peer.id) != nil
+		})])
+	}
+	n.isTrackerDown = true
+	n.isCut = func(from, to *testTab) bool {
+		fromIndex, toIndex := slices.Index(chain, from), slices.Index(chain, to)
+		return min(fromIndex, toIndex) < 0 || max(fromIndex-toIndex, toIndex-fromIndex) > 1
+	}
+	n.storeOnlyCopy(chain[len(chain)-1], descriptor)
+	n.requireGet(chain[0], descriptor, 1, GetTimeout-time.Second)
+}
+
+func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
+	n := newTestNetwork(t, 100)
+	n.loss, n.contentBytes = 0, 64<<10
+	descriptor := newTestDescriptor("eth")
+	closest := n.listClosestTabs(descriptor.ComputeID("test"))
+	holder, requester := closest[0], closest[len(closest)-1]
+	n.storeOnlyCopy(holder, descriptor)
+	var holderEndAt, relayStartAt Time
+	n.onPacket = func(from, _ *testTab, packet []byte) {
+		if len(packet) > maxBodyBytes/2 && messageType(packet[0]) == wire.MsgFragment {
+			if from == holder {
+				holderEndAt = n.now
+			} else if relayStartAt == 0 {
+				relayStartAt = n.now
+			}
+		}
+	}
+	n.requireGet(requester, descriptor, 1, 3*time.Second)
+	if relayStartAt == 0 || relayStartAt >= holderEndAt {
+		t.Errorf("the first relay started at %v, expected before the holder's last fragment at %v", relayStartAt, holderEndAt)
 	}
 }
