@@ -2,6 +2,8 @@ package core
 
 import (
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -27,6 +29,8 @@ type batchRequest struct {
 	items  []*batch.Item
 	// descriptors are those of items, by this peer's own declaration.
 	descriptors []*Descriptor
+	// share is the one that allowed the request. A later dip must not slow all the group's plans.
+	share float64
 }
 
 // batchObservation is the part of an observation that only groups have.
@@ -58,9 +62,10 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 			table.Withdraw(item.Feed, p.now)
 		}
 	}
-	selected := &batchRequest{source: source.id, items: table.Select(&batch.Request{
-		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: p.getElectionShare(group), Limit: group.descriptor.Batch.Limit, UnseenCount: p.countUnseenRequests(group),
-	})}
+	selected := &batchRequest{source: source.id, share: p.getElectionShare(group)}
+	selected.items = table.Select(&batch.Request{
+		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit, UnseenCount: p.countUnseenRequests(group),
+	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
 	}
@@ -145,9 +150,9 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	o := p.buildObservation(q, result)
 	p.endRequest(q)
 	answer := &batch.Answer{
-		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: p.getElectionShare(group), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
+		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
-	answer.MayHaveDuplicates = !group.isLocalGroup() && (answer.Share < splitShare || p.now-p.share.reducedAt < mergeSettleTime)
+	answer.MayHaveDuplicates = !group.isLocalGroup() && p.now-p.share.reducedAt < mergeSettleTime
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
@@ -178,7 +183,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	p.publishItems(group, outcomes)
 	if !group.isLocalGroup() {
 		p.moveSurplusItems(group, outcomes)
-		p.sendTable(group, &o)
+		p.sendTable(group)
 	}
 	if o.hasFailed() && (e.failure != StatusLive || group.isLocalGroup()) {
 		for _, item := range q.batch.items {
@@ -227,6 +232,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	item.Ledger.CopyBalance(&group.election.ledger)
 	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
 	item.Evidence = o.evidence
+	item.RetryIfEarly(answer, current, o.verdict)
 	item.Succeed(answer, o.verdict)
 	if item.Ledger.GetFoundTime() != foundAt {
 		whole.batch.updateCount++
@@ -254,13 +260,14 @@ func (p *Peer) failItem(group *feed, item *batch.Item, part *FetchResult, answer
 	return outcome
 }
 
-// publishItems sends each feed's outcome to its root: new versions first, and the smallest of those first.
+// publishItems sends each feed's outcome to its root: new versions first, and of those the ones with the most watchers per byte.
 func (p *Peer) publishItems(group *feed, outcomes []itemOutcome) {
 	getRank := func(outcome *itemOutcome) int {
 		if outcome.isNew || outcome.isFirst {
-			return len(outcome.view.election.record.Encoded)
+			// Twice the watchers make up for twice the bytes.
+			return bits.Len(uint(len(outcome.view.election.record.Encoded))) - int(outcome.item.Tree.Popularity)
 		}
-		return maxBodyBytes << 16
+		return math.MaxUint8
 	}
 	slices.SortStableFunc(outcomes, func(a, b itemOutcome) int { return getRank(&a) - getRank(&b) })
 	share, spacing := p.getElectionShare(group), batch.GetSpacing(group.descriptor)
@@ -283,7 +290,8 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	}
 	n, _ := view.election.buildNotice(&view.descriptor.Contract)
 	if n.dueAt = dueAt; !group.isLocalGroup() {
-		n.group.level, n.group.requestCount = group.descriptor.Batch.GroupLevel, outcome.item.CountRequests(p.now)
+		item := outcome.item
+		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, requestCount: item.CountRequests(p.now), rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 	}
 	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {
@@ -291,15 +299,15 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	}
 }
 
-// moveSurplusItems sends feeds on to the next level if the group is too large, as after two tables have merged.
-// It takes those with a new version, because the count of a version's requests stays behind.
+// moveSurplusItems sends feeds on to the next level if the group is too large, as after two tables have merged or its feeds have gained watchers.
+// It takes the least popular of those with a new version, whose leases leave time for the move.
 func (p *Peer) moveSurplusItems(group *feed, outcomes []itemOutcome) {
 	table, capacity := group.getTable(), batch.GetCapacity(group.descriptor)
-	if table.CountWatched() <= capacity+capacity/8 {
+	if !table.Exceeds(capacity, 1) {
 		return
 	}
 	for _, outcome := range slices.Backward(outcomes) {
-		if table.CountWatched() > capacity && outcome.isNew && table.Withdraw(outcome.item.Feed, p.now) {
+		if table.Exceeds(capacity, 0) && outcome.isNew && table.Withdraw(outcome.item.Feed, p.now) {
 			p.sendItemMessage(group, outcome.item.Feed, itemMessage{isMoved: true})
 		}
 	}

@@ -140,7 +140,7 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 			return
 		}
 		isMember := p.register(f, m)
-		if p.sendRound(f, m.origin, roundReply{hasState: isMember}, false); !isMember {
+		if p.sendRound(f, m.origin, roundReply{hasState: isMember, hasTable: isFirstHolder}, false); !isMember {
 			return
 		}
 	case claimRead:

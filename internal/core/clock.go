@@ -143,7 +143,8 @@ func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool)
 	sorted := append(buffer[:0], c.timingSamples...)
 	slices.Sort(sorted)
 	low, _ := c.bounds.GetSampledLow(p.now)
-	return max(sorted[len(sorted)/2], low), true
+	// A request that lost a packet gives a sample that is too high, and a group's new member may have only one other.
+	return max(sorted[(len(sorted)-compareBools(f.descriptor.Batch.Limit != 0, false))/2], low), true
 }
 
 func (c *providerClock) hasLag(now Time) bool {

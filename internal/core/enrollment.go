@@ -2,6 +2,8 @@ package core
 
 import (
 	"cmp"
+	"math"
+	"math/bits"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
@@ -26,14 +28,16 @@ type groupNotice struct {
 	itemError ItemError
 	// requestCount is the batch.Count of the version.
 	requestCount uint8
+	// rootTag and popularity stand for the batch.Tree that the fetcher knew.
+	rootTag, popularity uint8
 }
 
 func (n *groupNotice) encode(w *wire.Writer) {
-	w.PutRaw([]byte{n.level, byte(n.itemError), n.requestCount})
+	w.PutRaw([]byte{n.level, byte(n.itemError), n.requestCount, n.rootTag, n.popularity})
 }
 
 func decodeGroupNotice(r *wire.Reader) groupNotice {
-	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte()}
+	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte(), r.GetByte(), r.GetByte()}
 	if n.level > batch.MaxLevel || n.itemError > ItemErrorInvalid {
 		r.Fail()
 		return groupNotice{}
@@ -83,10 +87,11 @@ func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) Fe
 	return batch.DescribeGroup(descriptor, id, level).ComputeID(p.options.Namespace)
 }
 
-// enroll sends f's group an enrollment with latest, which may be nil, and the count of its requests in n.
+// enroll sends f's group an enrollment with its batch.Tree, with latest, which may be nil, and the count of its requests in n.
 func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	var w wire.Writer
-	if latest != nil {
+	w.PutUint64(uint64(p.id))
+	if w.PutByte(uint8(bits.Len32(f.sumWeights()))); latest != nil {
 		n.group.encode(&w)
 		w.PutDuration(p.now - n.checkedAt)
 		w.PutRaw(latest.Announcement)
@@ -145,7 +150,9 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		descriptor.ComputeID(p.options.Namespace) != id || p.computeGroupID(descriptor, id, level) != m.feed {
 		return nil, false
 	}
-	isFirstHolder, capacity := m.mode == routeToKey, batch.MaxItemCount/2
+	state := wire.Reader{Bytes: treeState}
+	tree := batch.Tree{Root: PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.stamp}
+	isFirstHolder, capacity := m.mode == routeToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
 	if group = p.feeds.getPublic(m.feed); isFirstHolder {
 		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
 	}
@@ -157,14 +164,14 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		e.isHolder, capacity = true, batch.GetCapacity(group.descriptor)
 		p.reviewFeed(group)
 	}
-	item, hasChanged := e.group.table.Enroll(id, descriptor, capacity, p.now)
+	item, hasChanged := e.group.table.Enroll(id, descriptor, tree, capacity, p.now)
 	switch {
 	case item == nil && isFirstHolder && level < batch.MaxLevel:
 		p.sendEnrollment(descriptor, id, level+1, treeState)
 	case item != nil && isFirstHolder:
 		p.sendItemMessage(group, id, itemMessage{})
 	}
-	if state := (wire.Reader{Bytes: treeState}); item != nil && len(treeState) > 0 {
+	if item != nil && len(state.Bytes) > 0 {
 		last, checkedAt := decodeGroupNotice(&state), m.stamp-max(state.GetDuration(), 0)
 		if displayed, err := p.options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
 			if last.level == level {
@@ -219,8 +226,10 @@ func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
 	if p.noteGroup(f, n.group.level) && f.findContent(published) != nil && published.Compare(f.record) >= 0 {
 		p.noteGroupAnswer(f, n.dueAt)
-	} else if n.group.level != f.root.level && f.sumWeights() > 0 {
-		// The request of the withdrawn group counts toward the version's limit in the other.
+	}
+	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
+	excess := bits.Len32(f.sumWeights()) - int(n.group.popularity)
+	if f.sumWeights() > 0 && (n.group.level != f.root.level || n.group.rootTag != uint8(p.id) || excess*excess > 1) {
 		p.enroll(f, published, &n)
 	}
 }

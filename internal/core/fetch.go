@@ -13,6 +13,8 @@ const (
 	connectionLifetime = 50 * time.Second
 	// connectionSetupTime is the time after which a preconnect is assumed complete.
 	connectionSetupTime = 700 * time.Millisecond
+	// initialWindowBytes of a response fit TCP's initial window of 10 segments, and itemEnvelopeBytes estimates the fields around one content of a batch.
+	initialWindowBytes, itemEnvelopeBytes = 11_000, 200
 )
 
 type request struct {
@@ -37,6 +39,8 @@ type connection struct {
 	provider         providerKey
 	openedAt, usedAt Time
 	roundTrip        time.Duration // The fastest recent one, or zero.
+	// batchTime is the duration of the last batch that gave a sample, or zero.
+	batchTime time.Duration
 	// throttledUntil is the end of the Retry-After that the provider gave this peer.
 	throttledUntil Time
 	hasSucceeded   bool
@@ -59,6 +63,27 @@ func (p *Peer) getConnection(f *feed) *connection {
 		s.connections = append(s.connections, connection{provider: f.provider})
 	}
 	return &s.connections[index]
+}
+
+// sampleRoundTrip returns the round trip that a response after elapsed shows, or zero. One that is too long would send a request before
+// its versions exist. A batch beyond TCP's initial window takes further round trips, and a shorter one often loses a segment, so that takes two.
+func (c *connection) sampleRoundTrip(result *FetchResult, elapsed time.Duration) (sample time.Duration) {
+	if len(result.Items) == 0 {
+		return elapsed
+	}
+	if !isLongBatch(result) {
+		sample, c.batchTime = min(elapsed, c.batchTime), elapsed
+	}
+	return sample
+}
+
+// isLongBatch reports whether the items of result exceed TCP's initial window.
+func isLongBatch(result *FetchResult) bool {
+	size := 0
+	for index := range result.Items {
+		size += len(result.Items[index].Content) + itemEnvelopeBytes
+	}
+	return size > initialWindowBytes
 }
 
 // useConnection notes a use of the provider connection, and reports whether it was closed.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -24,7 +23,7 @@ const (
 	// tableRecipientCount members get a group's table with each result.
 	tableRecipientCount = 2
 	// A member whose load exceeds maxGroupLoad leaves a group that keeps minGroupMemberCount members without it.
-	maxGroupLoad, leafGroupLoad, minGroupMemberCount = 2, 2, 2
+	maxGroupLoad, minGroupMemberCount = 2, 2
 	// gatherDelay lets an application subscribe to a list of feeds before the tab's own group requests the first.
 	gatherDelay = 20 * time.Millisecond
 )
@@ -143,7 +142,7 @@ func (p *Peer) enrollLocally(f *feed) *feed {
 			return nil
 		}
 		group.maxRequestsPerMinute = f.maxRequestsPerMinute
-		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.GetCapacity(group.descriptor), p.now); item != nil {
+		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.Tree{}, batch.GetCapacity(group.descriptor), p.now); item != nil {
 			item.Adopt(f.record, f.descriptor.IsSigned())
 			return group
 		}
@@ -194,10 +193,8 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 }
 
 // sendTable sends a group's table to its root and to the members that are first in the next round. The others read it from a holder if they need it.
-func (p *Peer) sendTable(group *feed, o *observation) {
+func (p *Peer) sendTable(group *feed) {
 	w := wire.Writer{Bytes: make([]byte, 0, 4096)}
-	w.PutUvarint(uint64(o.batch.asOf))
-	w.PutDuration(p.now - o.readAt)
 	group.getTable().Encode(&w, p.now)
 	members := group.election.shortlist.ListMembers()
 	for _, m := range members[:min(tableRecipientCount, len(members))] {
@@ -213,11 +210,7 @@ func (p *Peer) handleTable(m *routed, r *wire.Reader) {
 	if group == nil || group.getTable() == nil || group.isLocalGroup() || m.isLocal {
 		return
 	}
-	asOf, readAt := r.GetUvarint(), stamp-max(r.GetDuration(), 0)
 	if received := batch.DecodeTable(r, stamp, m.stampUncertainty); !r.HasFailed {
-		if asOf != 0 && asOf <= record.MaxUnixMilliseconds {
-			p.changeClock(group.clock, func(c *providerClock) { c.addTimingSample(int64(asOf), readAt, p.now) })
-		}
 		p.mergeTable(group, received)
 	}
 }
@@ -236,18 +229,37 @@ func (p *Peer) mergeTable(group *feed, received *batch.Table) {
 	}
 	p.reviewGroup(group)
 	p.reviewElection(group)
+	p.linkToGroup(group)
 }
 
-// computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A congested tab counts
-// more, and so does one that is no router, because all its records would wait for the congestion windows of two links.
+// linkToGroup keeps a member's links to the other members, one of which needs the table before the next request, and to the roots
+// of the group's feeds, the most popular first. Those save a route through the overlay, and spread the records over many congestion windows.
+func (p *Peer) linkToGroup(group *feed) {
+	if !group.isGroup() || !group.isConfirmedMember() || group.membership.isAlone {
+		return
+	}
+	for _, m := range group.election.shortlist.ListMembers() {
+		// Only one of the two dials.
+		if m.Peer < p.id || p.links.getByPeer(m.Peer) != nil {
+			p.pinLink(group, m.Address, true)
+		}
+	}
+	items := slices.Clone(group.getTable().ListItems())
+	slices.SortStableFunc(items, func(a, b *batch.Item) int { return int(b.Tree.Popularity) - int(a.Tree.Popularity) })
+	for _, item := range items {
+		// A router has many links already, and needs the rest for the overlay.
+		if root := item.Tree.Root; item.IsWatched() && root != 0 && (p.role != roleRouter || item.Tree.Popularity >= batch.PopularBits) {
+			p.pinLink(group, address{Peer: root, Gateway: root}, false)
+		}
+	}
+}
+
+// computeGroupLoad returns the number of groups of the mesh that this peer is a member of. A congested tab counts more.
 func (p *Peer) computeGroupLoad() (load int) {
 	for _, entry := range p.feeds.entries {
 		if f := entry.feed; f.isGroup() && f.membership != nil && !f.membership.isAlone {
 			load++
 		}
-	}
-	if p.role != roleRouter {
-		load += leafGroupLoad
 	}
 	if p.isCongested() {
 		load += maxGroupLoad

@@ -336,3 +336,39 @@ func TestPausedVersionKeepsItsCountWhenItsGroupIsLost(t *testing.T) {
 		t.Errorf("the version was returned %d times before the table was lost and %d in all, expected at least 4, and then more but at most 8", before, pausedCount)
 	}
 }
+
+func TestPopularFeedsGetSmallGroupsAndDirectLinks(t *testing.T) {
+	t.Parallel()
+	n := newBatchNetwork(t, 0)
+	n.grow(70)
+	for _, tab := range n.tabs {
+		for index := range 30 {
+			tab.subscribeItem("coin"+strconv.Itoa(index), false)
+		}
+	}
+	n.run(time.Minute)
+	respond, checkedCount := n.respondToBatch, 0
+	n.respondToBatch = func(items []FetchItem) FetchResult {
+		if limit := batch.GroupSize / 2 * 9 / 8; len(items) > limit {
+			t.Errorf("a request named %d feeds, expected at most %d", len(items), limit)
+		}
+		return respond(items)
+	}
+	n.run(2*batchPeriod + batchPeriod/4)
+	n.requireListsLive()
+	for _, tab := range n.tabs {
+		for _, entry := range tab.peer.feeds.entries {
+			if group := entry.feed; group.isGroup() && group.isConfirmedMember() && group.election.shortlist.IsFirst(tab.peer.id) {
+				for _, item := range group.getTable().ListItems() {
+					if root := n.listRoots(item.Feed)[0]; item.IsWatched() && root != tab && tab.peer.links.getUsable(root.peer.id) == nil {
+						t.Errorf("the next fetcher, tab %d, has no link to the root of %s", tab.index, item.Parameter)
+					}
+					checkedCount++
+				}
+			}
+		}
+	}
+	if checkedCount < 30 {
+		t.Errorf("the next fetchers list %d feeds, expected at least 30", checkedCount)
+	}
+}

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
@@ -358,16 +359,20 @@ func (p *Peer) prepareToFetch(f *feed) {
 		p.pinLink(f, address{Peer: holder, Gateway: holder}, false)
 	}
 	p.linkToTops(f)
+	p.linkToGroup(f)
 }
 
 // pinLink opens or keeps a link until after f's next request.
-func (p *Peer) pinLink(f *feed, to address, isTop bool) {
-	l := p.links.getByPeer(to.Peer)
-	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < maxPinnedLinks &&
-		p.takeDialTokens(transport.UrgencyIdle) {
-		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(isTop, false))})
+func (p *Peer) pinLink(f *feed, to address, mayBeLeaf bool) {
+	l, limit := p.links.getByPeer(to.Peer), maxPinnedLinks
+	if f.isGroup() {
+		limit = batch.GroupSize
 	}
-	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < maxPinnedLinks) {
+	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
+		p.takeDialTokens(transport.UrgencyIdle) {
+		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(mayBeLeaf, false))})
+	}
+	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < limit) {
 		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)
 	}
 }

@@ -226,17 +226,22 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 
 // getLead returns how long before the due time a request must be sent.
 func (p *Peer) getLead(f *feed) time.Duration {
-	if f.membership == nil {
-		return f.election.lead
+	lead := f.election.lead
+	if lead == 0 && f.isGroup() {
+		// All its responses may be too long to measure it.
+		lead = defaultLead
 	}
-	return cmp.Or(p.getConnection(f).roundTrip/2, f.election.lead)
+	if f.membership == nil {
+		return lead
+	}
+	return cmp.Or(p.getConnection(f).roundTrip/2, lead)
 }
 
 func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	c, elapsed := p.getConnection(q.feed), p.now-q.sentAt
 	c.usedAt = p.now
 	if q.isWarm && !q.isLongPoll && result.Outcome <= OutcomeUnchanged {
-		c.roundTrip = cmp.Or(c.roundTrip, elapsed) + c.roundTrip/64
+		c.roundTrip = cmp.Or(c.roundTrip, c.sampleRoundTrip(result, elapsed)) + c.roundTrip/64
 	}
 	// Any response bounds the round trip. With too long a one, requests would come before their due time.
 	if result.Outcome <= OutcomeUnchanged {
@@ -251,7 +256,7 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	if q.isWarm && !q.isLongPoll {
 		// A lost packet or a long download delays the response by an unknown time.
 		o.readAt = q.sentAt + oneWay
-	} else if len(result.Content) > 8*maxBodyBytes || len(result.Items) > 1 {
+	} else if len(result.Content) > 8*maxBodyBytes || isLongBatch(result) {
 		o.readAt = max(q.sentAt, o.servedAt-2*oneWay)
 	}
 	if q.isLongPoll {

@@ -50,8 +50,9 @@ func encodeResult(sent *result, list *election.Shortlist, stamp Time) []byte {
 	sent.round.encode(&w, stamp)
 	list.Encode(&w)
 	sent.ledger.Encode(&w, stamp)
-	if sent.batch.updateCount > 0 {
+	if sent.batch.digest != 0 {
 		w.PutUvarint(uint64(sent.batch.updateCount))
+		w.PutUvarint(uint64(sent.batch.asOf))
 	}
 	return w.Bytes
 }
@@ -64,7 +65,7 @@ func decodeResult(r *wire.Reader, stamp Time, uncertainty time.Duration) *result
 	received.evidence = received.round.evidence
 	received.members = election.DecodeMembers(r)
 	if received.ledger.Decode(r, stamp); len(r.Bytes) > 0 {
-		received.batch.updateCount = r.GetCount(batch.MaxItemCount)
+		received.batch.updateCount, received.batch.asOf = r.GetCount(batch.MaxItemCount), int64(min(r.GetUvarint(), record.MaxUnixMilliseconds))
 	}
 	return received
 }

@@ -44,8 +44,9 @@ type shareState struct {
 	announced float64
 	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
 	wholeRouterCount float64
-	// reducedAt is the last time after joining at which the share was under splitShare, or zero.
-	reducedAt Time
+	// unreducedAt is when the share was last splitShare or more, and reducedAt when it had last been less for over FreshnessBound, or zero.
+	// One router's dip ends sooner, and before any feed is overdue enough to enroll in a second group.
+	unreducedAt, reducedAt Time
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
@@ -64,18 +65,19 @@ func (p *Peer) getShare() float64 {
 }
 
 // getNeighborShare returns the lowest share of the neighboring routers. One on
-// the other side of a split still shows the share from before it.
+// the other side of a split still shows the share from before it. Of many routers, as a member of
+// a group has, the lowest eighth is left out, because one of them is often mistaken for a moment.
 func (p *Peer) getNeighborShare(getValue func(*link) float64) float64 {
-	lowest := math.Inf(1)
+	values := make([]float64, 0, 8)
 	for _, r := range p.table.ListRouters() {
 		if r.Link.hasShare {
-			lowest = min(lowest, getValue(r.Link))
+			values = append(values, getValue(r.Link))
 		}
 	}
-	if lowest > 1 {
+	if slices.Sort(values); len(values) == 0 {
 		return 0
 	}
-	return lowest
+	return values[len(values)/8]
 }
 
 // getRecordedShare returns the share of the peer's component. Links that are being probed do not count against it.
@@ -337,7 +339,10 @@ func (p *Peer) tickShare() {
 	}
 	if p.getShare() == 1 {
 		s.wholeRouterCount = p.estimatePeerCount()
-	} else if s.wasJoined && p.getShare() < splitShare {
+	}
+	if !s.wasJoined || p.getShare() >= splitShare {
+		s.unreducedAt = p.now
+	} else if p.now-s.unreducedAt > FreshnessBound {
 		s.reducedAt = p.now
 	}
 	p.reviewClaim()

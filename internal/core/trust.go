@@ -138,6 +138,8 @@ func (p *Peer) sampleObservation(f *feed, current *Record, o *observation) {
 		isRepeated := f.descriptor.IsBatched() && c.sampledAt == o.readAt
 		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {
 			c.addTimingSample(current.AsOf, o.readAt, p.now)
+		} else if f.isGroup() && o.batch.asOf != 0 {
+			c.addTimingSample(o.batch.asOf, o.readAt, p.now)
 		}
 	})
 }

@@ -65,7 +65,7 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 
 // isPoorFetcher reports whether this peer lacks the uplink or the links to publish f fast, which most other tabs have.
 func (p *Peer) isPoorFetcher(f *feed) bool {
-	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2 && !f.isGroup()) || p.countPinnedLinks() >= maxPinnedLinks ||
+	return p.isSlowFor(f) || (p.role == roleRouter && p.roles.tabsPerRouter >= 2) || p.countPinnedLinks() >= maxPinnedLinks ||
 		(p.role == roleLeaf && !p.hasLinkCapacity(reservePinned))
 }
 

@@ -3,6 +3,7 @@ package doctor
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
@@ -41,7 +42,7 @@ func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, opt
 		// Each tab polls, however often the feed changes.
 		requestsPerSecond = tabs * min(pollRequestCount/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
 	} else if meanGap = cmp.Or(meanGap, contract.Period, (contract.MinInterval+contract.MaxInterval)/2); meanGap > 0 {
-		requestsPerSecond = estimateMeshRate(feed, feedCount, meanGap)
+		requestsPerSecond = estimateMeshRate(feed, feedCount, options.TabCount, meanGap)
 	} else {
 		return Bill{}, false
 	}
@@ -55,14 +56,15 @@ func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, opt
 }
 
 // estimateMeshRate returns the requests per second of the whole mesh.
-func estimateMeshRate(feed *provider.Feed, feedCount int, meanGap time.Duration) float64 {
+func estimateMeshRate(feed *provider.Feed, feedCount, watcherCount int, meanGap time.Duration) float64 {
 	feedRate := max(maxRequestsPerUpdate/meanGap.Seconds(), 1/quietRequestInterval.Seconds())
 	if !feed.Descriptor.IsBatched() {
 		return float64(feedCount) * feedRate
 	}
 	group := batch.DescribeGroup(feed.Descriptor, 0, batch.TopLevel)
 	// Feeds that do not fit into the full levels spread by hash over the next, which has twice as many groups as the last.
-	groupCount, capacity := 0, batch.GetCapacity(group)
+	limits, load := batch.GetCapacity(group), batch.ComputeLoad(&feed.Descriptor.Contract, uint8(bits.Len(uint(watcherCount))))
+	groupCount, capacity := 0, min(limits.FeedCount, limits.Load/load)
 	for levelSize, remaining := 1, feedCount; remaining > 0; levelSize, remaining = 2*levelSize, remaining-levelSize*capacity {
 		groupCount += min(levelSize, remaining)
 	}

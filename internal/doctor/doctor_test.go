@@ -237,3 +237,17 @@ func TestBillCountsOneRequestPerGroupOfABatchedSource(t *testing.T) {
 		}
 	}
 }
+
+func TestBillAllowsForTheSmallerGroupsOfPopularFeeds(t *testing.T) {
+	source, err := provider.ParseSource([]byte(`{"key":"k","trust":"trustPeers","url":"http://api.test/?ids={id}","response":{"content":"{id}"},` +
+		`"batch":{"parameter":"id","limit":50,"allowedPattern":"\\w+"},"scope":"public","timing":{"mode":"sampled","periodMs":3000}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	feed, _ := source.NewFeed(map[string]string{"id": "a"})
+	for tabCount, groupCount := range map[int]float64{10: 3, 100: 7, 10_000: 15} {
+		if rate := estimateMeshRate(feed, 100, tabCount, 3*time.Second); rate != groupCount*1.5/3 {
+			t.Errorf("%d tabs: got %v requests per second, expected that of %v groups", tabCount, rate, groupCount)
+		}
+	}
+}

@@ -46,7 +46,7 @@ func newModel(feedCount int, contract record.Contract, drawInterval func(feed, v
 		descriptor := newDescriptor(index, contract)
 		id := descriptor.ComputeID("test")
 		m.spacing = GetSpacing(DescribeGroup(descriptor, id, TopLevel))
-		m.table.Enroll(id, descriptor, feedCount, m.now)
+		m.table.Enroll(id, descriptor, Tree{}, Capacity{feedCount, feedCount}, m.now)
 		for at, version := startTime-time.Second, 0; at < startTime+time.Hour; version++ {
 			m.publishTimes[id] = append(m.publishTimes[id], at)
 			at += drawInterval(index, version)
@@ -94,6 +94,7 @@ func (m *model) answer(items []*Item, id uint32) {
 		item.Ledger.CopyBalance(&m.ledger)
 		item.Plan.Observe(&item.Contract, &item.Ledger, id, &o)
 		item.Evidence.LeaseAt = o.LeaseAt
+		item.RetryIfEarly(a, current, o.Verdict)
 		item.Succeed(a, o.Verdict)
 		item.SetKnown(current)
 	}
@@ -223,7 +224,7 @@ func TestEnrollmentKeepsTheCountOfAWithdrawnFeed(t *testing.T) {
 		m.run(2*time.Second, nil)
 		m.table.Withdraw(id, m.now)
 		m.run(time.Second, nil)
-		m.table.Enroll(id, descriptor, 1, m.now)
+		m.table.Enroll(id, descriptor, Tree{}, Capacity{1, 1}, m.now)
 	}
 	if count := m.countMaxRequests(); count > schedule.MaxRequestsPerVersion {
 		t.Errorf("the version was returned %d times, expected at most 8", count)
@@ -234,7 +235,7 @@ func TestFullGroupAdmitsOnlyListedFeeds(t *testing.T) {
 	m := newModel(3, periodicContract, func(int, int) time.Duration { return 4 * time.Second })
 	for index, isExpected := range []bool{true, true, true, false} {
 		descriptor := newDescriptor(index, periodicContract)
-		if item, _ := m.table.Enroll(descriptor.ComputeID("test"), descriptor, 3, m.now); (item != nil) != isExpected {
+		if item, _ := m.table.Enroll(descriptor.ComputeID("test"), descriptor, Tree{}, Capacity{3, 3}, m.now); (item != nil) != isExpected {
 			t.Errorf("feed %d: admitted is %v, expected %v", index, item != nil, isExpected)
 		}
 	}
@@ -307,5 +308,68 @@ func TestVersionThatItsRootMissedIsRequestedAgain(t *testing.T) {
 		if items, _ := m.announce(); len(items) != test.expectedCount {
 			t.Errorf("the root has version %d of %d: got a request for %d feeds, expected %d", test.version, known.Version, len(items), test.expectedCount)
 		}
+	}
+}
+
+func TestPopularFeedsTakeSeveralPlaces(t *testing.T) {
+	for _, test := range []struct {
+		contract      record.Contract
+		popularity    uint8
+		expectedCount int
+	}{
+		{periodicContract, PopularBits - 1, 40}, {periodicContract, PopularBits, 20}, {periodicContract, hotBits, 10},
+		{record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, PopularBits, 40}, {blindContract, PopularBits, 32}, {blindContract, hotBits, 16},
+	} {
+		var table Table
+		for index := range 100 {
+			descriptor := newDescriptor(index, test.contract)
+			id := descriptor.ComputeID("test")
+			table.Enroll(id, descriptor, Tree{Root: 1, Popularity: test.popularity, At: startTime}, GetCapacity(DescribeGroup(descriptor, id, TopLevel)), startTime)
+		}
+		if count := copyTable(t, &table, startTime).CountWatched(); count != test.expectedCount {
+			t.Errorf("timing %d, popularity %d: the group admitted %d feeds, expected %d", test.contract.Timing, test.popularity, count, test.expectedCount)
+		}
+	}
+}
+
+func TestOldTableDoesNotBringBackAWithdrawnFeed(t *testing.T) {
+	m := newModel(3, periodicContract, func(int, int) time.Duration { return 4 * time.Second })
+	m.run(10*time.Second, nil)
+	old, id := copyTable(t, &m.table, m.now), m.table.ListItems()[0].Feed
+	m.table.Withdraw(id, m.now)
+	m.run(time.Minute, nil)
+	m.table.Merge(copyTable(t, old, m.now), m.now)
+	old.Merge(copyTable(t, &m.table, m.now), m.now)
+	if current, former := m.table.CountWatched(), old.CountWatched(); current != 2 || former != 2 {
+		t.Errorf("the current table has %d watched feeds and the old one %d, expected 2 in both", current, former)
+	}
+}
+
+func TestRequestJustBeforeAVersionDoesNotDelayTheGroup(t *testing.T) {
+	m := newModel(3, periodicContract, func(int, int) time.Duration { return 4 * time.Second })
+	m.run(70*time.Second, nil)
+	// The next version is published at 71 s.
+	m.now = startTime + 70950*time.Millisecond
+	m.duplicate(m.table.ListItems()[0])
+	m.run(3*time.Second, nil)
+	m.delays = nil
+	if m.run(20*time.Second, nil); len(m.delays) == 0 || slices.Max(m.delays) > 30*time.Millisecond {
+		t.Errorf("later versions were requested after %v, expected at most 30ms", m.delays)
+	}
+}
+
+func TestLastRequestOfAVersionFollowsOneThatCameTooEarly(t *testing.T) {
+	m := newModel(1, periodicContract, func(int, int) time.Duration { return 4 * time.Second })
+	m.run(72*time.Second, nil)
+	item := m.table.ListItems()[0]
+	version := item.known.Version
+	for m.countRequests(item, version) < schedule.MaxRequestsPerVersion-2 {
+		m.duplicate(item)
+	}
+	// The next version is published at 75 s.
+	m.now = startTime + 74950*time.Millisecond
+	m.duplicate(item)
+	if m.run(time.Second, nil); item.known.Version != version+1 {
+		t.Errorf("got version %d a second later, expected %d", item.known.Version, version+1)
 	}
 }

@@ -4,5 +4,6 @@
 //
 // Invariant: Table.Select names at most the declared limit of feeds, only watched ones that this peer's own declaration
 // allows, and none whose schedule.Ledger has reached the limit of one version.
-// Table.Merge and Table.Enroll never make a table forget a request that may have returned a feed's current version.
+// Table.Merge and Table.Enroll never make a table forget a request that may have returned a listed feed's current version,
+// and a feed that is listed anew inherits the count from its tree.
 package batch

@@ -85,8 +85,8 @@ func DecodeTable(r *wire.Reader, stamp wire.Time, uncertainty time.Duration) *Ta
 	return t
 }
 
-func (i *Item) listTimes() [5]*wire.Time {
-	return [...]*wire.Time{&i.answeredAt, &i.readyAt, &i.dueAt, &i.changedAt, &i.inherited.At}
+func (i *Item) listTimes() [6]*wire.Time {
+	return [...]*wire.Time{&i.answeredAt, &i.readyAt, &i.dueAt, &i.changedAt, &i.inherited.At, &i.Tree.At}
 }
 
 func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
@@ -100,6 +100,8 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory)
 	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount})
 	w.PutUint32(i.requestID)
+	w.PutUint64(uint64(i.Tree.Root))
+	w.PutByte(i.Tree.Popularity)
 	for _, t := range i.listTimes() {
 		// Older times are all alike to the reader.
 		w.PutDuration(max(*t-stamp, -2*limitWindow))
@@ -127,10 +129,13 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
 	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory)
 	i.answerCount, i.inherited.RequestCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetByte(), r.GetUint32()
+	i.Tree.Root, i.Tree.Popularity = wire.PeerID(r.GetUint64()), r.GetByte()
 	for _, t := range i.listTimes() {
 		*t = stamp + min(max(r.GetDuration(), -2*limitWindow), record.MaxContractDuration)
 	}
-	i.answeredAt, i.changedAt, i.inherited.At = min(i.answeredAt, stamp), min(i.changedAt, stamp), min(i.inherited.At, stamp)
+	for _, t := range [...]*wire.Time{&i.answeredAt, &i.changedAt, &i.inherited.At, &i.Tree.At} {
+		*t = min(*t, stamp)
+	}
 
 	if r = &sections[2]; len(r.Bytes) > 0 {
 		i.known = &record.Record{}

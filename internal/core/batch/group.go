@@ -23,7 +23,7 @@ const (
 	maxUpdateSpacing = lease.FreshnessBound / 5
 )
 
-// GroupSize is the number of watched feeds at which a group of the mesh is full. journal/batches.md has its effect on cost and latency.
+// GroupSize is the number of places in a group of the mesh. journal/batches.md has its effect on cost and latency.
 const GroupSize = 40
 
 // blindGroupSize replaces it for feeds with unknown publish times, whose fetchers upload twice as often.
@@ -71,16 +71,16 @@ func IsSameSource(a, b *record.Descriptor) bool {
 		bytes.Equal(a.EncodeTrust(), b.EncodeTrust()) && encodeSharedContract(a) == encodeSharedContract(b)
 }
 
-// GetCapacity returns the number of watched feeds at which group is full.
-func GetCapacity(group *record.Descriptor) int {
-	if group.Batch.GroupLevel == LocalLevel {
-		return group.Batch.Limit
-	}
+// GetCapacity returns the capacity of group.
+func GetCapacity(group *record.Descriptor) Capacity {
+	size := GroupSize
 	var shared record.Contract
-	if shared.Decode(&wire.Reader{Bytes: []byte(group.Batch.Parameter)}); shared.Timing == record.TimingNone {
-		return min(group.Batch.Limit, blindGroupSize)
+	if shared.Decode(&wire.Reader{Bytes: []byte(group.Batch.Parameter)}); group.Batch.GroupLevel == LocalLevel {
+		size = group.Batch.Limit
+	} else if shared.Timing == record.TimingNone {
+		size = blindGroupSize
 	}
-	return min(group.Batch.Limit, GroupSize)
+	return Capacity{FeedCount: min(group.Batch.Limit, size), Load: size}
 }
 
 // GetSpacing returns the least time between two requests of group that name less than half of its feeds.

@@ -21,6 +21,8 @@ const (
 	spareCount = 2
 	// earlyPollCount polls follow the request that found a version.
 	earlyPollCount = schedule.MaxRequestsPerVersion - 1 - spareCount
+	// abandonmentDelay covers two enrollments of a feed that is overdue.
+	abandonmentDelay = 4 * lease.FreshnessBound
 	// limitWindow is the time for which a request counts toward the limit of its version.
 	limitWindow = 10 * time.Minute
 )
@@ -32,6 +34,7 @@ type Item struct {
 	Contract  record.Contract
 	// generation counts enrollments and withdrawals, so it is odd while the feed is watched.
 	generation uint32
+	Tree       Tree
 	State
 
 	// IsRefused means that this peer's declaration does not allow Parameter. It does not travel.
@@ -86,6 +89,11 @@ func (i *Item) isExpired(now wire.Time) bool {
 		end = min(end, overdueAt)
 	}
 	return !i.IsWatched() && now > max(end, i.changedAt)+2*lease.FreshnessBound
+}
+
+// isAbandoned reports whether a table that had an answer at answeredAt would list the feed if it were still watched.
+func (i *Item) isAbandoned(answeredAt wire.Time) bool {
+	return i.IsWatched() && answeredAt > max(i.dueAt, i.changedAt, i.Tree.At)+abandonmentDelay
 }
 
 // HasKnownVersion reports whether the provider has answered for the feed.
@@ -173,11 +181,25 @@ func (i *Item) MayPollOften(a *Answer, verdict record.Verdict) bool {
 	return !a.MayHaveDuplicates && (i.hasHistory || (i.answerCount > 0 && verdict == record.VerdictNew))
 }
 
+// RetryIfEarly repeats a request that was due as soon as the version must exist, if the provider's time in current shows that it came too early.
+// Such an answer is no sign of a pause, for which the plan would keep the version's last requests. It precedes Succeed.
+func (i *Item) RetryIfEarly(a *Answer, current *record.Record, verdict record.Verdict) {
+	if verdict != record.VerdictSame {
+		return
+	}
+	remaining := time.Duration(current.PublishedAt-current.AsOf)*time.Millisecond + i.Contract.Period + i.Contract.Jitter
+	if i.Contract.Timing == record.TimingDeclared && current.PublishedAt != 0 && remaining > 0 && remaining < a.Spacing/2 && i.Plan.GetOverdueTime() <= a.At+mergeWindow {
+		i.Plan.SetDueTime(min(i.Plan.GetDueTime(), a.At+remaining+mergeWindow))
+		i.answerCount = 0
+	}
+}
+
 // Succeed sets the time of the next request, after Plan, Evidence and Ledger have taken in a response.
 func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
 	i.hasHistory = i.hasHistory || mayPollOften
 	i.noteAnswer(a)
+	i.Plan.IgnoreEarlyCheck(TimeTolerance)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	// The margin covers the error of the estimate of the provider's clock.
 	i.hasPaused = i.hasPaused || (verdict == record.VerdictSame && i.Plan.GetOverdueTime() <= a.At-a.Spacing)
@@ -202,8 +224,13 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	if gap*time.Duration(a.WatchedCount) < (contract.MinInterval+contract.MaxInterval)*3/4 {
 		return
 	}
-	if pollAt := max(i.Evidence.LeaseAt, a.At+gap); pollAt < i.dueAt {
-		i.readyAt, i.dueAt = max(i.Evidence.LeaseAt, a.At+gap*4/5), pollAt
+	firstAt := i.Evidence.LeaseAt
+	if overdueAt := i.Plan.GetOverdueTime(); remainingCount-spareCount == earlyPollCount && overdueAt != wire.Never {
+		// Polls that start any earlier end over one gap before the version is overdue, and then miss a whole request of the group.
+		firstAt = max(firstAt, overdueAt-earlyPollCount*gap+3*TimeTolerance)
+	}
+	if pollAt := max(firstAt, a.At+gap); pollAt < i.dueAt {
+		i.readyAt, i.dueAt = max(firstAt, a.At+gap*4/5), pollAt
 	}
 }
 

@@ -49,13 +49,21 @@ func (i *Item) countRemainingRequests(now wire.Time, share float64) int {
 	return i.getLedger().CountRemainingRequests(now, &i.Contract, share)
 }
 
-// getLimitEnd returns the time from which the limit of the feed's version allows a request. A blind version's
-// last requests wait until the contract says that it is replaced, because only a request can show that it is.
+// getLimitEnd returns the time from which the limit of the feed's version allows a request to be sent.
 func (i *Item) getLimitEnd(share float64) wire.Time {
-	end, overdueAt := i.getLedger().GetVersionLimitEnd(&i.Contract, share), i.Plan.GetOverdueTime()
-	reservedCount := min(spareCount, int(share*schedule.MaxRequestsPerVersion)/2)
-	if i.Contract.Timing == record.TimingNone && overdueAt != wire.Never && i.countRemainingRequests(i.answeredAt, share) <= reservedCount {
-		return max(end, overdueAt)
+	return i.getLedger().GetVersionLimitEnd(&i.Contract, share)
+}
+
+// getReserveEnd returns the time before which no request may reach the provider, or zero. A blind version's
+// last requests wait until the contract says that it is replaced, because only a request can show that it is.
+func (i *Item) getReserveEnd(share float64) wire.Time {
+	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, int(share*schedule.MaxRequestsPerVersion)/3)
+	if i.Contract.Timing != record.TimingNone || overdueAt == wire.Never {
+		return 0
 	}
-	return end
+	// A request without an answer stops counting by itself, so it can stand in for the one that is reserved for a duplicate.
+	if i.countRemainingRequests(i.answeredAt, share)+min(i.Ledger.CountUnsettled(), max(reservedCount-1, 0)) <= reservedCount {
+		return overdueAt
+	}
+	return 0
 }

@@ -27,7 +27,7 @@ func (i *Item) getDueTime(share float64) wire.Time {
 		// Duplicates have used the early polls.
 		dueAt = i.Plan.GetDueTime()
 	}
-	return max(dueAt, i.getLimitEnd(share))
+	return max(dueAt, i.getLimitEnd(share), i.getReserveEnd(share))
 }
 
 // GetDueTime returns when the group's next request should reach the provider: when half of its
@@ -73,7 +73,7 @@ func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) 
 
 // PredictRequestTime returns when the feed will be requested if the group's next request is at groupDueAt.
 func (i *Item) PredictRequestTime(groupDueAt wire.Time, share float64, spacing time.Duration) wire.Time {
-	if limitEnd := i.getLimitEnd(share); max(i.readyAt, limitEnd) <= groupDueAt+TimeTolerance {
+	if max(i.readyAt, i.getLimitEnd(share), i.getReserveEnd(share)) <= groupDueAt+TimeTolerance {
 		return groupDueAt
 	}
 	return min(max(i.getDueTime(share), groupDueAt+spacing), groupDueAt+IdleInterval)
@@ -93,7 +93,7 @@ type Request struct {
 func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
-	case !i.isActive() || i.readyAt > at || i.getLimitEnd(r.Share) > r.SentAt:
+	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.getLimitEnd(r.Share) > r.SentAt:
 		return false
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
 		return true

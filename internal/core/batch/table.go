@@ -33,33 +33,27 @@ func (t *Table) Find(feed wire.FeedID) *Item {
 }
 
 // CountWatched returns the number of watched feeds.
-func (t *Table) CountWatched() (count int) {
-	for _, i := range t.items {
-		if i.IsWatched() {
-			count++
-		}
-	}
-	return count
-}
+func (t *Table) CountWatched() int { return t.getUsage().FeedCount }
 
 func (t *Table) removeExpired(now wire.Time) {
 	t.items = slices.DeleteFunc(t.items, func(i *Item) bool { return i.isExpired(now) })
 }
 
 // Enroll marks a feed as watched, and as lacking its content. A feed that is not listed is added only
-// while fewer than capacity are watched. It returns the item or nil, and reports whether it has changed.
-func (t *Table) Enroll(feed wire.FeedID, descriptor *record.Descriptor, capacity int, now wire.Time) (item *Item, hasChanged bool) {
+// if it fits capacity. It returns the item or nil, and reports whether it has changed.
+func (t *Table) Enroll(feed wire.FeedID, descriptor *record.Descriptor, tree Tree, capacity Capacity, now wire.Time) (item *Item, hasChanged bool) {
 	t.removeExpired(now)
 	index, isFound := t.search(feed)
 	if !isFound {
-		if t.CountWatched() >= capacity || len(t.items) >= max(MaxItemCount, 2*capacity) {
+		usage := t.getUsage()
+		if usage.FeedCount >= capacity.FeedCount || usage.Load+ComputeLoad(&descriptor.Contract, tree.Popularity) > capacity.Load || len(t.items) >= max(MaxItemCount, 2*capacity.FeedCount) {
 			return nil, false
 		}
 		t.items = slices.Insert(t.items, index, &Item{Feed: feed})
 	}
 	item = t.items[index]
 	item.Parameter, item.Contract = descriptor.GetParameter(), descriptor.Contract
-	hasChanged, item.NeedsContent = !item.NeedsContent || !item.IsWatched(), true
+	hasChanged, item.NeedsContent = item.SetTree(tree) || !item.NeedsContent || !item.IsWatched(), true
 	if !item.IsWatched() {
 		item.generation, item.changedAt = item.generation+1, now
 		if !item.hasFailed {
@@ -105,13 +99,15 @@ func FailRequest(items []*Item, a *Answer, hasTimedOut bool) {
 }
 
 // Merge takes in another peer's table, which it consumes. Each feed gets the state of its later answer, and the requests of both.
+// An old table does not bring back the feeds that have left the group since.
 func (t *Table) Merge(other *Table, now wire.Time) {
-	t.removeExpired(now)
+	ownAt, otherAt := t.GetLastAnswerTime(), other.GetLastAnswerTime()
+	t.items = slices.DeleteFunc(t.items, func(i *Item) bool { return i.isExpired(now) || (i.isAbandoned(otherAt) && other.Find(i.Feed) == nil) })
 	for _, received := range other.items {
 		index, isFound := t.search(received.Feed)
 		if isFound {
 			t.items[index].merge(received, now)
-		} else if !received.isExpired(now) && len(t.items) < MaxItemCount {
+		} else if !received.isExpired(now) && !received.isAbandoned(ownAt) && len(t.items) < MaxItemCount {
 			t.items = slices.Insert(t.items, index, received)
 		}
 	}
@@ -129,6 +125,7 @@ func (i *Item) merge(other *Item, now wire.Time) {
 	} else if other.generation > i.generation && other.IsWatched() {
 		i.readyAt, i.dueAt, i.answerCount, i.NeedsContent = other.readyAt, other.dueAt, other.answerCount, other.NeedsContent
 	}
+	i.SetTree(other.Tree)
 	i.Ledger.MergeEntries(&other.Ledger, isSameVersion, now)
 	if other.generation > i.generation {
 		i.generation, i.changedAt = other.generation, now

@@ -102,3 +102,11 @@ func (l *Ledger) DecodeEntries(r *wire.Reader, stamp wire.Time) {
 
 // GetOverdueTime returns the time by which a newer version should exist, or wire.Never if the contract gives none.
 func (p *Plan) GetOverdueTime() wire.Time { return p.overdueAt }
+
+// IgnoreEarlyCheck keeps the last response from moving a punctual phase if it was over tolerance ahead of it.
+// A batch's request is timed for other feeds, and all of them wait for the feed with the latest phase.
+func (p *Plan) IgnoreEarlyCheck(tolerance time.Duration) {
+	if p.phase.isKnown && p.phase.probe == 0 && p.checkedAt < p.phase.expectedAt-tolerance {
+		p.checkedAt = min(p.checkedAt, p.phase.expectedAt-onTimeTolerance-tolerance)
+	}
+}

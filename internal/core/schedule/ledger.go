@@ -384,7 +384,8 @@ func (l *Ledger) IsNearVersionLimit(now wire.Time, contract *record.Contract) bo
 	return l.getQuota(now, contract, 1).remainingCount <= 2
 }
 
-func (l *Ledger) countUnsettled() (count int) {
+// CountUnsettled returns the number of listed requests that have no answer.
+func (l *Ledger) CountUnsettled() (count int) {
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == unsettled {
 			count++
@@ -399,7 +400,7 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		limit = MaxRequestsPerVersion
 	}
 	current, older := l.listExpiries(contract, limit)
-	unsettledCount := l.countUnsettled()
+	unsettledCount := l.CountUnsettled()
 	if unsettledCount > 1 && limit > 2 {
 		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
 		limit--
