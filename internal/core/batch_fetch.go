@@ -18,6 +18,8 @@ const (
 	maxItemBudget = schedule.MaxRequestsPerVersion / 2
 	// splitShare is the share below which the rest of the mesh may have over two requests of each version.
 	splitShare = 0.75
+	// silenceSteps separate the members for the last requests of a version.
+	silenceSteps = 4
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
 	mergeSettleTime = time.Minute
 )
@@ -89,15 +91,16 @@ func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
 	return &descriptor
 }
 
-// countUnseenRequests returns how many requests other members may be making: one for each silent member
-// that ranks before this one, and any number if no peer has been heard from since this one's last result.
+// countUnseenRequests returns how many requests other members may be making: one for each member that ranks before this one, less one for
+// each silenceSteps that this one has waited, and all that a new version has to spare if no peer has been heard from since this one's last result.
 func (p *Peer) countUnseenRequests(group *feed) int {
 	e, own := group.election, group.membership
 	if !own.isAlone && e.repliedAt < e.group.resultAt && e.answeredAt <= e.group.resultAt {
 		own.renewAt = min(own.renewAt, p.now+tickInterval)
-		return schedule.MaxRequestsPerVersion
+		return schedule.MaxRequestsPerVersion - 2
 	}
-	return max(slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.id }), 0)
+	aheadCount := slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.id })
+	return max(aheadCount-int((p.now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
 }
 
 // listTags returns nil if b is.

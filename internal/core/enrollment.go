@@ -182,6 +182,10 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.now)
 		}
 	}
+	if own := group.membership; hasChanged && own != nil && own.isIdle {
+		// The attempts of several members may have passed, and they must still be a step apart.
+		p.startRound(group, e.round)
+	}
 	// A member may have missed the enrollment that the root repeats, unless the group cannot pay anyway.
 	return group, hasChanged || (item != nil && e.failure == StatusLive && p.now >= e.blockedUntil+tickInterval)
 }

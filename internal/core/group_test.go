@@ -306,7 +306,13 @@ func TestForgedTablesCannotRaiseATabsBill(t *testing.T) {
 
 func TestPausedVersionKeepsItsCountWhenItsGroupIsLost(t *testing.T) {
 	t.Parallel()
-	n := newBatchNetwork(t, 30)
+	for tabCount := 10; tabCount <= 30; tabCount += 4 {
+		checkCountAfterLossOfTable(t, newBatchNetwork(t, tabCount))
+	}
+}
+
+func checkCountAfterLossOfTable(t *testing.T, n *batchNetwork) {
+	t.Helper()
 	descriptor, respond := newBatchedDescriptor("coin0"), n.respondToItem
 	var id FeedID
 	for _, tab := range n.tabs {
@@ -333,7 +339,7 @@ func TestPausedVersionKeepsItsCountWhenItsGroupIsLost(t *testing.T) {
 		})
 	}
 	if n.run(8 * time.Minute); before < 4 || pausedCount == before || pausedCount > 8 {
-		t.Errorf("the version was returned %d times before the table was lost and %d in all, expected at least 4, and then more but at most 8", before, pausedCount)
+		t.Errorf("%d tabs: the version was returned %d times before the table was lost and %d in all, expected at least 4, and then more but at most 8", len(n.tabs), before, pausedCount)
 	}
 }
 

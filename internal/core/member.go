@@ -44,6 +44,8 @@ type membership struct {
 	attemptAt, notBefore Time
 	// hasRead and wasLate are the reasons for that delay, each of which applies once in a round.
 	hasRead, wasLate bool
+	// isIdle means that its attempt has passed while the table of its group had nothing to request.
+	isIdle bool
 	// deferredUntil is the end of the last deferral that it announced.
 	deferredUntil Time
 	// intentAt is when it sent a claimIntent in this round, or zero.
@@ -262,19 +264,20 @@ func (p *Peer) runAttempt(f *feed) Time {
 		if p.restartFromTree(f); p.getTiming(f).StartAt > p.now || e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) {
 			return p.now + time.Millisecond
 		}
-	case own.intentAt == 0 && !own.isAlone && e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract):
+	}
+	var selected *batchRequest
+	if f.isGroup() {
+		if selected = p.selectBatch(f); selected == nil {
+			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
+			return p.now + max(timing.Step/2, gatherDelay)
+		}
+	}
+	if own.intentAt == 0 && !own.isAlone && (e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now))) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
-	}
-	var selected *batchRequest
-	if f.isGroup() {
-		if selected = p.selectBatch(f); selected == nil {
-			own.hasRead = own.hasRead && !f.lacksTable()
-			return p.now + max(timing.Step/2, gatherDelay)
-		}
 	}
 	own.intentAt = 0
 	p.takeRequestToken(f)

@@ -89,7 +89,7 @@ func (p *Peer) startRound(f *feed, next round) {
 	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.now)
 	e.shortlist.RemoveSilent(p.id, p.now)
 	if own := f.membership; own != nil {
-		own.hasRead, own.wasLate, own.intentAt = false, false, 0
+		own.hasRead, own.wasLate, own.isIdle, own.intentAt = false, false, false, 0
 	}
 }
 

@@ -1,6 +1,8 @@
 package batch
 
 import (
+	"slices"
+
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -29,7 +31,7 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 		id := uint32(displayed.Version)<<16 | uint32(otherLevel)<<8 | uint32(count.RequestCount)
 		i.Ledger.Settle(id, count.At, schedule.Answer{Kind: schedule.AnswerSame})
 	}
-	if i.answeredAt < count.At-mergeWindow && i.inherited.At < count.At {
+	if (i.answeredAt < count.At-mergeWindow && i.inherited.At < count.At) || i.CountRequests(count.At) < count.RequestCount {
 		i.inherited = count
 	}
 }
@@ -66,4 +68,10 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 		return overdueAt
 	}
 	return 0
+}
+
+// AreNearLimit reports whether a request for items is only for the last requests of their versions. Any other
+// request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
+func AreNearLimit(items []*Item, now wire.Time) bool {
+	return !slices.ContainsFunc(items, func(i *Item) bool { return i.countRemainingRequests(now, 1) > spareCount+1 })
 }

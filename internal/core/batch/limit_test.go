@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,25 @@ func TestInheritedCountIsNotAddedToTheSameRequests(t *testing.T) {
 	} {
 		if step(); copied.CountRequests(m.now) != count.RequestCount || count.RequestCount < 3 {
 			t.Fatalf("got a count of %d, expected %d, which is at least 3", copied.CountRequests(m.now), count.RequestCount)
+		}
+	}
+}
+
+func TestMembersThatGoAtOnceStayWithinTheLimit(t *testing.T) {
+	m, item := newBlindModel(time.Hour)
+	for range 600 {
+		m.now += time.Second / 2
+		count := m.countRequests(item, observedVersion)
+		for rank := range 5 {
+			if slices.Contains(m.table.Select(&Request{SentAt: m.now, ArrivesAt: m.now, Share: 1, Limit: 100, UnseenCount: rank}), item) {
+				count++
+			}
+		}
+		if count > schedule.MaxRequestsPerVersion {
+			t.Fatalf("five members would take the version to %d requests, expected at most 8", count)
+		}
+		if items, id := m.announce(); len(items) > 0 {
+			m.answer(items, id)
 		}
 	}
 }

@@ -90,13 +90,14 @@ type Request struct {
 }
 
 // mayName reports whether the feed is ready, and its version has a request to spare or is due to be replaced.
+// It always leaves one for each unseen request, so members that go at once stay within the limit together.
 func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
 	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.getLimitEnd(r.Share) > r.SentAt:
 		return false
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
-		return true
+		return r.UnseenCount == 0 || i.countRemainingRequests(r.SentAt, r.Share) > r.UnseenCount
 	}
 	return i.countRemainingRequests(r.SentAt, r.Share) > max(spareCount, 1+r.UnseenCount)
 }

@@ -53,13 +53,17 @@ func (l *Ledger) getVersionShare(share float64) float64 {
 }
 
 // AddMissingRequests adds requests for the current version until count are listed up to at. They have no id, and their share is unknown.
+// So is the version's age, so a later request without an answer counts as if the version had outlasted its contract.
 func (l *Ledger) AddMissingRequests(count int, at wire.Time) {
+	l.start(at)
+	l.foundAt = min(l.foundAt, at-costWindow)
+	l.removeEntries(func(e entry) bool { return e.kind == unsettled && e.at <= at+timeTolerance })
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind != AnswerFailed && e.kind != AnswerOlder && e.at <= at+timeTolerance {
 			count--
 		}
 	}
-	for l.start(at); count > 0 && l.entryCount < maxEntryCount; count-- {
+	for ; count > 0 && l.entryCount < maxEntryCount; count-- {
 		l.addEntry(entry{at: at, cost: requestCost, kind: AnswerSame})
 	}
 }
