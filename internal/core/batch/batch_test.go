@@ -318,7 +318,7 @@ func TestPopularFeedsTakeSeveralPlaces(t *testing.T) {
 		expectedCount int
 	}{
 		{periodicContract, PopularBits - 1, 40}, {periodicContract, PopularBits, 20}, {periodicContract, hotBits, 10},
-		{record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, PopularBits, 40}, {blindContract, PopularBits, 32}, {blindContract, hotBits, 16},
+		{record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, hotBits, 40}, {blindContract, hotBits, 32},
 	} {
 		var table Table
 		for index := range 100 {

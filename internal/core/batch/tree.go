@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// PopularBits is the Tree.Popularity from which a feed takes two places of its group, and hotBits that from which it takes four.
+	// PopularBits is the Tree.Popularity from which a fast feed takes two places of its group, and hotBits that from which it takes four.
 	// A shorter response loses fewer TCP segments and leaves the fetcher's uplink sooner, which is worth more requests when many tabs wait.
 	PopularBits = 6
 	hotBits     = 12
@@ -30,19 +30,15 @@ func (i *Item) SetTree(tree Tree) (hasChanged bool) {
 }
 
 // ComputeLoad returns the number of places that a feed takes in its group.
-// Only one with a period within the freshness bound takes them all. A slower one gains little
-// from a fraction of a second, and one with unknown publish times is requested twice as often.
+// One that is slower than the freshness bound gains little from a fraction of a second, and one with unknown publish times is requested twice as often.
 func ComputeLoad(contract *record.Contract, popularity uint8) int {
-	load := 1
-	if popularity >= hotBits {
-		load = 4
-	} else if popularity >= PopularBits {
-		load = 2
+	switch {
+	case contract.Period == 0 || contract.Period > lease.FreshnessBound || popularity < PopularBits:
+		return 1
+	case popularity < hotBits:
+		return 2
 	}
-	if contract.Period == 0 || contract.Period > lease.FreshnessBound {
-		return max(load/2, 1)
-	}
-	return load
+	return 4
 }
 
 // Capacity limits the watched feeds of a group, and the places that they take.
