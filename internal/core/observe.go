@@ -160,7 +160,8 @@ func (p *Peer) rebuildRound(f *feed) round {
 	dueAt := f.notice.dueAt
 	if f.notice.failure == StatusLive {
 		// The notice's time includes the wait for its fetcher's ledger, whose share may have returned since.
-		dueAt = min(dueAt, max(f.notice.leaseAt, p.now)+FreshnessBound)
+		// The bound must not depend on when a member rebuilds the round, or each would lose its step by waiting for it.
+		dueAt = min(dueAt, max(f.notice.leaseAt, rebuilt.answeredAt)+FreshnessBound)
 	}
 	rebuilt.plan.SetDueTime(dueAt)
 	return rebuilt

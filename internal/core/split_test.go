@@ -300,6 +300,21 @@ func TestFeedThatStalledOnASmallSideResumesWithTheShare(t *testing.T) {
 	n.requireLive(n.tabs, descriptor)
 }
 
+func TestRoundThatIsRebuiltFromAnOldNoticeIsDueAtOnce(t *testing.T) {
+	n := newTestNetwork(t, 3)
+	descriptor := newTestDescriptor("eth")
+	n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	p := n.tabs[0].peer
+	f := p.feeds.get(descriptor.ComputeID("test"))
+	// A minute ago, a fetcher with a small share postponed the next request by 10 minutes.
+	p.openElection(f)
+	f.notice.checkedAt, f.notice.leaseAt, f.notice.dueAt = p.now-time.Minute, p.now-time.Minute, p.now+9*time.Minute
+	if rebuilt := p.rebuildRound(f); rebuilt.getDueTime() > p.now {
+		t.Errorf("the round is due in %v, expected it to be overdue", rebuilt.getDueTime()-p.now)
+	}
+}
+
 func TestNewcomerThatASplitLeavesAloneHasNoShare(t *testing.T) {
 	n := newTestNetwork(t, 60)
 	tab := n.addTab(Options{})
