@@ -27,7 +27,9 @@ const (
 	// lateSubtreeDelay lets a late subtree move as one, before its watchers search by themselves.
 	lateSubtreeDelay  = 20 * time.Second
 	maxTopSearchCount = 3
-	maxQueriedFeeds   = 100
+	// maxEntrySearchCount searches may start as soon as a neighbor is known as an entry.
+	maxEntrySearchCount = 8
+	maxQueriedFeeds     = 100
 	// minMeasuredLoad is the fraction of the uplink that children must fill to make a measurement worth its padding.
 	minMeasuredLoad = 0.02
 	// reserveParent links stay free for the overlay and the election when a peer links to a parent.
@@ -40,8 +42,9 @@ const (
 // placement is the state of a peer's search for a better parent in one feed.
 type placement struct {
 	// placed is the link to the parent that the peer chose by its slot, or nil. It may still be opening.
-	placed     *link
-	placedSlot time.Duration
+	placed      *link
+	placedSlot  time.Duration
+	placedDepth uint8
 	// searchAt is the earliest time of the next search, and searchingUntil the timeout of the last.
 	searchAt, searchingUntil Time
 	searchCount              uint8
@@ -49,6 +52,8 @@ type placement struct {
 	lateSince Time
 	// hasQueried means that the neighbors have been asked for a slot.
 	hasQueried bool
+	// entry is a neighbor that answered with a slot that is too late. A search can enter the tree there.
+	entry *link
 	// isTop means that a root has accepted the peer as a top.
 	isTop    bool
 	excluded []PeerID
@@ -130,6 +135,8 @@ func (p *Peer) runPlacement() {
 			if f.node.HasPlacedChild() {
 				due = append(due, f)
 			}
+		case needsParent && f.entry != nil && f.searchCount < maxEntrySearchCount:
+			due = append(due, f)
 		case (needsParent || isLate || p.mayFillTopVacancy(f)) && p.now >= f.searchAt && f.proof != nil:
 			due = append(due, f)
 		}
@@ -162,9 +169,14 @@ func (p *Peer) releaseParentLink() {
 	}
 }
 
+// estimateWatchedFraction returns the fraction of all tabs that watch f, or up to twice that.
+func (p *Peer) estimateWatchedFraction(f *feed) float64 {
+	return float64(uint64(1)<<f.popularity) / p.estimateTabCount()
+}
+
 // isWorthQuery reports whether enough tabs watch f that a neighbor may have an early slot.
 func (p *Peer) isWorthQuery(f *feed) bool {
-	return float64(uint64(1)<<f.popularity)*float64(queryRatio) >= p.estimateTabCount() || !p.hasLinkCapacity(p.getParentReserve())
+	return p.estimateWatchedFraction(f)*queryRatio >= 1 || !p.hasLinkCapacity(p.getParentReserve())
 }
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
@@ -203,23 +215,42 @@ func (p *Peer) searchParent(f *feed) {
 	backoff := f.searchCount
 	if f.placed == nil {
 		// Routers drop searches until a young tree has enough entries.
-		backoff /= 4
+		backoff, f.hasQueried = backoff/4, f.hasQueried && f.searchCount >= maxEntrySearchCount
 	}
 	f.searchAt = p.now + p.addJitter(min(searchTimeout<<min(backoff, 6), maxSearchInterval))
 	f.searchCount = min(f.searchCount+1, 100)
 	w := newWriter()
 	search.Encode(&w)
 	m := p.newRouted(msgSearch, f.id, w.Bytes)
+	if entry := f.takeSearchEntry(&search); entry != nil {
+		// The grant and the dial return along the search's path, so no router carries them.
+		m.addressTo(address{Peer: entry.peer}).path = []PeerID{p.id}
+	}
 	if next, _ := p.selectRoute(m); next != nil {
 		p.sendRoutedOver(next, m)
 	}
+}
+
+// takeSearchEntry returns a neighbor that is in f's tree and not below this peer, or nil.
+func (f *feed) takeSearchEntry(search *tree.Search) *link {
+	entry := f.entry
+	switch f.entry = nil; {
+	case search.WasTop:
+	case f.isPlaced() && f.parent.isUsable():
+		return f.parent
+	case entry != nil && entry.isUsable() && !search.HasChildren:
+		return entry
+	}
+	return nil
 }
 
 // handleSlot links to the peer that granted a slot.
 func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed)
 	var isTop bool
-	if r.GetFlags(&isTop); r.HasFailed || f == nil || p.now >= f.searchingUntil || m.origin.Peer == p.id {
+	r.GetFlags(&isTop)
+	depth := min(r.GetByte(), maxHops)
+	if r.HasFailed || f == nil || p.now >= f.searchingUntil || m.origin.Peer == p.id {
 		return
 	}
 	f.searchingUntil = 0
@@ -232,17 +263,17 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	case !p.hasLinkCapacity(reserveEssential):
 		return
 	default:
-		offer := p.newRouted(msgOffer, f.id, nil)
-		l = p.dial(m.origin.Peer, offer.addressTo(m.origin), offerTerms{reserve: reserveParent * compareBools(!isTop, false), purpose: purposeSlot})
+		l = p.dial(m.origin.Peer, p.newReply(m, msgOffer, nil), offerTerms{reserve: reserveParent * compareBools(!isTop, false), purpose: purposeSlot})
 	}
-	p.place(f, l, slot, isTop)
+	p.place(f, l, slot, depth, isTop)
 }
 
-func (p *Peer) place(f *feed, l *link, slot time.Duration, isTop bool) {
+func (p *Peer) place(f *feed, l *link, slot time.Duration, parentDepth uint8, isTop bool) {
 	if f.isTop, f.isParentRoot = isTop, isTop; isTop {
 		f.searchAt, f.searchCount = 0, 0
 	}
 	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
+	f.placedDepth = (parentDepth + 1) * uint8(compareBools(!isTop, false))
 	l.usedUntil = p.now + idleLinkTimeout
 	if l == f.parent {
 		p.sendSubscribe(f, l)
@@ -279,13 +310,15 @@ func (p *Peer) querySlots(l *link, feeds []*feed) {
 // handleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.
 func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 	for len(r.Bytes) > 0 {
-		f, slot, depth := p.feeds.getPublic(FeedID(r.GetUint64())), tree.GetTime(r), r.GetByte()
+		f, slot, depth := p.feeds.getPublic(FeedID(r.GetUint64())), tree.GetTime(r), min(r.GetByte(), maxHops)
 		if r.HasFailed || f == nil || f.parent == nil || f.isTop || f.node.FindChild(l) != nil || slices.Contains(f.excluded, l.peer) {
 			continue
 		}
-		if isBetter := p.needsParent(f) || (f.placed != nil && slot < addPercent(f.placedSlot, -reuseSlack) && p.now-f.parentSince < searchTimeout); isBetter &&
+		if slot >= tree.NoSlot {
+			f.entry = l
+		} else if isBetter := p.needsParent(f) || (f.placed != nil && slot < addPercent(f.placedSlot, -reuseSlack) && p.now-f.parentSince < searchTimeout); isBetter &&
 			(!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
-			p.place(f, l, slot, false)
+			p.place(f, l, slot, depth, false)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
 // A parent is tested only when an update is overdue: first by a ping, which a
@@ -24,7 +25,7 @@ const (
 	// A subtree that is smaller than the tree by more than unstaggeredBits waits staggerPerBit for each further bit.
 	unstaggeredBits = 5
 	staggerPerBit   = 300 * time.Millisecond
-	maxStagger      = 1500 * time.Millisecond
+	maxStagger      = 1800 * time.Millisecond
 
 	maxRepairInterval = 8 * time.Second
 	// backupInterval is how long a backup is kept after it was first to deliver.
@@ -77,7 +78,12 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 // getRepairStagger returns how much longer a subtree waits for its backup, the smaller its part of the tree is.
 // A late request or a failure near the top would otherwise make every watcher subscribe a second time.
 func (f *feed) getRepairStagger() time.Duration {
-	return min(time.Duration(max(int(f.popularity)-bits.Len32(f.sumWeights())-unstaggeredBits, 0))*staggerPerBit, maxStagger)
+	stagger := time.Duration(max(int(f.popularity)-bits.Len32(f.sumWeights())-unstaggeredBits, 0)) * staggerPerBit
+	if arrival := f.node.GetArrival(); arrival < tree.NoSlot && !f.isPlaced() {
+		// A route that is slow has queues, which vary, and to which a backup would add.
+		stagger += 2 * max(arrival-f.frontier, 0)
+	}
+	return min(stagger, maxStagger)
 }
 
 func (p *Peer) repairFeed(f *feed) {

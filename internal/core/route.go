@@ -288,7 +288,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 	}
 	hop := *m
 	hop.hopCount++
-	if (m.isSearch() || len(m.path) > 0 && m.kind == msgGet) && !slices.Contains(m.path, p.id) {
+	if (m.isSearch() || len(m.path) > 0 && (m.kind == msgGet || m.kind == msgSearch)) && !slices.Contains(m.path, p.id) {
 		hop.path = append(slices.Clip(m.path), p.id)
 	}
 	if len(m.record) > 0 {

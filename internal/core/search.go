@@ -83,10 +83,10 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 	isLinked := p.links.getUsable(m.origin.Peer) != nil
 	at := tree.Situation{
 		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
-		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.now,
+		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.now, Depth: f.depth,
 	}
 	if search.MayBeTop && p.hasTopVacancy(f, search.WasTop) && (isLinked || p.makeRoom(reserveEssential)) && !slices.Contains(search.Excluded, p.id) {
-		p.grantSlot(f, m.origin, search.Weight, getTopSlot(at.Costs), true)
+		p.grantSlot(f, m, search.Weight, getTopSlot(at.Costs), true)
 		return
 	}
 	if search.Phase == tree.PhaseDescend {
@@ -100,7 +100,7 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 	search.Encode(&w)
 	switch m.payload = w.Bytes; action {
 	case tree.ActionGrant:
-		p.grantSlot(f, m.origin, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
+		p.grantSlot(f, m, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
 	case tree.ActionClimb:
 		f.reported.BestSlot = search.SenderSlot
 		p.sendRoutedOver(f.parent, m)
@@ -109,10 +109,11 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 	}
 }
 
-func (p *Peer) grantSlot(f *feed, to address, weight uint32, slot time.Duration, isTop bool) {
-	f.node.Reserve(to.Peer, weight, isTop, p.now+reservationTimeout, p.now)
+func (p *Peer) grantSlot(f *feed, search *routed, weight uint32, slot time.Duration, isTop bool) {
+	f.node.Reserve(search.origin.Peer, weight, isTop, p.now+reservationTimeout, p.now)
 	w := newWriter()
 	tree.PutTime(&w, slot)
 	w.PutFlags(isTop)
-	p.sendToPeer(to, msgSlot, f.id, w.Bytes, nil)
+	w.PutByte(f.depth)
+	p.forwardRouted(p.newReply(search, msgSlot, w.Bytes))
 }

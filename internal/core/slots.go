@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -20,6 +21,9 @@ const (
 	// loadPenalty is the number of copy times that a full uplink adds to a slot.
 	loadPenalty = 20
 
+	// entryFraction of all tabs offer themselves as entries of a feed that more of them watch.
+	entryFraction = 0.2
+
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second
@@ -27,8 +31,9 @@ const (
 	// updateOverheadBytes is what a copy costs beside its record, with the transport's headers.
 	updateOverheadBytes = 110
 	// maxUplinkLoad is the fraction of the uplink that children may fill on average.
-	maxUplinkLoad   = 0.4
-	minSlowCopyTime = 50 * time.Millisecond
+	maxUplinkLoad     = 0.4
+	maxSlowUplinkRate = 2.5 * transport.AssumedUplinkRate
+	minSlowCopyTime   = 50 * time.Millisecond
 )
 
 // mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
@@ -53,9 +58,9 @@ func (f *feed) getCopyTime(bytesPerSecond float64) time.Duration {
 
 func (p *Peer) getCopyTime(f *feed) time.Duration { return f.getCopyTime(p.transport.GetUplinkRate()) }
 
-// isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay.
+// isSlowFor reports whether one copy of f's update occupies the uplink for longer than a link's delay, and many tabs have a faster one.
 func (p *Peer) isSlowFor(f *feed) bool {
-	return f.isLarge() && p.getCopyTime(f) > max(p.transport.GetTypicalRoundTrip()/2, minSlowCopyTime)
+	return f.isLarge() && p.getCopyTime(f) > max(p.transport.GetTypicalRoundTrip()/2, minSlowCopyTime) && p.transport.GetUplinkRate() < maxSlowUplinkRate
 }
 
 // getUplinkLoad returns the fraction of the uplink that all children fill, with one more of added.
@@ -119,23 +124,32 @@ func (p *Peer) buildReport(f *feed) tree.Report {
 	return f.node.BuildReport(f.isWatched, p.computeSlot(f, 1, false))
 }
 
-// handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link.
+// handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
 func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
-	var takesAnySlot bool
+	var takesAnySlot, hasSlot bool
 	var w wire.Writer
 	for r.GetFlags(&takesAnySlot); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; {
 		f := p.feeds.getPublic(FeedID(r.GetUint64()))
 		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
 			continue
 		}
-		if slot := p.computeSlot(f, 1, true); slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)) {
-			w.PutUint64(uint64(f.id))
-			tree.PutTime(&w, slot-p.getCosts(f).Penalty)
-			w.PutByte(f.depth)
+		slot := p.computeSlot(f, 1, true)
+		switch {
+		case slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)):
+			slot, hasSlot = slot-p.getCosts(f).Penalty, true
+		case f.isPlaced() && p.mayServeChildren() && p.drawFraction()*p.estimateWatchedFraction(f) < entryFraction:
+			slot = tree.NoSlot
+		default:
+			continue
 		}
+		w.PutUint64(uint64(f.id))
+		tree.PutTime(&w, slot)
+		w.PutByte(f.depth)
 	}
-	if len(w.Bytes) > 0 {
-		p.send(l, message{kind: msgSlotOffer, head: w.Bytes})
+	if m := (message{kind: msgSlotOffer, head: w.Bytes}); hasSlot {
+		p.send(l, m)
+	} else if len(w.Bytes) > 0 {
+		p.transport.SendOnce(&l.Link, m.toTransport())
 	}
 }
 

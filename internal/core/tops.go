@@ -20,6 +20,8 @@ const (
 	formerTopTimeout = 15 * time.Second
 	// maxTopCopyTime bounds the time that a fetcher's uplink spends on the tops.
 	maxTopCopyTime = 150 * time.Millisecond
+	// minTopLimit copies fit into the slow start of large content, in which a fast uplink is mostly idle.
+	minTopLimit = 2
 	// minTopFreeLinks is the room for children that a top must have.
 	minTopFreeLinks = 24
 	maxListedTops   = 12
@@ -33,11 +35,15 @@ type top struct {
 
 // computeTopCount returns the number of tops that the root wants.
 func (p *Peer) computeTopCount(f *feed) int {
-	count := max(bits.Len32(f.countWatchers())-topBits, 0)
-	if count == 0 || p.isLiteral() {
+	count, copyTime := bits.Len32(f.countWatchers())-topBits, f.getCopyTime(transport.AssumedUplinkRate)
+	if copyTime > minSlowCopyTime {
+		// The root may have a slow uplink, which a top has not.
+		count = max(count, bits.Len32(f.countWatchers())/3)
+	}
+	if count <= 0 || p.isLiteral() {
 		return 0
 	}
-	return min(count, maxTopCount, max(int(maxTopCopyTime/f.getCopyTime(transport.AssumedUplinkRate)), 1))
+	return min(count, maxTopCount, max(int(maxTopCopyTime/copyTime), minTopLimit))
 }
 
 // hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.

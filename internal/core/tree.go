@@ -165,6 +165,7 @@ func (p *Peer) changeParent(f *feed, parent *link) {
 	former := f.parent
 	f.parent, f.parentSince, f.backupWinCount = parent, p.now, 0
 	if f.isParentRoot = f.isTop && f.isPlaced(); f.isPlaced() {
+		f.depth = f.placedDepth
 		f.node.SetArrival(f.placedSlot)
 	} else if parent == nil {
 		f.node.ClearArrival()

@@ -45,6 +45,9 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	if p.areTimersThrottled || p.options.IsMobile || p.isPoorFetcher(f) {
 		ticket *= ticketPenalty
 	}
+	if p.isSlowFor(f) {
+		ticket *= ticketPenalty
+	}
 	if f.isGroup() {
 		ticket = p.penalizeGroupTicket(ticket, level)
 	}

@@ -12,7 +12,8 @@ const (
 	minClimbWeight = 600
 	// climbRatio times a subtree's own weight is the least that it looks in.
 	climbRatio = 32
-	// climbInterval is the spacing of the searches that a peer passes to its parent. It serves the others from its own subtree.
+	// Down to maxLimitedDepth, where parents are few, a peer passes up one search per climbInterval, and serves the others from its own subtree.
+	maxLimitedDepth  = 1
 	climbInterval    = 500 * time.Millisecond
 	maxReturnCount   = 3
 	maxExcludedCount = 3
@@ -94,6 +95,8 @@ type Situation struct {
 	// Fraction is uniform in [0, 1).
 	Fraction float64
 	Now      wire.Time
+	// Depth is the number of hops from a holder.
+	Depth uint8
 }
 
 // Route decides the next step of search, and updates it for the next peer. The child is set for ActionDescend.
@@ -116,7 +119,8 @@ func (n *Node[L]) Route(search *Search, at Situation) (Action, *Child[L]) {
 		search.ReturnCount++
 	}
 	search.Sender, search.SenderSlot = at.Self, best
-	if at.HasParent && (isMisled || (search.Phase != PhaseDescend && !isWide && search.ReturnCount == 0)) && n.climbLimiter.Take(climbInterval, at.Now) {
+	if at.HasParent && (isMisled || (search.Phase != PhaseDescend && !isWide && search.ReturnCount == 0)) &&
+		(at.Depth > maxLimitedDepth || n.climbLimiter.Take(climbInterval, at.Now)) {
 		search.Phase = PhaseClimb
 		return ActionClimb, nil
 	}
