@@ -66,20 +66,21 @@ func (p *Peer) getConnection(f *feed) *connection {
 }
 
 // sampleRoundTrip returns the round trip that a response after elapsed shows, or zero. One that is too long would send a request before
-// its versions exist. A batch beyond TCP's initial window takes further round trips, and a shorter one often loses a segment, so that takes two.
+// its versions exist. A response beyond TCP's initial window takes further round trips, and a shorter batch often loses a segment, so that takes two.
 func (c *connection) sampleRoundTrip(result *FetchResult, elapsed time.Duration) (sample time.Duration) {
-	if len(result.Items) == 0 {
-		return elapsed
-	}
-	if !isLongBatch(result) {
+	switch {
+	case isLongResponse(result):
+	case len(result.Items) == 0:
+		sample = elapsed
+	default:
 		sample, c.batchTime = min(elapsed, c.batchTime), elapsed
 	}
 	return sample
 }
 
-// isLongBatch reports whether the items of result exceed TCP's initial window.
-func isLongBatch(result *FetchResult) bool {
-	size := 0
+// isLongResponse reports whether result exceeds TCP's initial window.
+func isLongResponse(result *FetchResult) bool {
+	size := len(result.Content)
 	for index := range result.Items {
 		size += len(result.Items[index].Content) + itemEnvelopeBytes
 	}

@@ -228,7 +228,7 @@ func (p *Peer) advanceRound(f *feed, previous *round, current *Record, o *observ
 // getLead returns how long before the due time a request must be sent.
 func (p *Peer) getLead(f *feed) time.Duration {
 	lead := f.election.lead
-	if lead == 0 && f.isGroup() {
+	if lead == 0 && (f.isGroup() || f.isLarge()) {
 		// All its responses may be too long to measure it.
 		lead = defaultLead
 	}
@@ -257,7 +257,7 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	if q.isWarm && !q.isLongPoll {
 		// A lost packet or a long download delays the response by an unknown time.
 		o.readAt = q.sentAt + oneWay
-	} else if len(result.Content) > 8*maxBodyBytes || isLongBatch(result) {
+	} else if isLongResponse(result) {
 		o.readAt = max(q.sentAt, o.servedAt-2*oneWay)
 	}
 	if q.isLongPoll {

@@ -145,10 +145,12 @@ func (p *Peer) runPlacement() {
 		p.querySlots(l, unqueried)
 	}
 	slices.SortStableFunc(due, func(a, b *feed) int {
-		return cmp.Or(cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
+		return cmp.Or(compareBools(b.isLarge(), a.isLarge()), cmp.Compare(b.sumWeights(), a.sumWeights()), cmp.Compare(a.popularity, b.popularity))
 	})
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
-		if p.hasLinkCapacity(p.getParentReserve()+openCount) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
+		// A subtree needs its parent more than the peer needs its reserve.
+		reserve := (p.getParentReserve() + openCount) * compareBools(f.node.SumWeights() < duplicateWeight, false)
+		if p.hasLinkCapacity(reserve) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++
 		}

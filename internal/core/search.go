@@ -81,6 +81,10 @@ func (p *Peer) routeSearch(m *routed) {
 // searchSubtree takes a search's step at a peer of the tree.
 func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 	isLinked := p.links.getUsable(m.origin.Peer) != nil
+	if f.depth == 0 {
+		// The grant and the dial go through the routers, because the few peers at the top have no uplink to spare.
+		m.path = nil
+	}
 	at := tree.Situation{
 		Self: p.id, Origin: m.origin.Peer, HasParent: f.parent != nil, Frontier: f.frontier, Costs: p.getCosts(f), Fraction: p.drawFraction(),
 		OwnSlot: p.computeSlot(f, search.Weight, isLinked), Now: p.now, Depth: f.depth,

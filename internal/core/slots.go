@@ -112,7 +112,7 @@ func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration 
 	case weight > 1 || f.root != nil:
 		reserve = reserveSubtree + p.countLinksKeptForLeaves()
 	}
-	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced())
+	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.role == roleLeaf)
 	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
 		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now))) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot

@@ -14,7 +14,7 @@ const (
 	climbRatio = 32
 	// Down to maxLimitedDepth, where parents are few, a peer passes up one search per climbInterval, and serves the others from its own subtree.
 	maxLimitedDepth  = 1
-	climbInterval    = 500 * time.Millisecond
+	climbInterval    = 2 * time.Second
 	maxReturnCount   = 3
 	maxExcludedCount = 3
 )
