@@ -307,6 +307,9 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	p.hearMember(f, m)
 	p.completeRound(f, m.origin.Peer, received)
 	e.ledger.Merge(&received.ledger, p.now)
+	if own == nil {
+		e.shortlist.RemoveUnlisted(received.members, p.now-2*maxTransitSteps*step, p.now)
+	}
 	if f.root != nil && max(e.shortlist.CountAvailable(p.now), len(received.members)) < min(election.ShortlistSize, int(f.countWatchers())) {
 		e.unansweredCallCount++
 	}

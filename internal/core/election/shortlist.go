@@ -269,6 +269,14 @@ func (s *Shortlist) RemoveSilent(self wire.PeerID, now wire.Time) {
 	s.removeMembers(now, func(m Member) bool { return m.Peer != self && now-m.heardAt > memberTimeout })
 }
 
+// RemoveUnlisted removes the members that a fetcher's list omits, unless they were added after addedBefore or are both
+// heard and ranked. A holder that kept such names would refuse the volunteers that the real members need beside them.
+func (s *Shortlist) RemoveUnlisted(listed []Member, addedBefore, now wire.Time) {
+	s.removeMembers(now, func(m Member) bool {
+		return m.heardAt < addedBefore && !(m.isHeard && m.IsRanked) && !slices.ContainsFunc(listed, func(other Member) bool { return other.Peer == m.Peer })
+	})
+}
+
 // RemoveAvailable removes the members that could have paid, once all their attempts are overdue.
 func (s *Shortlist) RemoveAvailable(self wire.PeerID, now wire.Time) {
 	s.removeMembers(now, func(m Member) bool { return m.Peer != self && m.deferredUntil <= now })
