@@ -69,9 +69,14 @@ func (p *Peer) reviewDeferral() {
 }
 
 func (p *Peer) noteWaitingTabs(count int) {
-	if count > 0 {
-		p.roles.waitingCount, p.roles.backlogUntil = count, p.now+2*p.getFindTimeout()
+	if count == 0 {
+		return
 	}
+	// Counts are up to several seconds old, so in a growing crowd the highest is the latest.
+	if r := &p.roles; count > r.waitingCount || p.now-r.waitingCountAt > tickInterval {
+		r.waitingCount, r.waitingCountAt = count, p.now
+	}
+	p.roles.backlogUntil = p.now + 2*p.getFindTimeout()
 }
 
 func (p *Peer) noteAdmission() {
@@ -117,6 +122,8 @@ func (p *Peer) routeAttachment(m *routed, terms offerTerms) {
 	case !hasBetter && (existing == nil || existing.IsSilent() || (terms.isUrgent && existing.state == linkReady)) && p.acceptsLeaf(terms.isUrgent && (isLast || m.hopCount >= choosyHopCount)):
 		p.noteAdmission()
 		p.handleOffer(m, &wire.Reader{Bytes: m.payload})
+	case terms.newcomer != 0 && (isLast || (p.needsDeferral() && !next.load.AcceptsLeaf(false))):
+		// The newcomer makes other offers. In a crowd, longer walks and refusals would fill the uplinks that new routers need.
 	case !isLast:
 		p.sendRoutedOver(next, m)
 	default:

@@ -36,11 +36,12 @@ type roleState struct {
 	tabsPerRouter float64
 	// usualTabsPerRouter is its mean over the last usualSampleCount ticks with a whole share.
 	usualTabsPerRouter float64
-	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
 	// waitingCount tabs are taken to wait at the tracker until backlogUntil.
 	waitingCount                 int
-	backlogUntil                 Time
+	backlog                      overlay.Backlog
+	waitingCountAt, backlogUntil Time
 	admissionDebtUntil           Time
+	// missingLeafCount is how many leaves a router lacks compared with its neighbors.
 	missingLeafCount             int
 	setupCount, failedSetupCount int
 }
@@ -142,8 +143,8 @@ func (p *Peer) tickRole() {
 		// The other routers may return.
 		routerCount = max(routerCount, overlay.MinRouterCount)
 	}
-	if p.now < p.roles.backlogUntil && p.getShare() > 0.5 {
-		sample.AddWaitingTabs(float64(p.roles.waitingCount) / p.estimateFutureRouterCount())
+	if p.roles.backlog.AddSample(p.roles.waitingCount * compareBools(p.now < p.roles.backlogUntil, false)); p.now < p.roles.backlogUntil && p.getShare() > 0.5 {
+		sample.AddWaitingTabs(p.roles.backlog.PredictCount() / p.estimateFutureRouterCount())
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()

@@ -84,9 +84,9 @@ func (s *Sample) Add(l Load) {
 	s.count, s.leafCount, s.freeLinkCount = s.count+1, s.leafCount+l.LeafCount, s.freeLinkCount+l.FreeLinkCount
 }
 
-// AddWaitingTabs adds future leaves, countPerRouter for each router. They count as fewer than AttachmentCount links, because a tracker also counts recent arrivals.
+// AddWaitingTabs adds future leaves, countPerRouter for each router.
 func (s *Sample) AddWaitingTabs(countPerRouter float64) {
-	s.leafCount += int(min(0.8*AttachmentCount*countPerRouter, LinkScale) * float64(s.count))
+	s.leafCount += int(min(AttachmentCount*countPerRouter, 2*LinkScale) * float64(s.count))
 }
 
 // AddInvitations lets count future routers per router share the leaves. Without that, a table's building time makes growth overshoot twofold.
