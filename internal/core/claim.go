@@ -389,7 +389,9 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	}
 	// Only the members know that another feed has woken this one.
 	isWoken := e.plan.WasWoken() && reply.round.answeredAt < e.answeredAt+p.getStep()
-	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
+	// Only a later answer postpones a request that is due, or repeated replies would do so without limit.
+	isDue := p.now >= e.getDueTime() && reply.round.answeredAt < e.answeredAt+p.getStep()/2
+	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && !isDue && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
 		p.startRound(f, reply.round)
 	}
 	if content := reply.round.record; order >= 0 && f.root != nil {

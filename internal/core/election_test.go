@@ -239,3 +239,21 @@ func TestTwoOverspendingHoldersDoNotBreakTheCostLimits(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedForgedResultsAndRepliesDoNotStopAFeed(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id, holders, watchers := n.startWatchers(descriptor, 15)
+	root := holders[0]
+	root.peer.SetFaults(Faults{IsOverspending: true})
+	// They arrive at every time of a round, also between its due time and its result.
+	for range 400 {
+		root.call(func(now Time) {
+			root.peer.HandleTimer(now)
+			root.peer.overspend(root.peer.feeds.get(id))
+			root.peer.HandleTimer(now)
+		})
+		n.run(50 * time.Millisecond)
+	}
+	n.requireLive(watchers, descriptor)
+}

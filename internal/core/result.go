@@ -268,6 +268,13 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
 	isAnnounced := e.announcedIDs.contains(o.requestID)
+	if !isAnnounced && !received.ledger.HasRequest(o.requestID) {
+		// An id that was invented for each recipient would count once for each when their ledgers merge, and use up the version's limit.
+		if order <= 0 {
+			return
+		}
+		o.requestID = f.computeStandInID(current)
+	}
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
@@ -287,10 +294,6 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 			}
 		}
 		return
-	}
-	if order > 0 && !isAnnounced && !received.ledger.HasRequest(o.requestID) {
-		// An id that was invented for each recipient would count once for each when their ledgers merge.
-		o.requestID = f.computeStandInID(current)
 	}
 	p.sampleObservation(f, current, o)
 	if e.hasRound() {

@@ -482,7 +482,7 @@ func (l *Ledger) getAllowance(at wire.Time, contract *record.Contract, share flo
 		overdueCount = min(overdueCount, 2)
 	}
 	allowance := min(cost(float64(reserve)*min(share, 1))+cost(overdueCount)*updateIncome, limit)
-	if l.entryCount > 0 && l.entries[l.entryCount-1].kind == AnswerFailed && overdueCount > 0 && !l.isWoken && !l.hasWokenRequest {
+	if overdueCount > 0 && !l.isWoken && slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind == AnswerFailed }) {
 		// The last request is kept for the provider's recovery.
 		return allowance - requestCost
 	}
