@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -39,7 +40,8 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	isCopied := isRetry || (f.isCopiedToReplicas(len(m.record)) && (len(reached) == 0 || len(m.record) <= maxBodyBytes))
 	replicas, _ := p.listRecipients(f)
 	first := *m
-	first.isInBurst = f.descriptor.IsBatched()
+	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
+	first.isInBurst = f.descriptor.IsBatched() && (!hasContent || n.group.popularity < batch.HotBits)
 	p.forwardRouted(&first)
 	for _, replica := range replicas {
 		if copied := *m; isCopied {

@@ -317,8 +317,8 @@ func TestPopularFeedsTakeSeveralPlaces(t *testing.T) {
 		popularity    uint8
 		expectedCount int
 	}{
-		{periodicContract, PopularBits - 1, 40}, {periodicContract, PopularBits, 20}, {periodicContract, hotBits, 10},
-		{record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, hotBits, 40}, {blindContract, hotBits, 32},
+		{periodicContract, PopularBits - 1, 40}, {periodicContract, PopularBits, 20}, {periodicContract, HotBits, 10},
+		{record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}, HotBits, 40}, {blindContract, HotBits, 32},
 	} {
 		var table Table
 		for index := range 100 {

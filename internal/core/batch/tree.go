@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// PopularBits is the Tree.Popularity from which a fast feed takes two places of its group, and hotBits that from which it takes four.
+	// PopularBits is the Tree.Popularity from which a fast feed takes two places of its group, and HotBits that from which it takes four.
 	// A shorter response loses fewer TCP segments and leaves the fetcher's uplink sooner, which is worth more requests when many tabs wait.
 	PopularBits = 6
-	hotBits     = 12
+	HotBits     = 12
 )
 
 // Tree is what a feed's root has last said about itself.
@@ -35,7 +35,7 @@ func ComputeLoad(contract *record.Contract, popularity uint8) int {
 	switch {
 	case contract.Period == 0 || contract.Period > lease.FreshnessBound || popularity < PopularBits:
 		return 1
-	case popularity < hotBits:
+	case popularity < HotBits:
 		return 2
 	}
 	return 4
