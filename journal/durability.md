@@ -115,3 +115,37 @@ All simulated. We traced late calls by searching the link graph from the caller 
 A spare replica changes nothing when 5% of the tabs withhold records (`saved_fraction` 0.9905 with, 0.9894 without). It exists for failing disks, which no scenario has.
 
 What remains is connectivity. In the late calls that we traced last, the caller had no path to any holder for most of the time limit: it was one of a few survivors of a 90% crash, or on a side of a twelve-way split, and looked for the others among the tracker's dead or unreachable members.
+
+## Attempts that share no peer
+
+All simulated. About one `Get` in 5,000 was late in `misbehave.yaml` and `winner-crash.yaml` at 10,000 tabs. To see the tail we raised the probes to 300 a second at 2,500 tabs, and logged every hop of every retry.
+*Bad* has 10% of the tabs corrupt and then withhold. *Crash* has 500 feeds, `crash_winners` and then `crash_holders` for half of them. *Large* is a small `field.yaml` with contents of up to 64 KB.
+
+| cause | change | gain |
+| --- | --- | --- |
+| Every answer to a leaf passed one of its two routers. Both are bad for one leaf in 1,000 at 3%, however many attempts it makes | each retry leaves through another neighbor, to which the answer is addressed; a leaf dials until it has six; an answer of a few packets is no longer suppressed for 2 s | bad: 126 of 23,565 over 10 s, then 3 |
+| Random hops made routes of 8 to 11 hops among 300 routers, and answers along the path all crossed the same peers | random hops only next to the holders; a second answer on another route | bad: 3, then 0 over 6 s (seed 2: 3 over 6 s, 0 over 8 s) |
+| Each hop stored a large answer before it forwarded it: 0.8 s for 64 KB, times a route that grows with the mesh | fragments are passed on as they arrive | large, together with the first row: 72 of 11,839 over 3 s, then 6 of 17,792 |
+| The last holder was a reloaded leaf, and its feed's root crashed every 3 or 4 s, because each new root was the next victim. Inventories every 6 s missed several roots in a row | the interval starts again at 1.5 s with each new root; an unsettled root asks more neighbors; a retry does not wait at a silent next hop | crash, seeds 1 to 3: 8 of 88,000 over 10 s, then 0. Seeds 4 to 7 still had 2 |
+| A congested caller retried every 3 s, and a root asked mostly dead holders | every second; up to six holders | crash, seeds 4 and 7: 2 over 10 s, then 1, which is noise |
+| Only the root knew the holder, and its neighbors took 3 s to give up on it | the last routers on an inventory's route remember it | crash, seeds 4 and 7: 70 over 4 s, then 17. With seeds 1 and 8, 1 of 118,000 is over 8 s and none over 10 s |
+
+Inventories now cost 0.63 kbps per tab in `misbehave.yaml` at 10,000 tabs, against 0.51, and 2.3 against 1.6 in a cold start to 2,000 tabs.
+At 10,000 tabs with five times the probes, no `Get` took over 5 s in `misbehave.yaml` (seed 1, 23,865 probes), and none over 4 s in `winner-crash.yaml` (seed 2, 30,098).
+
+We expected the withholding root to be the main cause. It was a minor one: it still passes a retry on, and the replicas answer.
+
+## Small sides of a split
+
+The split tests had exempted every probe without a path during a tracker outage, which also hid links that the mesh had closed itself. With the narrow exemption seed 9 of `TestRandomSplits` failed: twelve sides of 2 to 50 tabs,
+three more partitions, no tracker, and 5% of the tabs 3 s late. We ran its schedule with eight workloads and five times the probes, and searched the link graph for each late call. It had 19 violations in 5 runs.
+
+| finding | change |
+| --- | --- |
+| The simulator failed every cut link 30 s after any partition's start, also those that a later one had cut 6 s before | it fails only links that were cut 30 s ago too. The two runs that showed this had 12 of the 19 |
+| A side of 20 tabs was connected, but its routes were not, and the random walk rarely met the holder | a flood replaces the walk. It carries a budget and the peers that it has reached, so it needs no state and costs 128 messages at most |
+| A link that had just become spare was closed in the first second of a partition, and was the last between two groups | spare links stay while a link has just fallen silent, or a third are silent |
+| The only path led through a late tab, whose window was always full | such a tab can be a proxy, and an answer of one packet bypasses the window |
+
+The last three were not measured separately, and the runs are chaotic. After the first three changes one of the eight runs had violations. On the final code, four workloads chosen because they had failed before have 3 violations in 2 runs.
+In those that we traced, the only path led through a late tab, or through one that left 2 s into the partition. The exemption covers neither, so the default seeds can still fail by chance.
