@@ -139,8 +139,12 @@ func (p *Peer) needsRoutersForGet() bool {
 	for _, r := range p.table.ListRouters() {
 		workingCount += compareBools(!r.Link.IsSilent(), false)
 	}
-	isStalled := slices.ContainsFunc(p.gets, func(get *pendingGet) bool { return p.now-get.startedAt >= getRetryInterval/2 })
-	return p.isGetCutOff() || (isStalled && workingCount < overlay.AttachmentCount && slices.ContainsFunc(p.links.all, (*link).IsSilent))
+	// A lost link counts after it has closed, as it does when its peer answers one of the offers.
+	hasSilentLink := slices.ContainsFunc(p.links.all, (*link).IsSilent)
+	isStalled := slices.ContainsFunc(p.gets, func(get *pendingGet) bool {
+		return p.now-get.startedAt >= getRetryInterval/2 && (hasSilentLink || p.table.lostAt[0] >= get.startedAt)
+	})
+	return p.isGetCutOff() || (isStalled && workingCount < overlay.AttachmentCount)
 }
 
 func (p *Peer) hasLostManyLinks() bool {
