@@ -371,7 +371,8 @@ func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 		p.finishCall()
 	})
 	n.run(3 * time.Second)
-	neighbor.peer.options.IsMobile = true
+	// A phone would become a router on a side that has few.
+	neighbor.peer.options.IsMobile, neighbor.peer.options.IsReceiveOnly = true, true
 	n.stopTracker()
 	isLeafCut := func(from, to *testTab) bool {
 		return (from == leaf || to == leaf) && from != neighbor && to != neighbor
@@ -380,11 +381,9 @@ func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 	if n.run(30 * time.Second); leaf.peer.table.uplink == nil || !leaf.peer.GetStats().IsJoined {
 		t.Fatalf("the leaf has uplink %p and %+v, expected it to be joined through an uplink", leaf.peer.table.uplink, leaf.peer.GetStats())
 	}
-	side := []*testTab{leaf, neighbor}
-	for _, r := range neighbor.peer.table.ListRouters() {
-		tab := n.findTab(r.Peer)
-		side = append(side, tab, n.findTab(tab.peer.table.ListRouters()[0].Peer))
-	}
+	// Each of the side's two routers keeps one link, which is too few for a share.
+	gateway := n.findTab(neighbor.peer.table.ListRouters()[0].Peer)
+	side := []*testTab{leaf, neighbor, gateway, n.findTab(gateway.peer.table.ListRouters()[0].Peer)}
 	n.isCut = func(from, to *testTab) bool {
 		return isLeafCut(from, to) || slices.Contains(side, from) != slices.Contains(side, to)
 	}
