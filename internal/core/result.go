@@ -307,7 +307,10 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	if own != nil && own.request != nil {
 		own.request.isOvertaken = true
 	}
-	p.hearMember(f, m)
+	// Any peer can pass on a version. One that only some members listed for that would shift them into the others' steps.
+	if isAnnounced || isListed(received.members, m.origin.Peer) {
+		p.hearMember(f, m)
+	}
 	p.completeRound(f, m.origin.Peer, received)
 	e.ledger.Merge(&received.ledger, p.now)
 	if own == nil {

@@ -82,8 +82,12 @@ func (p *Peer) openElection(f *feed) *electionState {
 // startRound replaces f's round, and ranks the members by the tickets for its record.
 func (p *Peer) startRound(f *feed, next round) {
 	e := f.election
-	if f.membership != nil && next.record.Compare(e.record) > 0 {
-		f.membership.missingShare = 0
+	if next.record.Compare(e.record) > 0 {
+		// The kept result may be another fetcher's for the same version, with its own request and members.
+		p.adoptPendingResult(f)
+		if f.membership != nil {
+			f.membership.missingShare = 0
+		}
 	}
 	e.round, e.pending = next, nil
 	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.now)
