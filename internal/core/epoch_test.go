@@ -181,6 +181,23 @@ func TestMeshOverrulesAWrongRestoredVersion(t *testing.T) {
 	}
 }
 
+// A lease without times needs two requests that lacked a version, and the search for the phase may make only one.
+func TestFeedWithoutTimesStaysLiveAfterANewEpoch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		n := newSeededTestNetwork(t, seed, 8)
+		s := newTestSource(n, 12*time.Second, "no times")
+		id := n.subscribeAll(s.descriptor)
+		n.run(time.Minute)
+		s.shift -= 500
+		n.run(90 * time.Second)
+		getReplacedAt := func(version uint64) Time { return getPeriodEnd(s.descriptor)(version - s.shift) }
+		if live := n.requireNoOutdatedLiveValue(id, time.Minute, getReplacedAt); live < 0.95 {
+			t.Errorf("seed %d: the feed was live for %.0f%% of the time, expected at least 95%%", seed, 100*live)
+		}
+	}
+}
+
 // The restored record is the provider's latest. The mesh's is the one before, whose lease has not run out yet.
 func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 	const period = 12 * time.Second
@@ -205,6 +222,11 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			s.shift -= 500 * test.meshEpoch
 			tab := n.addTab(Options{IsReceiveOnly: true})
 			n.run(2*time.Minute - n.now%period - time.Second)
+			// Until two requests have come just too early, a lease without times may end right after the next result is due.
+			watcher := n.tabs[0]
+			for end := n.now + 5*time.Minute; n.now < end && watcher.origin+watcher.peer.feeds.get(id).notice.leaseAt < n.now-2*time.Second; {
+				n.run(period)
+			}
 			for _, other := range n.tabs {
 				other.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, 5 * time.Second }
 			}

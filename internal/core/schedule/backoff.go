@@ -43,7 +43,11 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		if p.lateCount == 1 && !isTimed {
 			return o.ServedAt + retryDelay
 		}
+		if p.lateCount == 1 && o.Verdict.IsAccepted() && o.MaxAge == 0 {
+			return max(o.ServedAt+retryDelay, p.phase.expectedAt+p.cacheDelay)
+		}
 		if p.lateCount == 1 && o.Verdict.IsAccepted() {
+			// Observe waits for the end of a declared cache lifetime.
 			return max(o.ServedAt+retryDelay, p.phase.expectedAt)
 		}
 		// By the contract, the version may still be on time.

@@ -97,6 +97,9 @@ func (p *phase) fitLease(o *Observation, jitter time.Duration) {
 		p.probe += excess - o.ServedAt - o.SlotDelay - jitter/4
 	} else if excess -= max(o.LeaseAt, o.ServedAt+o.SlotDelay); excess > 0 && excess < jitter {
 		p.probe += min(excess, jitter/48)
+	} else if excess > 0 && o.LeaseAt != 0 && o.Phase.FoundAt == 0 && !p.isConfirmed {
+		// A lease needs two early requests. Without publish times followHits does not make the second.
+		p.probe = max(p.probe, minRetryDelay)
 	}
 }
 

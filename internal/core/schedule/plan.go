@@ -76,6 +76,8 @@ type Plan struct {
 	// retryAt is the time before which the last failure allows no request, as by its Retry-After.
 	retryAt                         wire.Time
 	failureCount, confirmationCount uint8
+	// cacheDelay is the longest time for which a cache is known to keep serving a replaced version of a declared feed.
+	cacheDelay time.Duration
 	// lateCount is the number of responses since overdueAt.
 	lateCount uint8
 	// hasVersion is false before the first accepted response. wasWoken allows one Wake per version.
@@ -120,6 +122,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	case o.Verdict == record.VerdictSame:
 		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
 	}
+	p.observeCache(contract, o)
 	if o.Verdict.IsAccepted() {
 		p.checkedAt, p.hasVersion = o.ServedAt, true
 	}
@@ -132,6 +135,17 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		p.dueAt = max(p.dueAt, o.ServedAt+min(o.MaxAge-o.Age, costWindow))
 	}
 	return pooled
+}
+
+// observeCache learns from a cached response that lacked a due version. A provider's clock makes the phase follow such misses by itself.
+func (p *Plan) observeCache(contract *record.Contract, o *Observation) {
+	switch {
+	case !o.HasAge || o.HasClock:
+		p.cacheDelay = 0
+	case o.Age > 0 && o.Verdict == record.VerdictSame && o.ServedAt >= p.overdueAt-onTimeTolerance:
+		// Age is rounded down to whole seconds.
+		p.cacheDelay = min(max(p.cacheDelay, o.Age+time.Second, o.MaxAge), contract.Period/2)
+	}
 }
 
 // isSample reports whether o counts as an update although it has no newer content. Behind caches many samples are older than the last.
@@ -271,7 +285,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
 	case isDeclared:
 		if o.isNew() && !q.hasRetry {
-			if p.overdueAt = p.phase.expectedAt; p.phase.probe <= 2*onTimeTolerance {
+			if p.overdueAt = p.phase.expectedAt + p.cacheDelay; p.phase.probe <= 2*onTimeTolerance {
 				// The request would pass for the probe.
 				p.phase.probe = 0
 			}
@@ -367,9 +381,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [6]*wire.Time, durations [8]*time.Duration, counts [7]*uint8) {
+func (p *Plan) listFields() (times [6]*wire.Time, durations [9]*time.Duration, counts [7]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.retryAt, &p.phase.expectedAt},
-		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap},
+		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap, &p.cacheDelay},
 		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount}
 }
