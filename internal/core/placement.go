@@ -149,7 +149,7 @@ func (p *Peer) runPlacement() {
 	})
 	for _, f := range due[:max(0, min(len(due), max(minConcurrentSearches, (len(due)+openCount)/2)-openCount))] {
 		// A subtree needs its parent more than the peer needs its reserve.
-		reserve := (p.getParentReserve() + openCount) * compareBools(f.node.SumWeights() < duplicateWeight, false)
+		reserve := (p.getParentReserve() + openCount) * compareBools(f.node.SumWeights() < tree.HeavyWeight, false)
 		if p.hasLinkCapacity(reserve) && !p.isCongested() && p.transport.TakeRepairTokens(1, transport.UrgencyLow) {
 			p.searchParent(f)
 			openCount++

@@ -18,7 +18,7 @@ const (
 // rootState is kept by the router closest to a feed. It is the top of the feed's tree, and the
 // holder that messages to the feed's id reach. It decides nothing about who pays.
 type rootState struct {
-	actAt Time
+	startedAt, actAt Time
 	// confirmationCount counts the consecutive probes that found no closer router.
 	confirmationCount int
 	probeAt, probedAt Time
@@ -43,7 +43,7 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 			p.askHolders(f, claimRead, 0)
 		}
 	case isRoot && f.root == nil:
-		f.root = &rootState{}
+		f.root = &rootState{startedAt: p.now}
 		fallthrough
 	case isRoot:
 		if p.selectReplicas(f) {

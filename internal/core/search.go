@@ -104,6 +104,9 @@ func (p *Peer) searchSubtree(f *feed, m *routed, search *tree.Search) {
 	search.Encode(&w)
 	switch m.payload = w.Bytes; action {
 	case tree.ActionGrant:
+		if l := p.selectDisplacedChild(f, search.Weight); l != nil && !isLinked && !p.hasLinkCapacity(reserveChild) {
+			p.closeLink(l)
+		}
 		p.grantSlot(f, m, search.Weight, at.OwnSlot-at.Costs.Penalty, false)
 	case tree.ActionClimb:
 		f.reported.BestSlot = search.SenderSlot

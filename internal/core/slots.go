@@ -24,6 +24,9 @@ const (
 	// entryFraction of all tabs offer themselves as entries of a feed that more of them watch.
 	entryFraction = 0.2
 
+	// displacementRatio is how many times heavier a subtree must be to take a child's link.
+	displacementRatio = 16
+
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second
@@ -114,10 +117,27 @@ func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration 
 	}
 	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.role == roleLeaf)
 	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
-		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now))) || p.getUplinkLoad(f) > maxUplinkLoad {
+		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot
 	}
 	return f.node.ComputeSlot(weight, p.getCosts(f), p.now)
+}
+
+// selectDisplacedChild returns the link of a light child that should give way to a subtree of weight, or nil.
+func (p *Peer) selectDisplacedChild(f *feed, weight uint32) *link {
+	if weight < tree.HeavyWeight || p.role != roleLeaf {
+		return nil
+	}
+	for _, c := range slices.Backward(f.node.ListChildren()) {
+		if l := c.Link; c.Weight*displacementRatio <= weight && l.isForSlot && !l.isOfferer && p.now >= l.pinnedUntil &&
+			!slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+				other := entry.feed.node.FindChild(l)
+				return entry.feed.placed == l || (other != nil && other.Weight*displacementRatio > weight)
+			}) {
+			return l
+		}
+	}
+	return nil
 }
 
 func (p *Peer) buildReport(f *feed) tree.Report {

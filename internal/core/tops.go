@@ -49,10 +49,16 @@ func (p *Peer) computeTopCount(f *feed) int {
 // hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.
 func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
 	count := p.computeTopCount(f)
-	if wasTop {
+	switch {
+	case f.root == nil:
+		return false
+	case wasTop:
 		count = min(max(2*count, 2), maxTopCount)
+	case p.now-f.root.startedAt < f.getUpdateInterval()+searchTimeout && f.node.HasChildOnRoute():
+		// The former tops learn of this root with the next update. New ones would push the whole tree down.
+		return false
 	}
-	return f.root != nil && f.node.CountTops(p.now) < count
+	return f.node.CountTops(p.now) < count
 }
 
 // mayBeTop reports whether this peer has the links and the uplink to serve many children.

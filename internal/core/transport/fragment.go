@@ -23,6 +23,9 @@ const (
 	maxLinkWindow     = 64
 	maxLinkQueueDelay = 600 * time.Millisecond
 
+	// maxBulkQueueDelay is how far fragments fill the queue of a measured uplink, in which an update cannot overtake them.
+	maxBulkQueueDelay = 30 * time.Millisecond
+
 	maxBulkTransfers     = 512
 	maxAssembliesPerLink = 16
 	maxAssemblyBytes     = 8 << 20
@@ -100,7 +103,14 @@ func (t *Transport) HasBackgroundRoom() bool {
 
 // pumpBulk sends queued fragments while the windows allow.
 func (t *Transport) pumpBulk() {
-	hasRoom := func() bool { return float64(t.inFlightBytes) < bulkShare*t.window }
+	t.pumpAt = wire.Never
+	hasRoom := func() bool {
+		if t.uplink.rate != 0 && t.uplinkFreeAt-t.now > maxBulkQueueDelay {
+			t.pumpAt = t.uplinkFreeAt - maxBulkQueueDelay/2
+			return false
+		}
+		return float64(t.inFlightBytes) < bulkShare*t.window
+	}
 	if len(t.bulk) == 0 || !hasRoom() {
 		return
 	}

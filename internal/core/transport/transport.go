@@ -70,6 +70,7 @@ type Transport struct {
 	deadline                  wire.Time // The earliest retransmission.
 	unacknowledged            []unacknowledged
 	uplinkFreeAt              wire.Time
+	pumpAt                    wire.Time // When the uplink has room for the fragments that wait.
 	uplink                    uplink
 	buffer                    []byte
 	bulk                      []*bulkTransfer
@@ -87,14 +88,14 @@ type Transport struct {
 
 // Init prepares t. All times passed to it are later than a minute, so that zero means "unset".
 func (t *Transport) Init(handler Handler, now wire.Time) {
-	t.handler, t.now, t.window = handler, now, initialWindow
+	t.handler, t.now, t.window, t.pumpAt = handler, now, initialWindow, wire.Never
 }
 
 // SetTime advances the clock. It precedes the other calls of one event.
 func (t *Transport) SetTime(now wire.Time) { t.now = now }
 
-// GetDeadline returns the time at which RunTimers is due.
-func (t *Transport) GetDeadline() wire.Time { return min(t.deadline, t.checkAt) }
+// GetDeadline returns the time at which RunTimers and Flush are due.
+func (t *Transport) GetDeadline() wire.Time { return min(t.deadline, t.checkAt, t.pumpAt) }
 
 // RunTimers retransmits, probes and grades what is due.
 func (t *Transport) RunTimers() {

@@ -12,7 +12,10 @@ const (
 	minClimbWeight = 600
 	// climbRatio times a subtree's own weight is the least that it looks in.
 	climbRatio = 32
-	// Down to maxLimitedDepth, where parents are few, a peer passes up one search per climbInterval, and serves the others from its own subtree.
+	// HeavyWeight is the size from which subtrees are few.
+	HeavyWeight = 24
+	// A peer with such a subtree, or down to maxLimitedDepth, passes up one search for a lighter
+	// one per climbInterval, and serves the others from its own subtree.
 	maxLimitedDepth  = 1
 	climbInterval    = 2 * time.Second
 	maxReturnCount   = 3
@@ -119,8 +122,9 @@ func (n *Node[L]) Route(search *Search, at Situation) (Action, *Child[L]) {
 		search.ReturnCount++
 	}
 	search.Sender, search.SenderSlot = at.Self, best
+	isLimited := search.Weight < HeavyWeight && (at.Depth <= maxLimitedDepth || n.SumWeights() >= HeavyWeight)
 	if at.HasParent && (isMisled || (search.Phase != PhaseDescend && !isWide && search.ReturnCount == 0)) &&
-		(at.Depth > maxLimitedDepth || n.climbLimiter.Take(climbInterval, at.Now)) {
+		(!isLimited || n.climbLimiter.Take(climbInterval, at.Now)) {
 		search.Phase = PhaseClimb
 		return ActionClimb, nil
 	}
