@@ -242,8 +242,8 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 		return
 	}
 	e.shortlist.Announce(fetcher, p.id, announcedAt+min(c.duration, requestTimeout), p.now, p.getTiming(f))
-	if !e.announcedIDs.contains(c.requestID) {
-		e.announcedIDs.add(c.requestID)
+	if !e.isAnnouncedBy(fetcher, c.requestID) {
+		e.announcedIDs.add(c.requestID ^ uint32(fetcher))
 		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)
 		if e.group != nil {
 			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)

@@ -26,7 +26,7 @@ func (p *Peer) getSentState(f *feed, recipient address) (*round, *election.Short
 }
 
 // overspend sends a forged result, and a forged reply, to every member and every neighbor in the feed's tree.
-// It announces no request, because that would count in their ledgers and make them pay less.
+// It names the last real request, because one of its own would count in their ledgers and make them pay less.
 func (p *Peer) overspend(f *feed) {
 	e := f.election
 	if !p.faults.IsOverspending || p.isBuyingAlone(f) {
@@ -41,8 +41,8 @@ func (p *Peer) overspend(f *feed) {
 	}
 	for _, recipient := range slices.DeleteFunc(recipients, func(a address) bool { return a.Peer == p.id }) {
 		state, list, _ := p.getSentState(f, recipient)
-		id := uint32(p.random.Uint64())
-		forged := result{observation: observation{id: id | 1, requestID: id, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
+		forged := result{observation: observation{id: uint32(p.random.Uint64()) | 1, requestID: e.observationIDs[0], sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
+		forged.ledger.AddRequest(forged.requestID, p.now, 1)
 		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
 		p.sendToPeer(recipient, msgResult, f.id, payload, f.encodeRecord(e.record, false))
 		p.sendRound(f, recipient, roundReply{hasState: true}, false)

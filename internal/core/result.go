@@ -188,7 +188,8 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 	f, header := p.openEnvelope(m, r)
 	body := r.Bytes
 	received := decodeResult(r, m.getUnbiasedStamp(), m.stampUncertainty)
-	if f == nil || r.HasFailed {
+	// A result without a request could have another id for each recipient, and so use up the version's limit.
+	if f == nil || r.HasFailed || (!received.ledger.HasRequest(received.requestID) && !f.election.isAnnouncedBy(m.origin.Peer, received.requestID)) {
 		return
 	}
 	if len(m.record) > 0 {
@@ -205,7 +206,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		p.awaitContent(f, m, received)
 		return
 	}
-	if !e.observationIDs.contains(received.id) || isNew {
+	if isNew || (!e.observationIDs.contains(received.id) && !e.observationIDs.contains(received.requestID)) {
 		if p.applyResult(f, m, received); f.isGroup() {
 			p.reviewGroup(f)
 		}
@@ -267,14 +268,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	e, o, current, step := f.election, &received.observation, received.round.record, p.getStep()
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
-	isAnnounced := e.announcedIDs.contains(o.requestID)
-	if !isAnnounced && !received.ledger.HasRequest(o.requestID) {
-		// An id that was invented for each recipient would count once for each when their ledgers merge, and use up the version's limit.
-		if order <= 0 {
-			return
-		}
-		o.requestID = f.computeStandInID(current)
-	}
+	isAnnounced := e.isAnnouncedBy(m.origin.Peer, o.requestID)
 	isEntitled := isAnnounced || e.shortlist.IsFirst(m.origin.Peer)
 	if (isEntitled && order >= 0) || f.membership == nil {
 		if f.isConfirmedMember() && slices.ContainsFunc(received.members, func(m election.Member) bool { return m.IsRanked && !e.shortlist.Contains(m.Peer) }) {
@@ -308,7 +302,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		own.request.isOvertaken = true
 	}
 	// Any peer can pass on a version. One that only some members listed for that would shift them into the others' steps.
-	if isAnnounced || isListed(received.members, m.origin.Peer) {
+	if isAnnounced || own == nil || e.shortlist.IsRanked(m.origin.Peer) {
 		p.hearMember(f, m)
 	}
 	p.completeRound(f, m.origin.Peer, received)
@@ -333,7 +327,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 // A group's fetcher may know of a new feed.
 func (p *Peer) isPremature(f *feed, fetcher PeerID, o *observation) bool {
 	e := f.election
-	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.announcedIDs.contains(o.requestID)
+	isLongPoll, isAnnounced := f.descriptor.Contract.Timing == record.TimingLongPoll, e.isAnnouncedBy(fetcher, o.requestID)
 	if isLongPoll && !isAnnounced && (!o.isHeartbeat || e.shortlist.HasOpenRequest(fetcher, p.now)) {
 		// Only a heartbeat can replace a lost announcement, and it must not end another member's open poll.
 		return true

@@ -63,6 +63,11 @@ func (r *recentIDs) add(id uint32) {
 	r[0] = id
 }
 
+// isAnnouncedBy reports whether fetcher itself has announced the request, so that no other peer can take over its id.
+func (e *electionState) isAnnouncedBy(fetcher PeerID, requestID uint32) bool {
+	return e.announcedIDs.contains(requestID ^ uint32(fetcher))
+}
+
 // hasRound reports whether some request has had a result. e may be nil.
 func (e *electionState) hasRound() bool { return e != nil && e.answeredAt != 0 }
 
