@@ -55,3 +55,18 @@ At 1,500 tabs and 2,000 feeds that was 6 packets per second and tab (80 to 110 k
   A member now names its farthest router, and the root relays the message of a member whose gateway has changed. Requests per price update fell from 1.013 to 1.007, for 6 kbps more at 3,000 tabs.
 - **Feeds stalled for a minute after 10 s of high latency.** A registration had set its timer to three steps while a step was 20 s. Waits in steps now shrink with the step.
 - The count of unanswered calls grew in every round of a feed with under five watchers. Had such a feed become popular, every watcher would have volunteered at once.
+
+## The worst feed of `no-leader.yaml`
+
+At 10,000 tabs the worst of 2,000 feeds was between 49% and 95% on time, each time for another reason. A log of every request and registration showed these.
+
+| seen | cause | invariant |
+| --- | --- | --- |
+| 6 to 8 requests for each version of one feed | Volunteers that overspending peers had listed each ranked first. In the test network two overspending holders cause that: 2.3 requests per update, and up to 7 for a version. | The third holder refuses a join beyond a full list, and a name cannot keep out a member that is heard: 1.27 and 3. Two holders that also lie about the third are not covered. |
+| a feed stopped for good, 49% | A tab had measured its provider while it was 3 s slow, and sent five requests before the due time. | Every response bounds the round trip. The last quarter of a version's requests waits until it is overdue. |
+| a feed stopped for good, 78% | Three members paid together. Forged results, with another id for each recipient, probably used up the rest of the limit; a test that repeats them stops a feed. | A result needs a request, and ends a round once. A reply postpones a due request only with a later answer. |
+| 10 requests too many for 120 updates | A forged result entered its sender in some lists, which shifted those members by a step. | Only an announcement by the sender itself adds a member: at most 1 on eight seeds. |
+| a blind feed at 95% | The slow tabs lowered the mesh's share to 0.86 for 90 s, and the poll gap grew to 5.1 s. | From a share of 0.7, a blind feed first spends its surplus. |
+| updates 4 to 5 s late after one crash, in `winner-crash.yaml` | Names of departed members passed from list to list for 100 s and more, and hid the vacancies. | A name counts and is passed on only if someone has heard from it. At 2,500 tabs the latest fallback fell from 5.0 to 2.4 s; the p99 did not move. |
+
+A peer that announces requests which it never makes can still use up a version's limit. A ledger cannot tell it from a fetcher that crashes.
