@@ -71,12 +71,13 @@ func addPercent(value time.Duration, percent int) time.Duration {
 
 // mayLeaveRoute reports whether f can have a placed parent. A holder's parent is the root.
 func (p *Peer) mayLeaveRoute(f *feed) bool {
-	return f.isHub() && !p.isBuyingAlone(f) && (p.role == roleLeaf || !(p.isHolding(f) || f.isTop))
+	return f.isHub() && !p.isBuyingAlone(f) && (p.role == roleLeaf || (!p.isHolding(f) && (!f.isTop || p.hasTreeLinks(f))))
 }
 
 // needsParent reports whether f should be taken off its route.
 func (p *Peer) needsParent(f *feed) bool {
-	return f.placed == nil && f.parent != nil && p.mayLeaveRoute(f) && (p.role == roleLeaf || !f.node.HasChildOnRoute())
+	return f.placed == nil && f.parent != nil && p.mayLeaveRoute(f) &&
+		(p.role == roleLeaf || (!f.node.HasChildOnRoute() && (!p.hasFewLeaves() || f.isLarge())))
 }
 
 // getParentReserve returns the number of links that a link to a parent must leave free.
@@ -183,7 +184,7 @@ func (p *Peer) isWorthQuery(f *feed) bool {
 
 // dropPlacement returns f to its route. hasFailed keeps the next search from finding the same parent.
 func (p *Peer) dropPlacement(f *feed, hasFailed bool) {
-	if f.isTop = f.isTop && p.role == roleLeaf && f.isHub(); hasFailed {
+	if f.isTop = f.isTop && p.hasTreeLinks(f) && f.isHub(); hasFailed {
 		f.excluded = appendBounded(f.excluded, f.placed.peer, 3)
 	} else {
 		f.searchAt, f.searchCount = 0, 0
@@ -215,7 +216,7 @@ func (p *Peer) searchParent(f *feed) {
 	}
 	f.searchingUntil = p.now + max(searchTimeout, 12*p.transport.GetTypicalRoundTrip())
 	backoff := f.searchCount
-	if f.placed == nil {
+	if f.placed == nil && (p.role == roleLeaf || f.popularity >= minEntryPopularity) {
 		// Routers drop searches until a young tree has enough entries.
 		backoff, f.hasQueried = backoff/4, f.hasQueried && f.searchCount >= maxEntrySearchCount
 	}
@@ -297,7 +298,7 @@ func (p *Peer) greetNeighbor(l *link) {
 }
 
 func (p *Peer) querySlots(l *link, feeds []*feed) {
-	if len(feeds) == 0 || !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) || (p.role != roleLeaf && l.declaredRole != roleLeaf) {
+	if len(feeds) == 0 || !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
 		return
 	}
 	w := newWriter()

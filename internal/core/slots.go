@@ -27,6 +27,8 @@ const (
 	// displacementRatio is how many times heavier a subtree must be to take a child's link.
 	displacementRatio = 16
 
+	minTabsPerRouter = 1.15
+
 	settledAge = 20 * time.Minute
 	// reservationTimeout covers a grant's way to the searching peer, and the link's setup.
 	reservationTimeout = 6 * time.Second
@@ -42,6 +44,15 @@ const (
 // mayServeChildren reports whether the peer offers slots. A phone does only while it has to be a router.
 func (p *Peer) mayServeChildren() bool {
 	return p.role == roleRouter || (!p.options.IsMobile && !p.options.IsReceiveOnly)
+}
+
+// hasFewLeaves reports whether the mesh is so small that most tabs are routers.
+func (p *Peer) hasFewLeaves() bool { return p.roles.tabsPerRouter < minTabsPerRouter }
+
+// hasTreeLinks reports whether the peer has links for placed children of f. A router
+// has only where leaves are few, and spends them only on what is costly to relay.
+func (p *Peer) hasTreeLinks(f *feed) bool {
+	return p.role == roleLeaf || (p.role == roleRouter && p.hasFewLeaves() && f.isLarge())
 }
 
 // isHolding reports whether the peer is one of f's holders.
@@ -108,14 +119,14 @@ func (p *Peer) getCosts(f *feed) tree.Costs {
 func (p *Peer) computeSlot(f *feed, weight uint32, isLinked bool) time.Duration {
 	reserve := reserveChild
 	switch {
-	case p.role != roleLeaf && !isLinked && (f.root == nil || f.node.CountPlaced(p.now) >= max(maxRootChildCount, f.node.CountTops(p.now))):
+	case (!p.hasTreeLinks(f) || p.isHolding(f)) && !isLinked && (f.root == nil || f.node.CountPlaced(p.now) >= max(maxRootChildCount, f.node.CountTops(p.now))):
 		// A router's links are for the overlay.
 		return tree.NoSlot
 	case f.isTop:
 	case weight > 1 || f.root != nil:
 		reserve = reserveSubtree + p.countLinksKeptForLeaves()
 	}
-	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.role == roleLeaf)
+	isServing := p.isHolding(f) || (f.isHub() && f.isPlaced() && p.hasTreeLinks(f))
 	if !isServing || f.proof == nil || !p.mayServeChildren() || p.transport.IsSlow() ||
 		(!isLinked && !p.hasLinkCapacity(reserve+f.node.CountReservations(0, p.now)) && p.selectDisplacedChild(f, weight) == nil) || p.getUplinkLoad(f) > maxUplinkLoad {
 		return tree.NoSlot

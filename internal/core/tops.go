@@ -63,7 +63,7 @@ func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
 
 // mayBeTop reports whether this peer has the links and the uplink to serve many children.
 func (p *Peer) mayBeTop(f *feed) bool {
-	return p.role == roleLeaf && p.mayServeChildren() && !p.isSlowFor(f) && p.hasLinkCapacity(minTopFreeLinks-len(f.node.ListChildren())) &&
+	return p.hasTreeLinks(f) && !p.isHolding(f) && p.mayServeChildren() && !p.isSlowFor(f) && p.hasLinkCapacity(minTopFreeLinks-len(f.node.ListChildren())) &&
 		p.getUplinkLoad(f)+3*float64(p.getCopyTime(f))/float64(f.getUpdateInterval()) < maxUplinkLoad
 }
 

@@ -117,7 +117,7 @@ func (p *Peer) selectParent(f *feed, route *link) *link {
 		p.dropPlacement(f, false)
 	case !l.isUsable() && route != nil || l.state == linkClosed || l.IsSlow() || p.now < l.distrustedUntil:
 		p.dropPlacement(f, l.state != linkClosed || l != f.parent)
-	case p.role != roleLeaf && f.node.HasChildOnRoute():
+	case p.role != roleLeaf && f.node.HasChildOnRoute() && !f.isTop:
 	case !l.isAvoided(p.now) || route == nil:
 		return l
 	}

@@ -273,7 +273,7 @@ func (s *Shortlist) RemoveSilent(self wire.PeerID, now wire.Time) {
 // heard and ranked. A holder that kept such names would refuse the volunteers that the real members need beside them.
 func (s *Shortlist) RemoveUnlisted(listed []Member, addedBefore, now wire.Time) {
 	s.removeMembers(now, func(m Member) bool {
-		return m.heardAt < addedBefore && !(m.isHeard && m.IsRanked) && !slices.ContainsFunc(listed, func(other Member) bool { return other.Peer == m.Peer })
+		return m.heardAt < addedBefore && (!m.isHeard || !m.IsRanked) && !slices.ContainsFunc(listed, func(other Member) bool { return other.Peer == m.Peer })
 	})
 }
 
