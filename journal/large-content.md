@@ -30,7 +30,21 @@ The last row is several rules, which we did not measure apart:
 - A fragment is sent again soon after a later one has been acknowledged.
 - A loaded uplink's slots look later, a fast tab is placed like a subtree, and a slow one is no top and seldom fetches.
 
+## Second pass
+
+At the scenario's own size (6,000 tabs, 3 minutes, seed 1, 9ed3539): books 1,311 / 3,709 ms, blocks 2,555 ms and 94.8% within 5 s, prices p99 986 ms, 2.22 bytes uploaded per byte shown, and 103 kbps on slow tabs.
+At 3,000 tabs, seed 2, one run per row; 25 block feeds make that column noisy:
+
+| change | books p50 / p99, ms | blocks p50, ms; within 5 s; requests per update | slow tabs, kbps |
+| --- | --- | --- | --- |
+| a16182b | 1,447 / 4,895 | 2,827; 89%; 1.27 | 150 |
+| a top from 4 watchers; only uplinks under 2.5 Mbps count as slow, and volunteer last | 1,314 / 3,767 | 3,131; 76%; 1.36 | 144 |
+| with the neighbor entries of [trees](trees.md) | 1,406 / 4,211 | 2,773; 91%; 1.39 | 136 |
+| a download no longer counts as a round trip, and routers keep more links for large feeds | 1,366 / 5,743 | 2,471; 90%; 1.22 | 133 |
+
+Before the second row, four uplinks in five counted as slow for a block, so the ticket did not tell 1 from 5 Mbps. Before the last, a tab that fetched only large content sent its requests 120 ms early and paid twice. Its other half, the routers' links, made prices slower and was removed.
+
 ## What remains
 
-A book spent 1.2 s between its request and a holder, and 0.58 s in the tree; a block 1.8 s and 1.7 s. So the first hop dominates: TCP's and SCTP's slow start, one after the other.
-Watchers still on their routes were 5% of the deliveries and took three times as long. Parity fragments and stripes over several parents were not tried.
+The median block spends 0.09 s waiting for its request, 0.53 s in TCP, 0.65 s (fast fetcher) to 1.06 s (slow) on the first hop, and 0.95 s in the tree. The first two hops are slow start, which only a warm connection or stripes over several links would avoid.
+The tail is 1 Mbps routers with 2 to 4 s of queued copies: roots, and relays for watchers on their routes. Parity fragments and stripes were not tried.

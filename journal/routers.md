@@ -51,6 +51,20 @@ because full routers dropped those links and their neighbors replaced them. It i
 
 The gossiped estimate is three times too low during growth, which made every threshold on it unstable. Demotion is slow on purpose: one costs about 40 dials, and a holder would have to hand over its ledger, so holders stay.
 
+### Inviting ahead of the crowd
+
+The warmup's crowd triples in 5 s and a table takes 4 to 5 s, so routers could grow 2.4-fold in that time. They grew 1.5-fold, because they were invited for the tabs already counted, and the tracker's count was about 4 s old.
+Meanwhile refused offers walked five hops and came back, 590,000 hops in 5 s. Waiting tabs now count 0.4 times the fourth power of their trend, and a newcomer's offer ends silently where the neighbors are full.
+
+| `peak.yaml`, seed 5 or 11 | all joined at | deferral ends at | routers |
+| --- | --- | --- | --- |
+| 60,000 tabs, before | 68 s | 76 s | 19% |
+| with the third power, and short walks | 63 s | 72 s | 21% |
+| 150,000 tabs, before | 72 s | 85 s | 21% |
+| the fourth power, and the highest recent count (chosen) | 63 s | 73 s | 20% |
+
+We did not lengthen the warmup's ramp, which would have hidden this.
+
 ## Cold start, and why the deferral is back
 
 `cold-start.yaml` with 100 tabs, first 45 to 50 s. We removed the deferral first, expecting leaves to make it unnecessary.

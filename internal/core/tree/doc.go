@@ -6,4 +6,5 @@
 //
 // Invariant: a search never enters the subtree of the peer that started it, so
 // a placement closes no loop. Children are kept heaviest first, which is the order of sending.
+// A peer near the top passes up a bounded number of light searches per second.
 package tree
