@@ -23,7 +23,7 @@ const (
 type linkSample struct {
 	links       []*link
 	routerCount float64
-	// isComplete means that all links are probed, and count as lost until they answer.
+	// isComplete means that all links are probed, and count as lost while their answer is overdue.
 	isComplete bool
 	// hasLostMost means that most links are silent, and the other neighbors have been told.
 	hasLostMost                bool
@@ -51,11 +51,17 @@ func (s *linkSample) countLoss() share.Loss {
 	return loss
 }
 
-func (s *linkSample) getSurvivingFraction() float64 {
+// getSurvivingFraction counts a link as working until its answer is due, or the share would drop to zero at each sample.
+func (s *linkSample) getSurvivingFraction(now Time) float64 {
 	if !s.isComplete {
 		return 1
 	}
 	loss := s.countLoss()
+	for _, l := range s.links {
+		if s.isLost(l) && !l.hasFailed && !l.IsSilent() && now-l.GetWaitStart() < l.GetRetryTimeout() {
+			loss.LostCount--
+		}
+	}
 	return loss.GetSurvivingFraction()
 }
 

@@ -61,7 +61,7 @@ func (p *Peer) getShare() float64 {
 	if p.role != roleRouter {
 		return p.getNeighborShare(func(l *link) float64 { return l.share })
 	}
-	return share.Round(p.share.account.GetLevel(p.now) * p.share.sample.getSurvivingFraction())
+	return share.Round(p.share.account.GetLevel(p.now) * p.share.sample.getSurvivingFraction(p.now))
 }
 
 // getNeighborShare returns the lowest share of the neighboring routers. One on
