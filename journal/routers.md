@@ -124,11 +124,10 @@ Simulated, `winner-crash.yaml --tabs 10000`, seed 1:
 
 The chosen rate lies between the last two. So the number of routers has a floor that follows the feeds, which costs links and latency below about 30,000 tabs.
 At 3,000 tabs the crashes last 50 s. Nothing replaced the routers, because a mesh without its whole share waits for them to return: 876 fell to 249, which were congested, and the run was 31% stale.
-Replacing them by the ratio of leaves kept 580 and gave 12%. The share still falls with each loss, and no claim completes until 30 s after the last.
+Replacing them by the ratio of leaves kept 580 and gave 12%. A claim now completes during such losses; see `shares.md`.
 
 ## Limits
 
 - Fast growth leaves 19% of the tabs as routers, and demotion ends at about 17%. The mesh reaches a tenth only as routers leave.
 - An estimate 50 times too low for 40 s still took a mesh of 1,500 tabs from 500 routers to 1,200.
-- After the twelve-way split of `many-splits.yaml` the share returned 20 to 40 s after the heal, which misses the limit of 35 s on one seed of three.
 - A ticket sees a strict NAT only through failed connections, 25% against 10% in `field.yaml`, so some routers are behind one.

@@ -67,9 +67,51 @@ Two causes were a phase that one lagging answer had put 10 s late, and one reque
 After the departure in `many-splits`, 3% of the tabs stayed stale to the end. Their feeds had lost all holders, and the new members rebuilt the round from the last notice,
 whose due time included a wait of 10 minutes for a share that had since returned. The rebuilt round is now due at most 5 s after the lease: 0.03 became 0.00.
 
+## Claims during steady loss
+
+Every loss aborted the attempt, because the routers just lost have the claimant's id and the tracker cannot show them. Under steady loss no claim completed. The same fact gives the rule:
+an attempt proves something only about losses older than the id. Routers therefore average a second deficit, of the losses since the id was drawn, and a claim leaves exactly that.
+
+| option | verdict |
+| --- | --- |
+| cancel each loss 16 s after it happened | Needs a new id every few seconds, and a router cannot tell its own component's last id from another's that soon. Not built. |
+| the id carries its drawer's deficit, which the claim cancels | One router's deficit is off by up to 0.3, and that error would hide a later split. Not built. |
+| a second averaged deficit, with the id's age | Chosen. Each router assigns its own losses by time, so the sum is exact. About 5 bytes per gossip message. |
+| a claim of 11 s where the tracker has had no outage | Would gain 5 s, and leave no margin for slow links. Not built. |
+
+| 3,000 tabs, 100 feeds | before | after |
+| --- | --- | --- |
+| 45% crash in 30 s, three times in a row: lowest median level | 0.19 | 0.54 |
+| the same: stale; worst 10 s | 8.4%; 100% | 0.35%; 1.8% |
+| `many-splits`: from the heal to the share (one seed; three) | 25 s | 18 s |
+| `many-splits`: from the start of the 90% departure to the share | 34 s | 30 to 31 s |
+
+The departure takes 10 s, its last losses are recorded 3 s later, and the claim takes 16 s. 0.1.0 was live after 20 s because it bounded nothing.
+
+A sample counted every probed link as lost, so each one took the share to zero for a round trip, and members missed their step. A link now counts once its answer is overdue. On three seeds,
+with half of the winners crashing, that lowered the cost from 1.17-1.19 to 1.14-1.16 and p99 from 2,229-2,843 to 2,011-2,347 ms. With 30% leaving in a minute p99 did not change beyond noise.
+
+## Slow links in a split
+
+One of two runs of `overload.yaml` (1,000 tabs in real time on one core, 0.35 to 0.4 cores when steady) bought a version 28 times, while events ran up to 3.9 s late. The same few routers paid for many feeds.
+Silent links kept their last round trip and were the median on the smaller side, so every working link was slow. A router with only slow neighbors has an empty table, took itself for alone, and was
+the root of every feed with its side's share. The median now covers working links, and a router is alone only if no router answers. A simulated 60/40 split of 600 tabs with 1.2 s of latency
+went from 71 and 77 requests for a version to 5 and 5. The two changes were measured only together.
+
+## Other failures after a split
+
+| symptom | cause | change, and its effect by itself |
+| --- | --- | --- |
+| a side of 13 of 44 peers stopped at once with the status `expired` (real sockets) | it had 12 of 46 routers. The record has no shares, but an estimate under 0.25 allows one request per version, and no request followed the first 2 s | A stale feed shows `isolated` under a share of 0.75. A second request from a share of 0.21 would still add up to 8, but would use the margin for sampling errors, so the limit stays. |
+| a router on a side of 5% had a share of 0.14 for 3 s | two of its 15 links survived, and its idle neighbors had not sampled yet | A router that has lost most links tells the others: over 3.2 s in 7 of 28 seeds became 0. Two more of the 30 keep a share just over an eighth either way. |
+| one feed stayed stale for 25 s after the share returned | each member rebuilt the round as due 5 s from then, lost its step, and was replaced by one that did the same | The bound counts from the notice: the worst 10 s from 35 s after the heal fell from 1.6% stale to under 0.1%. |
+| a `Get` failed after 30 s on a side of a sixteenth | about 3% of the offers reach a router of that side, and the tab sent ten every 3 s | Ten a second while a `Get` is pending, and from the loss of the last router but one. At five times the probe rate, calls over 18 s fell from 7 to 1 in four runs. |
+| a `Get` took 10.4 s during the 90% departure | its proxies and then all its links crashed | The same change: calls over 8 s fell from 7 in four runs to 7 in eight, and none of those eight was late. The slowest took 9.6 s. Halving the retry interval gave no gain beyond noise, and was removed. |
+
 ## Limits
 
 - A share under a quarter allows one request per version, so such a side buys at most one new version of each feed in 10 minutes.
+- A claim leaves the losses of its last 16 s, and starts again if they are half of the component. Over about 3% of the routers a second, none completes.
 - A side spends its ledger's surplus, and the mesh inherits that debt. A feed in debt that stops changing is then asked only every 90 to 120 s.
 - If only one side loses the tracker, the other claims the whole share while the first keeps its own.
 - If the ledger of one side reaches no holder when a split ends, a quiet version can be bought 9 times: 1 of 100 seeds in the test below.

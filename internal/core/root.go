@@ -57,8 +57,10 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 // isConfirmedRoot reports whether the peer has reason to believe that no other
 // root has a shortlist for f, so that its call for volunteers does not start a second one.
 func (p *Peer) isConfirmedRoot(f *feed) bool {
-	// A router's hello brings its share before the link can carry a lookup.
-	isAlone := len(p.table.ListRouters()) == 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.state == linkOpen && l.declaredRole == roleRouter })
+	// A router's hello brings its share before the link can carry a lookup, and the share still includes a slow router.
+	isAlone := len(p.table.ListRouters()) == 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool {
+		return l.declaredRole == roleRouter && (l.state == linkOpen || (l.state == linkReady && l.loss == nil && !l.IsSilent()))
+	})
 	return p.getShare() > 0 && (isAlone || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 

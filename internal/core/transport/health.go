@@ -315,8 +315,10 @@ func (t *Transport) gradeRoundTrip(l *Link, sample time.Duration) {
 func (t *Transport) reviewLinks() {
 	var roundTripBuffer, baseBuffer [80]time.Duration
 	roundTrips, baseRoundTrips, reportCount := roundTripBuffer[:0], baseBuffer[:0], 0
+	// A silent link keeps its last round trip. On the small side of a split those would be the median, and under load make all working links slow.
+	hasWorkingLink := slices.ContainsFunc(t.links, func(l *Link) bool { return l.hasClock && !l.isSilent })
 	for _, l := range t.links {
-		if !l.hasClock {
+		if !l.hasClock || (l.isSilent && hasWorkingLink) {
 			continue
 		}
 		base := l.clock.getBaseRoundTrip()

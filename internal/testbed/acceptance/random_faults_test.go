@@ -138,3 +138,19 @@ func TestSplitScenariosCoverNestedFaultsAndEndInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestSplitWhoseWorkingLinksAllBecomeSlowKeepsTheCostLimits(t *testing.T) {
+	t.Parallel()
+	checkPromises(t, runScenarioText(t, `
+name: slow-split
+warmup: 30s
+duration: 45s
+tabs: {count: 150}
+feeds:
+  groups:
+    - {name: prices, count: 40}
+events:
+  - {at: 5s, type: partition, fractions: [0.6, 0.4], for: 35s}
+  - {at: 7s, type: network, latency: 1200ms, loss: 0.02, fraction: 1, for: 18s}
+`, nil))
+}
