@@ -677,5 +677,5 @@ The product was at ddb8a48, and the audit was unchanged. Seed 104 was new; resta
 - **`recovery` still fails with a provider that is behind its `Date` header.** `docs/promises.md` now states that limit, and the check was not changed to excuse it.
 - **A lone peer of that provider is still over 1.5** in a run of 4 or 5 minutes: 232 requests for 144 updates, and 287 for 190. Both are within the 8 extra requests that each of its 4 new feeds may cost, which the check does not allow.
 - **A restarted peer showed a withdrawn version for 6 ms.** It had stored (epoch 2, version 51), displayed (2, 1000000050) from a peer as live, and then (3, 52). The pair never decreased and the lease was valid, but older content replaced newer.
-- **In split 104 the side of 30% stopped paying within 10 s of the first cut,** and was stale until it ended, with the reasons `expired` and `unconfirmed`. The docs give it about 2 minutes. No check covers that, and the cause was not traced.
+- **In split 104 the side of 30% stopped paying within 10 s of the first cut,** and was stale until it ended, with the reasons `expired` and `unconfirmed`. The docs give it about 2 minutes. No check covers that. It had 12 of 46 routers, so its share was about the quarter under which a side cannot buy a next version; see `shares.md`. Such a side now shows `isolated`. In a repeat of that run it stayed live for about 90 s, then showed `isolated`, and every check passed.
 - **Saved versions had under three running holders for up to 46 s** (churn 104).

@@ -193,7 +193,7 @@ func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (has
 	case isAborted:
 		a.setLabel(now, Label{s.Component, s.Attempt + 1, isNewMesh}, s.DrawnAt)
 	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay && isSearched:
-		a.completeAttempt()
+		a.completeAttempt(now)
 	default:
 		return false
 	}

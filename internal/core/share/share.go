@@ -137,8 +137,11 @@ type Account struct {
 	state State
 	// losses are this router's own that state.Deficit includes, oldest first.
 	losses []*Loss
-	claim  claim
-	limit  Limit
+	// replacedGrant was state.Grant until replacedAt.
+	replacedGrant uint32
+	replacedAt    wire.Time
+	claim         claim
+	limit         Limit
 }
 
 // Limit keeps the level that a component had before it met one with a higher
@@ -174,13 +177,15 @@ func (a *Account) Merge(now wire.Time, other State, size float64) (isDifferent b
 	own := a.state
 	isFull, isOtherFull := own.GetShare() == 1, other.GetShare() == 1
 	if other.Grant == own.getGrant() && other.Grant != own.Grant {
-		a.completeAttempt()
+		a.completeAttempt(now)
 	}
 	// A group that rejoins a whole mesh takes its label, and does not flood it with another.
 	if (isFull == isOtherFull && other.isAfter(own.Label)) || (isOtherFull && !isFull) {
 		a.setLabel(now, other.Label, other.DrawnAt)
 	}
-	if grant := a.state.Grant; grant != other.Grant && grant != other.getGrant() && other.isPreferredTo(own) {
+	// During a loss levels vary between routers. Changing back to whichever grant looks higher would raise their mean.
+	isReplaced := other.Grant == a.replacedGrant && now-a.replacedAt < 2*spreadTime
+	if grant := a.state.Grant; grant != other.Grant && grant != other.getGrant() && !isReplaced && other.isPreferredTo(own) {
 		a.limit = Limit{a.GetLevel(now), now + minMergeTime + time.Duration(math.Log2(size)*float64(mergeTimePerDoubling))}
 		a.adoptGrant(now, other)
 	}
@@ -197,13 +202,15 @@ func (s State) isPreferredTo(other State) bool {
 }
 
 // completeAttempt cancels the losses that are older than the component's id.
-func (a *Account) completeAttempt() {
+func (a *Account) completeAttempt(now wire.Time) {
+	a.replacedGrant, a.replacedAt = a.state.Grant, now
 	a.removeLossesBefore(a.state.DrawnAt)
 	a.state.Grant, a.state.Deficit = a.state.getGrant(), a.state.RecentDeficit
 }
 
 // adoptGrant replaces the deficit by that of another component. A loss so recent that its grant may predate it stays in force.
 func (a *Account) adoptGrant(now wire.Time, other State) {
+	a.replacedGrant, a.replacedAt = a.state.Grant, now
 	a.losses = slices.DeleteFunc(a.losses, func(loss *Loss) bool { return now-loss.recordedAt >= spreadTime })
 	a.state.Grant, a.state.Deficit, a.state.RecentDeficit = other.Grant, other.Deficit, other.RecentDeficit
 	for _, loss := range a.losses {

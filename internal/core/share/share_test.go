@@ -194,6 +194,16 @@ func TestLinkThatAnswersAfterAClaimRestoresNothing(t *testing.T) {
 	}
 }
 
+func TestRouterDoesNotChangeBackToTheGrantThatItHasJustReplaced(t *testing.T) {
+	previous := State{Label: grantedState.Label, Grant: 9, Deficit: 1}
+	a := newAccount(previous)
+	a.Merge(testStart, State{Label: previous.Label, Grant: 11, Deficit: 0.5}, 1)
+	previous.Deficit = 0.1
+	if a.Merge(testStart+time.Second, previous, 1); a.GetState().Grant != 11 {
+		t.Errorf("the grant is %d, expected 11", a.GetState().Grant)
+	}
+}
+
 func TestGrantFromBeforeALossDoesNotUndoIt(t *testing.T) {
 	a := newAccount(grantedState)
 	a.RecordLoss(testStart, &Loss{LinkCount: 3, LostCount: 2})
