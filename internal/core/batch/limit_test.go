@@ -57,6 +57,7 @@ func TestBlindFeedFindsItsNextVersionDespiteDuplicatesOrASplit(t *testing.T) {
 	for name, disturb := range map[string]func(m *model, item *Item){
 		"one duplicate": (*model).duplicate,
 		"share 0.7":     func(m *model, _ *Item) { m.share = 0.7 },
+		"share 0.6":     func(m *model, _ *Item) { m.share = 0.6 },
 	} {
 		for delay := time.Duration(0); delay < 11*time.Second; delay += time.Second / 2 {
 			m, item := newBlindModel(blindContract.MaxInterval)
@@ -70,7 +71,7 @@ func TestBlindFeedFindsItsNextVersionDespiteDuplicatesOrASplit(t *testing.T) {
 }
 
 func TestSidesOfASplitShareTheLimitOfAPausedBlindVersion(t *testing.T) {
-	for _, shares := range [][]float64{{0.7, 0.3}, {0.5, 0.5}, {0.63, 0.37}, {0.85, 0.15}, {0.4, 0.3, 0.3}} {
+	for _, shares := range [][]float64{{0.7, 0.3}, {0.5, 0.5}, {0.6, 0.4}, {0.55, 0.55}, {0.63, 0.37}, {0.85, 0.15}, {0.4, 0.3, 0.3}} {
 		for delay := time.Duration(0); delay < 15*time.Second; delay += time.Second {
 			var commonCount, sideCount int
 			for _, share := range shares {

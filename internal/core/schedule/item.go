@@ -10,6 +10,9 @@ import (
 // A group of batched feeds has one Ledger for the average cost. Each of its feeds has
 // another, of which only the entries travel, for the limit of one version.
 
+// majorityShare is one that no two sides have, although shares are estimates.
+const majorityShare = 0.55
+
 // SettleBatch records the answer to a group's request that found updateCount versions.
 // It credits at most one update per minSpacing, so the group's rate of requests is bounded whatever the count.
 func (l *Ledger) SettleBatch(id uint32, at wire.Time, updateCount int, minSpacing time.Duration) {
@@ -37,8 +40,8 @@ func (l *Ledger) GetVersionLimitEnd(contract *record.Contract, share float64) wi
 }
 
 // getVersionShare returns the part of the current version's limit that a side with share may use.
-// Requests from before a split count on every side. Half of the limit leaves the smaller sides none,
-// so the one large side may use the rest, except one that another side made before it saw the split.
+// Requests from before a split are known to every side, so the sides divide only the rest, less one that another side
+// made before it saw the split. A single request cannot be divided, and goes to a side with a clear majority.
 func (l *Ledger) getVersionShare(share float64) float64 {
 	commonCount := 0
 	for _, e := range l.entries[:l.entryCount] {
@@ -46,10 +49,15 @@ func (l *Ledger) getVersionShare(share float64) float64 {
 			commonCount++
 		}
 	}
-	if commonCount >= MaxRequestsPerVersion/2 && computeVersionLimit(share) > MaxRequestsPerVersion/2 {
-		return max(share, 1-1.0/MaxRequestsPerVersion)
+	restCount := max(MaxRequestsPerVersion-1-commonCount, 0)
+	ownCount := int(share * float64(restCount))
+	if restCount == 1 && share > majorityShare {
+		ownCount = 1
 	}
-	return share
+	if ownCount == 0 {
+		return share
+	}
+	return max(share, float64(commonCount+ownCount)/MaxRequestsPerVersion)
 }
 
 // AddMissingRequests adds requests for the current version until count are listed up to at. They have no id, and their share is unknown.
