@@ -20,8 +20,6 @@ const (
 	calledItemCount = 2
 	// maxVacancyCallInterval bounds the backoff of calls that fill a shortlist which still has a member.
 	maxVacancyCallInterval = time.Minute
-	// tableRecipientCount members get a group's table with each result.
-	tableRecipientCount = 2
 	// A member whose load exceeds maxGroupLoad leaves a group that keeps minGroupMemberCount members without it.
 	maxGroupLoad, minGroupMemberCount = 2, 2
 	// gatherDelay lets an application subscribe to a list of feeds before the tab's own group requests the first.
@@ -192,12 +190,11 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 	return allowedAt
 }
 
-// sendTable sends a group's table to its root and to the members that are first in the next round. The others read it from a holder if they need it.
+// sendTable sends a group's table to the members, in the order of the next round, and to its root. After a split any of them may be the only one on its side.
 func (p *Peer) sendTable(group *feed) {
 	w := wire.Writer{Bytes: make([]byte, 0, 4096)}
 	group.getTable().Encode(&w, p.now)
-	members := group.election.shortlist.ListMembers()
-	for _, m := range members[:min(tableRecipientCount, len(members))] {
+	for _, m := range group.election.shortlist.ListMembers() {
 		if m.Peer != p.id {
 			p.sendToPeer(m.Address, msgTable, group.id, w.Bytes, nil)
 		}

@@ -272,7 +272,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 			return p.now + max(timing.Step/2, gatherDelay)
 		}
 	}
-	if own.intentAt == 0 && !own.isAlone && (e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now))) {
+	if own.intentAt == 0 && !own.isAlone && (e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})

@@ -198,14 +198,15 @@ func (i *Item) RetryIfEarly(a *Answer, current *record.Record, verdict record.Ve
 func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
 	i.hasHistory = i.hasHistory || mayPollOften
+	if isAccepted && verdict != record.VerdictSame {
+		i.inherited = Count{}
+		i.assumeEarlierRequests(a)
+	}
 	i.noteAnswer(a)
 	i.Plan.IgnoreEarlyCheck(TimeTolerance)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	// The margin covers the error of the estimate of the provider's clock.
 	i.hasPaused = i.hasPaused || (verdict == record.VerdictSame && i.Plan.GetOverdueTime() <= a.At-a.Spacing)
-	if verdict == record.VerdictNew || verdict == record.VerdictNewEpoch || verdict == record.VerdictAmended {
-		i.inherited = Count{}
-	}
 	contract, remainingCount := &i.Contract, i.countRemainingRequests(a.At, a.Share)
 	switch {
 	case contract.Timing == record.TimingSampled:

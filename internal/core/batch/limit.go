@@ -36,6 +36,18 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 	}
 }
 
+// assumeEarlierRequests follows the first answer with a version on a side of a split. The other sides may count on this one
+// knowing the requests from before the split. An overdue version may have had any number, and a blind one all its early polls.
+func (i *Item) assumeEarlierRequests(a *Answer) {
+	switch limit := uint8(a.Share * schedule.MaxRequestsPerVersion); {
+	case limit == schedule.MaxRequestsPerVersion:
+	case i.Plan.GetOverdueTime() <= a.At:
+		i.inherited = Count{limit, a.ServedAt}
+	case i.Contract.Timing == record.TimingNone && i.answerCount == 0 && limit > 1:
+		i.inherited = Count{limit - 1, a.ServedAt}
+	}
+}
+
 // getLedger returns the ledger with the inherited requests. They are not entered in Ledger,
 // where a later table that lists the same requests by their ids would count them twice.
 func (i *Item) getLedger() *schedule.Ledger {
@@ -72,6 +84,6 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 
 // AreNearLimit reports whether a request for items is only for the last requests of their versions. Any other
 // request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
-func AreNearLimit(items []*Item, now wire.Time) bool {
-	return !slices.ContainsFunc(items, func(i *Item) bool { return i.countRemainingRequests(now, 1) > spareCount+1 })
+func AreNearLimit(items []*Item, now wire.Time, share float64) bool {
+	return !slices.ContainsFunc(items, func(i *Item) bool { return i.countRemainingRequests(now, share) > spareCount+1 || i.CountRequests(now) < 2 })
 }

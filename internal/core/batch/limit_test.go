@@ -122,3 +122,18 @@ func TestMembersThatGoAtOnceStayWithinTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSideWithoutHistoryRequestsAnOverdueVersionOnce(t *testing.T) {
+	for _, contract := range []record.Contract{periodicContract, blindContract} {
+		m := newModel(1, contract, func(int, int) time.Duration { return time.Hour })
+		m.now, m.share = m.now+time.Minute, 0.4
+		item := m.table.ListItems()[0]
+		if m.run(5*time.Minute, nil); m.countRequests(item, 1) != 1 {
+			t.Errorf("timing %d: got %d requests during the split, expected 1", contract.Timing, m.countRequests(item, 1))
+		}
+		m.share = 1
+		if m.run(2*time.Minute, nil); m.countRequests(item, 1) == 1 {
+			t.Errorf("timing %d: got no request after the split, expected some", contract.Timing)
+		}
+	}
+}
