@@ -16,8 +16,6 @@ import (
 const (
 	// maxItemBudget is the most requests per update that the plan of a batched feed aims at.
 	maxItemBudget = schedule.MaxRequestsPerVersion / 2
-	// splitShare is the share below which the rest of the mesh may have over two requests of each version.
-	splitShare = 0.75
 	// silenceSteps separate the members for the last requests of a version.
 	silenceSteps = 4
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -44,14 +45,14 @@ type shareState struct {
 	announced float64
 	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
 	wholeRouterCount float64
-	// unreducedAt is when the share was last splitShare or more, and reducedAt when it had last been less for over FreshnessBound, or zero.
+	// unreducedAt is when the share was last batch.SplitShare or more, and reducedAt when it had last been less for over FreshnessBound, or zero.
 	// One router's dip ends sooner, and before any feed is overdue enough to enroll in a second group.
 	unreducedAt, reducedAt Time
 	// sendCount orders the states that this peer sends.
 	sendCount uint64
 	// isJoined is the last result of Peer.isJoined, and wasJoined whether it has ever been true.
 	isJoined, wasJoined bool
-	// isSmallSide means that the recorded share was last under splitShare, so that the ledgers may not allow every version.
+	// isSmallSide means that the recorded share was last under batch.SplitShare, so that the ledgers may not allow every version.
 	isSmallSide bool
 	sample      linkSample
 }
@@ -153,7 +154,7 @@ func (p *Peer) spreadShare() {
 func (p *Peer) announceShare() {
 	s := &p.share
 	recorded := p.getRecordedShare()
-	isJoined, isSmallSide := recorded > 0, recorded < splitShare
+	isJoined, isSmallSide := recorded > 0, recorded < batch.SplitShare
 	hasStatusChanged := isJoined != s.isJoined || isSmallSide != s.isSmallSide
 	if hasStatusChanged {
 		p.table.hasChanged = p.table.hasChanged || isJoined != s.isJoined
@@ -340,7 +341,7 @@ func (p *Peer) tickShare() {
 	if p.getShare() == 1 {
 		s.wholeRouterCount = p.estimatePeerCount()
 	}
-	if !s.wasJoined || p.getShare() >= splitShare {
+	if !s.wasJoined || p.getShare() >= batch.SplitShare {
 		s.unreducedAt = p.now
 	} else if p.now-s.unreducedAt > FreshnessBound {
 		s.reducedAt = p.now

@@ -8,6 +8,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+// SplitShare is the share below which the rest of the mesh may have over two requests of each version.
+const SplitShare = 0.75
+
 // Count is the number of requests that may have returned a feed's version, up to the one that was answered at At.
 // It travels down the feed's tree, so it outlasts a group's table and follows the feed to another group.
 type Count struct {
@@ -41,6 +44,9 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 func (i *Item) assumeEarlierRequests(a *Answer) {
 	switch limit := uint8(a.Share * schedule.MaxRequestsPerVersion); {
 	case limit == schedule.MaxRequestsPerVersion:
+	case a.Share < SplitShare && i.Plan.GetOverdueTime() <= a.At-max(i.Contract.Period, i.Contract.MaxInterval):
+		// No lagging replica explains that, so the feed has paused, and the count may not be back when the share is.
+		i.inherited = Count{schedule.MaxRequestsPerVersion, a.ServedAt}
 	case i.Plan.GetOverdueTime() <= a.At:
 		i.inherited = Count{limit, a.ServedAt}
 	case i.Contract.Timing == record.TimingNone && i.answerCount == 0 && limit > 1:

@@ -132,8 +132,11 @@ func TestSideWithoutHistoryRequestsAnOverdueVersionOnce(t *testing.T) {
 			t.Errorf("timing %d: got %d requests during the split, expected 1", contract.Timing, m.countRequests(item, 1))
 		}
 		m.share = 1
+		if m.run(4*time.Minute, nil); m.countRequests(item, 1) != 1 {
+			t.Errorf("timing %d: got %d requests in 9 minutes, expected 1", contract.Timing, m.countRequests(item, 1))
+		}
 		if m.run(2*time.Minute, nil); m.countRequests(item, 1) == 1 {
-			t.Errorf("timing %d: got no request after the split, expected some", contract.Timing)
+			t.Errorf("timing %d: got no request after 10 minutes, expected some", contract.Timing)
 		}
 	}
 }

@@ -90,7 +90,12 @@ func (l *Ledger) GetFoundTime() wire.Time { return l.foundAt }
 // MergeEntries adds the requests that only other lists. Unless both are about the same version, it adds only those without an answer.
 func (l *Ledger) MergeEntries(other *Ledger, isSameVersion bool, now wire.Time) {
 	for _, e := range other.entries[:other.entryCount] {
-		if isSameVersion || e.kind == unsettled {
+		if own := l.findEntry(e.id); isSameVersion && own != nil && own.kind == unsettled {
+			own.kind = e.kind
+		} else if isSameVersion && own == nil && e.kind != unsettled && l.entryCount == maxEntryCount {
+			// A peer that has had no table for long lists many requests of earlier versions, which must not keep this one out.
+			l.addEntry(e)
+		} else if isSameVersion || e.kind == unsettled {
 			l.start(e.at)
 			l.mergeEntry(e, now)
 		}
