@@ -176,6 +176,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		}
 		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
 	}
+	e.group.table.ClosePausedVersions(answer)
 	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
 	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
 	p.updateCooldown(q, &o)

@@ -93,11 +93,12 @@ func (m *model) answer(items []*Item, id uint32) {
 		}
 		item.Ledger.CopyBalance(&m.ledger)
 		item.Plan.Observe(&item.Contract, &item.Ledger, id, &o)
-		item.Evidence.LeaseAt = o.LeaseAt
+		item.Evidence.LeaseAt, item.Evidence.CheckedAt = o.LeaseAt, m.now
 		item.RetryIfEarly(a, current, o.Verdict)
 		item.Succeed(a, o.Verdict)
 		item.SetKnown(current)
 	}
+	m.table.ClosePausedVersions(a)
 	m.ledger.SettleBatch(id, m.now, updateCount, time.Second)
 }
 

@@ -97,7 +97,7 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w = &sections[1]
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory)
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasSplit)
 	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount})
 	w.PutUint32(i.requestID)
 	w.PutUint64(uint64(i.Tree.Root))
@@ -127,7 +127,7 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory)
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasSplit)
 	i.answerCount, i.inherited.RequestCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetByte(), r.GetUint32()
 	i.Tree.Root, i.Tree.Popularity = wire.PeerID(r.GetUint64()), r.GetByte()
 	for _, t := range i.listTimes() {

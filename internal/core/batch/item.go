@@ -68,6 +68,8 @@ type State struct {
 	hasFailed    bool
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
 	hasPaused bool
+	// wasSplit means that the mesh has been split since the known version was found.
+	wasSplit bool
 	// hasHistory means that the group has seen a version replaced since the feed was enrolled.
 	hasHistory bool
 }
@@ -199,7 +201,7 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
 	i.hasHistory = i.hasHistory || mayPollOften
 	if isAccepted && verdict != record.VerdictSame {
-		i.inherited = Count{}
+		i.inherited, i.wasSplit = Count{}, false
 		i.assumeEarlierRequests(a)
 	}
 	i.noteAnswer(a)

@@ -44,13 +44,25 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 func (i *Item) assumeEarlierRequests(a *Answer) {
 	switch limit := uint8(a.Share * schedule.MaxRequestsPerVersion); {
 	case limit == schedule.MaxRequestsPerVersion:
-	case a.Share < SplitShare && i.Plan.GetOverdueTime() <= a.At-max(i.Contract.Period, i.Contract.MaxInterval):
-		// No lagging replica explains that, so the feed has paused, and the count may not be back when the share is.
-		i.inherited = Count{schedule.MaxRequestsPerVersion, a.ServedAt}
 	case i.Plan.GetOverdueTime() <= a.At:
 		i.inherited = Count{limit, a.ServedAt}
 	case i.Contract.Timing == record.TimingNone && i.answerCount == 0 && limit > 1:
 		i.inherited = Count{limit - 1, a.ServedAt}
+	}
+}
+
+// ClosePausedVersions follows each answer. It takes a version that has both paused and seen a split to have had all its requests,
+// because the share can return without the other sides' count. One that a lagging replica or a missed slot explains stays open.
+func (t *Table) ClosePausedVersions(a *Answer) {
+	for _, i := range t.items {
+		if i.known == nil || (i.inherited.RequestCount == schedule.MaxRequestsPerVersion && i.answeredAt <= i.inherited.At) {
+			continue
+		}
+		i.wasSplit = i.wasSplit || a.Share < SplitShare
+		if overdueAt := i.Plan.GetOverdueTime(); i.wasSplit && !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt &&
+			(i.Evidence.CheckedAt > overdueAt+max(i.Contract.Period, i.Contract.MaxInterval) || i.countRemainingRequests(a.At, 1) <= spareCount) {
+			i.inherited, i.wasSplit = Count{schedule.MaxRequestsPerVersion, a.ServedAt + TimeTolerance}, false
+		}
 	}
 }
 

@@ -74,15 +74,19 @@ func TestSidesOfASplitShareTheLimitOfAPausedBlindVersion(t *testing.T) {
 	for _, shares := range [][]float64{{0.7, 0.3}, {0.5, 0.5}, {0.6, 0.4}, {0.55, 0.55}, {0.63, 0.37}, {0.85, 0.15}, {0.4, 0.3, 0.3}} {
 		for delay := time.Duration(0); delay < 15*time.Second; delay += time.Second {
 			var commonCount, sideCount int
-			for _, share := range shares {
+			for index, share := range shares {
 				m, item := newBlindModel(time.Hour)
 				m.run(delay, nil)
 				commonCount, m.share = m.countRequests(item, observedVersion), share
-				m.run(5*time.Minute, nil)
+				if m.run(time.Minute, nil); index == 0 {
+					// The split ends, and the other sides' tables are lost.
+					m.share = 1
+					m.run(5*time.Minute, nil)
+				}
 				sideCount += m.countRequests(item, observedVersion) - commonCount
 			}
 			if commonCount+sideCount > schedule.MaxRequestsPerVersion {
-				t.Errorf("shares %v after %v: got %d requests before the split and %d during it, expected at most 8 in all", shares, delay, commonCount, sideCount)
+				t.Errorf("shares %v after %v: got %d requests before the split and %d since, expected at most 8 in all", shares, delay, commonCount, sideCount)
 			}
 		}
 	}
