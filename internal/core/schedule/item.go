@@ -36,15 +36,19 @@ func (l *Ledger) GetVersionLimitEnd(contract *record.Contract, share float64) wi
 	if computeVersionLimit(share) < 1 {
 		return wire.Never
 	}
-	return l.getVersionLimitEnd(contract, computeVersionLimit(l.getVersionShare(share)))
+	return l.getVersionLimitEnd(contract, computeVersionLimit(l.getVersionShare(contract, share)))
 }
 
 // getVersionShare returns the part of the current version's limit that a side with share may use.
 // Requests from before a split are known to every side, so the sides divide only the rest, less one that another side
 // made before it saw the split. A single request cannot be divided, and goes to a side with a clear majority.
-func (l *Ledger) getVersionShare(share float64) float64 {
+func (l *Ledger) getVersionShare(contract *record.Contract, share float64) float64 {
 	commonCount := 0
 	for _, e := range l.entries[:l.entryCount] {
+		if e.kind == AnswerSame && e.at > l.foundAt+getLongestInterval(contract) {
+			// The version has outlasted its contract, so a further request would probably return it again.
+			return share
+		}
 		if e.id != 0 && e.cost == requestCost && (e.kind == AnswerNew || e.kind == AnswerSame) {
 			commonCount++
 		}
@@ -81,7 +85,7 @@ func (l *Ledger) RemoveAnswered() { l.removeEntries(func(e entry) bool { return 
 
 // CountRemainingRequests returns how many more requests may return the current version.
 func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract, share float64) int {
-	return l.getQuota(now, contract, l.getVersionShare(share)).remainingCount
+	return l.getQuota(now, contract, l.getVersionShare(contract, share)).remainingCount
 }
 
 // GetFoundTime returns when the current version was found, or the first request was made.
