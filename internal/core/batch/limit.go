@@ -103,5 +103,7 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 // AreNearLimit reports whether a request for items is only for the last requests of their versions. Any other
 // request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
 func AreNearLimit(items []*Item, now wire.Time, share float64) bool {
-	return !slices.ContainsFunc(items, func(i *Item) bool { return i.countRemainingRequests(now, share) > spareCount+1 || i.CountRequests(now) < 2 })
+	return !slices.ContainsFunc(items, func(i *Item) bool {
+		return i.countRemainingRequests(now, share) > spareCount+1 || i.CountRequests(now) < 2
+	})
 }

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// PopularBits is the Tree.Popularity from which a fast feed takes two places of its group, and HotBits that from which it takes four.
+	// PopularBits is the Tree.Popularity from which a fast feed takes two places of its group.
 	// A shorter response loses fewer TCP segments and leaves the fetcher's uplink sooner, which is worth more requests when many tabs wait.
 	PopularBits = 6
-	HotBits     = 12
+	// HotBits is that from which it takes four.
+	HotBits = 12
 )
 
 // Tree is what a feed's root has last said about itself.
