@@ -70,3 +70,6 @@ At 10,000 tabs the worst of 2,000 feeds was between 49% and 95% on time, each ti
 | updates 4 to 5 s late after one crash, in `winner-crash.yaml` | Names of departed members passed from list to list for 100 s and more, and hid the vacancies. | A name counts and is passed on only if someone has heard from it. At 2,500 tabs the latest fallback fell from 5.0 to 2.4 s; the p99 did not move. |
 
 A peer that announces requests which it never makes can still use up a version's limit. A ledger cannot tell it from a fetcher that crashes.
+
+After these changes the worst feed was 97% on time on seeds 3, 5 and 6, and 88% on seed 7, which misses the target. That feed has content of several packets. Every version was fetched on time,
+but from 141 s on some members never adopted the results, so the loss is in delivery; it is not traced. On the same seed one long poll reached 8 requests for a version.
