@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,24 +35,51 @@ type source struct {
 	isSigned bool
 	mode     string
 	periodMs int64
+	// numbering is resetKey, jumpKey or empty. See feed.getProviderVersion.
+	numbering string
+	// The remaining fields belong to unreliableSources.
+	isSlow, isLagging, hasGlitches, hasNoTimes, isOracle bool
+	// maxAgeMs is the lifetime of a response in the provider's caches, or 0 without caches.
+	maxAgeMs int64
+	// batchLayout is objectLayout, arrayLayout, or empty for a source without batches.
+	batchLayout string
 }
 
+var sourcesByKey = func() map[string]source {
+	sources := map[string]source{}
+	for _, s := range listSources() {
+		sources[s.key] = s
+	}
+	return sources
+}()
+
+func listSources() []source {
+	return slices.Concat([]source{privateSource}, publicSources, orderingSources, epochSources, unreliableSources)
+}
+
+// getSource returns the source of a feed's path, or a zero source.
+func getSource(feedPath string) source { return sourcesByKey[path.Base(path.Dir(feedPath))] }
+
 var publicSources = []source{
-	{"signed-2s", true, "declared", 2000}, {"unsigned-2s", false, "declared", 2000},
-	{"signed-5s", true, "declared", 5000}, {"unsigned-5s", false, "declared", 5000},
-	{"signed-hint", true, "hint", 0}, {"unsigned-hint", false, "hint", 0},
-	{"signed-none", true, "none", 0}, {"unsigned-none", false, "none", 0},
+	{key: "signed-2s", isSigned: true, mode: "declared", periodMs: 2000}, {key: "unsigned-2s", mode: "declared", periodMs: 2000},
+	{key: "signed-5s", isSigned: true, mode: "declared", periodMs: 5000}, {key: "unsigned-5s", mode: "declared", periodMs: 5000},
+	{key: "signed-hint", isSigned: true, mode: "hint"}, {key: "unsigned-hint", mode: "hint"},
+	{key: "signed-none", isSigned: true, mode: "none"}, {key: "unsigned-none", mode: "none"},
 }
 
 // orderingSources have versions that do not count their publications. See feed.getProviderVersion.
-var orderingSources = []source{{reorgKey, false, "declared", 3000}, {versionlessKey, false, "declared", 4000}}
+var orderingSources = []source{{key: reorgKey, mode: "declared", periodMs: 3000}, {key: versionlessKey, mode: "declared", periodMs: 4000}}
 
 // epochSources restart their numbering, or give one publication a wrong version, at every epochLength-th publication.
-var epochSources = []source{{resetKey, false, "declared", 3000}, {signedResetKey, true, "declared", 3000}, {jumpKey, false, "declared", 3000}}
+var epochSources = []source{
+	{key: resetKey, mode: "declared", periodMs: 3000, numbering: resetKey},
+	{key: signedResetKey, isSigned: true, mode: "declared", periodMs: 3000, numbering: resetKey},
+	{key: jumpKey, mode: "declared", periodMs: 3000, numbering: jumpKey},
+}
 
 const epochLength = 25
 
-var privateSource = source{privateKey, false, "declared", 4000}
+var privateSource = source{key: privateKey, mode: "declared", periodMs: 4000}
 
 // buildDocument returns the source document of docs/sources.md. Its URL names the client, for the provider's record.
 func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[string]any {
@@ -81,6 +109,9 @@ func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[s
 		document["scope"] = "private"
 		delete(document, "trust")
 	}
+	if s.isUnreliable() {
+		s.adjustDocument(document, baseURL, publicKey)
+	}
 	return document
 }
 
@@ -104,9 +135,7 @@ func isPrivate(path string) bool { return strings.Contains(path, "/"+privateKey+
 
 func isVersionless(path string) bool { return strings.Contains(path, "/"+versionlessKey+"/") }
 
-func isEpochFeed(path string) bool {
-	return slices.ContainsFunc(epochSources, func(s source) bool { return strings.Contains(path, "/"+s.key+"/") })
-}
+func isEpochFeed(path string) bool { return getSource(path).numbering != "" }
 
 // isOrderingFeed reports whether the feed's versions do not count its publications.
 func isOrderingFeed(path string) bool {
@@ -119,11 +148,11 @@ func (f *feed) getProviderVersion(number uint64) uint64 {
 	switch {
 	case f.key == reorgKey:
 		return number - number/4
-	case f.key == jumpKey && number%epochLength == 0:
+	case f.numbering == jumpKey && number%epochLength == 0:
 		return number + 1e9
-	case (f.key == resetKey || f.key == signedResetKey) && number < epochLength:
+	case f.numbering == resetKey && number < epochLength:
 		return number + 5000
-	case f.key == resetKey || f.key == signedResetKey:
+	case f.numbering == resetKey:
 		return number%epochLength + 1
 	}
 	return number

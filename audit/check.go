@@ -41,6 +41,9 @@ var checks = []struct {
 	{"cost_per_update", checkCostPerUpdate, ""}, {"cost_per_version", checkCostPerVersion, ""}, {"request_owner", checkRequestOwner, ""},
 	{"request_cap", checkRequestCap, restartScenario}, {"small_side", checkSmallSide, splitScenario},
 	{"retry_after", checkRetryAfter, churnScenario}, {"unreachable", checkUnreachable, churnScenario},
+	{"proof", checkProof, ""}, {"progress", checkProgress, ""}, {"cost_per_source", checkCostPerSource, unreliableScenario},
+	{"batch_parameters", checkBatchParameters, unreliableScenario}, {"batch_bill", checkBatchBill, unreliableScenario},
+	{"batch_item", checkBatchItem, unreliableScenario},
 	{"declaration", checkDeclaration, ""}, {"scope", checkScope, ""}, {"no_exit", checkNoExit, ""},
 }
 

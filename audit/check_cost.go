@@ -11,16 +11,13 @@ import (
 // checkCostPerUpdate applies the limit to the whole run of each namespace, with all sides of a partition together.
 func checkCostPerUpdate(h *history, r *result) {
 	requestCounts, updateCounts := map[string]int{}, map[string]int{}
-	for _, e := range h.byEvent["request"] {
-		if !isPrivate(e.Feed) {
-			requestCounts[getNamespace(e.Feed)]++
+	for _, items := range h.listPaidRequests() {
+		if !isPrivate(items[0].Feed) {
+			requestCounts[getNamespace(items[0].Feed)]++
 		}
 	}
-	clients := slices.Collect(maps.Values(h.clients))
-	for _, e := range h.byEvent["publish"] {
-		if !isPrivate(e.Feed) && slices.ContainsFunc(clients, func(c *clientHistory) bool { return c.isCountedWatcher(e.Feed, e.Time) }) {
-			updateCounts[getNamespace(e.Feed)]++
-		}
+	for _, e := range h.listUpdates() {
+		updateCounts[getNamespace(e.Feed)]++
 	}
 	var notes []string
 	for _, namespace := range slices.Sorted(maps.Keys(requestCounts)) {
@@ -48,8 +45,12 @@ func checkCostPerVersion(h *history, r *result) {
 }
 
 // checkRequestOwner requires that a client requests only feeds that it watches, so never for Get, and no public feed if it is receive-only.
+// checkBatchParameters covers batched sources.
 func checkRequestOwner(h *history, r *result) {
 	for _, e := range h.byEvent["request"] {
+		if getSource(e.Feed).batchLayout != "" {
+			continue
+		}
 		c := h.clients[e.Client]
 		r.checkCondition(c != nil && slices.Contains(c.start.Feeds, e.Feed) && (!c.start.IsReceiveOnly || isPrivate(e.Feed)), "the client must not send %v", e)
 	}

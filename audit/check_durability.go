@@ -59,13 +59,15 @@ func checkHolderKind(h *history, r *result) {
 
 // checkRetrieval requires that Get returns the version in time if the caller and one holder on its side ran for that long.
 // A caller that had not joined is excused only by an outage of the tracker, because IsJoined is the product's own claim.
-func checkRetrieval(h *history, r *result) {
+func checkRetrieval(h *history, r *result) { checkRetrievalWithin(h, r, getRetrievalLimit) }
+
+func checkRetrievalWithin(h *history, r *result, getLimit func(h *history, time float64) float64) {
 	results := indexGetResults(h)
 	var stoppedCount, holderlessCount, unjoinedCount int
 	var durations []float64
 	for _, get := range h.byEvent["get"] {
 		answer, isAnswered := results[get.GetID]
-		deadline := get.Time + getRetrievalLimit(h, get.Time)
+		deadline := get.Time + getLimit(h, get.Time)
 		if answer.Status == "ok" && (answer.Time <= deadline || answer.Version != get.Version) {
 			r.checkCondition(answer.Version == get.Version, "%v answers %v", answer, get)
 			durations = append(durations, answer.Time-get.Time)

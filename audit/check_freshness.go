@@ -16,7 +16,7 @@ var staleReasons = []string{"unconfirmed", "expired", "tracker_unreachable", "is
 func checkLiveTime(h *history, r *result, getLiveTime func(entry) float64) {
 	var excesses []float64
 	for _, e := range h.byEvent["state"] {
-		next, exists := h.publications[versionKey{e.Feed, e.Version + 1}]
+		next, exists := h.publications[versionKey{e.Feed, getNextUpdate(e)}]
 		if e.Status == "live" && exists && getLiveTime(e) != 0 {
 			excess := getLiveTime(e) - next.Time - freshnessMs
 			r.checkCondition(excess <= 0, "%.0f ms late: %v; the next version was published at %.0f", excess, e, next.Time)
@@ -26,6 +26,15 @@ func checkLiveTime(h *history, r *result, getLiveTime func(entry) float64) {
 	if len(excesses) > 0 {
 		r.note = fmt.Sprintf("smallest margin %.0f ms", -slices.Max(excesses))
 	}
+}
+
+// getNextUpdate returns the publication from which the freshness limit of a state counts. An oracle publishes every second
+// and is sampled at any time within one, so its next sample is due before the publication that is returned.
+func getNextUpdate(state entry) uint64 {
+	if getSource(state.Feed).isOracle {
+		return state.Version + oracleSampleSeconds + 1
+	}
+	return state.Version + 1
 }
 
 func checkStaleMark(h *history, r *result) {
@@ -53,6 +62,10 @@ func checkRecovery(h *history, r *result) {
 			continue
 		}
 		for _, feed := range start.Feeds {
+			// Responses that are cached for over 5 s may never prove freshness. checkProgress covers those feeds.
+			if getSource(feed).maxAgeMs > freshnessMs || isQuietFeed(feed) {
+				continue
+			}
 			states := c.states[feed]
 			isRecovered := slices.ContainsFunc(states, func(e entry) bool { return e.Status == "live" && e.Time >= h.endTime-recoveryMs })
 			r.checkCondition(isRecovered, "client %d, %s: not live in the last %d ms; last state %v", start.Client, feed, recoveryMs, states[max(0, len(states)-1):])

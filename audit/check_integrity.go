@@ -85,11 +85,11 @@ func isRenumbered(h *history, feed string, number uint64) bool {
 }
 
 // checkWrongVersion requires that each watcher follows a lowered numbering. No time is promised, so the limit is recoveryMs.
-// A watcher is exempt if it stops in that time.
+// A watcher is exempt if it stops in that time, and all are during a partition, when cost may keep a feed stale.
 func checkWrongVersion(h *history, r *result) {
 	var durations []float64
 	for _, published := range h.byEvent["publish"] {
-		if !isEpochFeed(published.Feed) || !isRenumbered(h, published.Feed, published.Version) {
+		if !isEpochFeed(published.Feed) || !isRenumbered(h, published.Feed, published.Version) || h.hasPartition(published.Time, published.Time+recoveryMs) {
 			continue
 		}
 		for _, c := range h.listClients() {

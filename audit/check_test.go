@@ -13,6 +13,10 @@ const (
 	reorgFeed       = "production/reorg/0"
 	versionlessFeed = "production/versionless/0"
 	resetFeed       = "production/reset/0"
+	slowFeed        = "production/slow-2s/1"
+	oracleFeed      = "production/oracle/1"
+	quietFeed       = "production/slow-2s/2"
+	batchFeedPrefix = "production/batch-items/"
 	// lastPublishTime is that of version 20 in buildValidRecord.
 	lastPublishTime = 40000
 )
@@ -83,6 +87,23 @@ func changeEntries(event string, client int, minVersion uint64, change func(*ent
 	}
 }
 
+// addBatches adds client 9, which watches the batched feeds 1 and 2, displays feed 2, and requests names at each of 10 versions.
+func addBatches(names ...string) edit {
+	feeds := []string{batchFeedPrefix + "1", batchFeedPrefix + "2"}
+	entries := []entry{{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: feeds}, {Time: 40000, Event: "kill", Client: 9}}
+	for version := uint64(1); version <= 10; version++ {
+		time := float64(3000 + 3000*version)
+		for _, feed := range feeds {
+			entries = append(entries, entry{Time: time, Event: "publish", Feed: feed, Version: version})
+		}
+		for _, name := range names {
+			entries = append(entries, entry{Time: time + 10, Event: "request", Client: 9, Feed: batchFeedPrefix + name, Version: version, RequestID: int64(version)})
+		}
+		entries = append(entries, entry{Time: time + 40, Event: "state", Client: 9, Feed: feeds[1], Version: version})
+	}
+	return addEntries(entries...)
+}
+
 func removeEntry(e *entry) { e.Event = "removed" }
 
 func listFailedChecks(entries []entry) []string {
@@ -135,13 +156,13 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	}
 	// checkRestore needs a case once client 4 has a new state directory.
 	addRestart := addEntries(
-		entry{Time: 8000, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"},
+		entry{Time: 8100, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"},
 		entry{Time: 10000, Event: "start", Client: 10, Directory: "h", Feeds: []string{publicFeed}},
 		entry{Time: 10100, Event: "state", Client: 10, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 20000, Event: "kill", Client: 10})
 	delayRestart := func(delay float64) edit {
 		return addEntries(
 			entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{publicFeed}},
-			entry{Time: 8000, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 9000, Event: "kill", Client: 9},
+			entry{Time: 8100, Event: "state", Client: 9, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 9000, Event: "kill", Client: 9},
 			entry{Time: 20000, Event: "start", Client: 10, Directory: "h", Feeds: []string{publicFeed}},
 			entry{Time: 20000 + delay, Event: "state", Client: 10, Feed: publicFeed, Version: 4, Hash: "4"}, entry{Time: 30000, Event: "kill", Client: 10})
 	}
@@ -159,6 +180,18 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	}
 	addRequest := func(time float64, client int, status string) edit {
 		return addEntries(entry{Time: time, Event: "request", Client: client, Feed: publicFeed, Status: status})
+	}
+	setProofFault := changeEntries("request", 1, 20, func(e *entry) { e.Reason = proofSignature })
+	addValidProof := func(time float64) edit {
+		return addEntries(entry{Time: time, Event: "request", Client: 2, Feed: publicFeed, Version: 20})
+	}
+	addItemState := func(name, status string) edit {
+		return addEntries(entry{Time: 12000, Event: "state", Client: 9, Feed: batchFeedPrefix + name, Version: 2, Status: status})
+	}
+	addItemFault := addEntries(entry{Time: 10000, Event: "fault", Reason: faultBadItem, Feed: batchFeedPrefix + "1"})
+	addSlowRequests := func(count int) edit {
+		return addEntries(append(slices.Repeat([]entry{{Time: 9000, Event: "request", Client: 10, Feed: slowFeed}}, count),
+			entry{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{slowFeed}}, entry{Time: 10000, Event: "kill", Client: 10})...)
 	}
 	cases := []struct {
 		name, expectedCheck string
@@ -200,11 +233,7 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"28 requests", "", []edit{repeatRequest(0, 7)}},
 		{"29 requests", "cost_per_update", []edit{repeatRequest(0, 8)}},
 		{"8 requests for a version", "", []edit{repeatRequest(20, 7)}},
-		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8), changeEntries("request", 1, 0, func(e *entry) {
-			if e.Version == 1 {
-				removeEntry(e)
-			}
-		})}},
+		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8), addEntries(entry{Time: 49000, Event: "publish", Feed: publicFeed, Version: 21})}},
 		{"request at Retry-After", "", []edit{addEntries(entry{Time: 44100, Event: "request", Client: 7, Feed: reorgFeed})}},
 		{"request before Retry-After", "retry_after", []edit{addEntries(entry{Time: 44099, Event: "request", Client: 7, Feed: reorgFeed})}},
 		{"request without a mesh", "unreachable", []edit{addEntries(entry{Time: 48000, Event: "request", Client: 6, Feed: reorgFeed})}},
@@ -215,7 +244,7 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"request by a receive-only client", "request_owner", []edit{changeEntries("request", 1, 20, func(e *entry) { e.Client = 8 })}},
 		{"private feed from a peer", "scope", []edit{changeEntries("state", 1, 0, func(e *entry) { e.Origin = "peer" })}},
 		{"private feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: privateFeed, Version: 1})}},
-		{"staging feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: "staging/signed-2s/0", Version: 1})}},
+		{"staging feed held", "scope", []edit{addEntries(entry{Time: 40000, Event: "held", Client: 2, Feed: "staging/unsigned-2s/0", Version: 1})}},
 		{"new epoch after a reset", "", []edit{addReset(entry{Time: 2100, Epoch: 1, Version: 1, Hash: "b"})}},
 		{"lower version in the same epoch", "epoch", []edit{addReset(entry{Time: 2100, Version: 1, Hash: "b"})}},
 		{"lower epoch", "epoch", []edit{addReset(entry{Time: 2100, Epoch: 1, Version: 1, Hash: "b"}, entry{Time: 3100, Version: 2, Hash: "c"})}},
@@ -244,6 +273,27 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"small side with another reason", "small_side", []edit{addSmallSide("expired")}},
 		{"request after another client's 429", "", []edit{addRequest(41000, 1, "429"), addRequest(41500, 2, "200")}},
 		{"request after two clients' 429", "retry_after", []edit{addRequest(30500, 1, "200"), addRequest(41000, 1, "429"), addRequest(41100, 2, "429"), addRequest(41500, 4, "200")}},
+		{"true content with a bad proof", "proof", []edit{setProofFault}},
+		{"valid proof before the display", "", []edit{setProofFault, addValidProof(lastPublishTime + 15)}},
+		{"valid proof after the display", "proof", []edit{setProofFault, addValidProof(lastPublishTime + 50)}},
+		{"no version of the last 45 s", "progress", []edit{changeEntries("publish", 0, 0, func(e *entry) {
+			if e.Feed == privateFeed {
+				e.Time = 4999
+			}
+		})}},
+		{"batches with another peer's value", "", []edit{addBatches("1", "2", "3")}},
+		{"batches of one value", "batch_bill", []edit{addBatches("2")}},
+		{"batches with a disallowed value", "batch_parameters", []edit{addBatches("2", disallowedName)}},
+		{"batches with a repeated value", "batch_parameters", []edit{addBatches("1", "2", "2")}},
+		{"batches over the limit", "batch_parameters", []edit{addBatches(allowedNames[:batchLimit+1]...)}},
+		{"batches by a client without the source", "batch_parameters", []edit{addBatches("1", "2"), changeEntries("request", 9, 0, func(e *entry) { e.Client = 2 })}},
+		{"9 batches with one version", "cost_per_version", []edit{addBatches("1", "2"), changeEntries("request", 9, 2, func(e *entry) { e.Version = 2 })}},
+		{"bad item that fails its feed", "", []edit{addBatches("1", "2"), addItemFault, addItemState("1", "error")}},
+		{"bad item without an error", "batch_item", []edit{addBatches("1", "2"), addItemFault}},
+		{"bad item that fails another feed", "batch_item", []edit{addBatches("1", "2"), addItemFault, addItemState("1", "error"), addItemState("2", "error")}},
+		{"bad item that stops another feed", "batch_item", []edit{addBatches("1", "2"), addItemFault, addItemState("1", "error"), changeEntries("state", 9, 4, removeEntry)}},
+		{"8 requests for a new feed", "", []edit{addBatches("1", "2"), addSlowRequests(8)}},
+		{"9 requests for a new feed beside cheap batches", "cost_per_source", []edit{addBatches("1", "2"), addSlowRequests(9)}},
 		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
 	}
 	failedChecks := map[string]bool{}
@@ -289,5 +339,52 @@ func TestViolationSurvivesTheRecordFile(t *testing.T) {
 	}
 	if violationCount, err := runAudit(runOptions{}, path); violationCount != 1 || err != nil {
 		t.Errorf("runAudit = %d, %v, expected 1 violation", violationCount, err)
+	}
+}
+
+// addOracleLease adds a state of the oracle's publication at 41 s. Further ones follow every second.
+func addOracleLease(liveUntil float64) edit {
+	entries := []entry{
+		{Time: 41010, Event: "request", Client: 9, Feed: oracleFeed, Version: 1},
+		{Time: 40000, Event: "start", Client: 9, Directory: "h", Feeds: []string{oracleFeed}},
+		{Time: 41100, Event: "state", Client: 9, Feed: oracleFeed, Version: 1e6, Status: "live", LiveUntil: liveUntil},
+	}
+	for number := uint64(1); number <= 5; number++ {
+		entries = append(entries, entry{Time: float64(40000 + 1000*number), Event: "publish", Feed: oracleFeed, Version: number, ProviderVersion: number * 1e6})
+	}
+	return addEntries(entries...)
+}
+
+func TestSampledLeaseEndsWithinTheNextSample(t *testing.T) {
+	if actual := listFailedChecks(addOracleLease(49001)(buildValidRecord())); !slices.Equal(actual, []string{"lease"}) {
+		t.Errorf("failed checks = %v, expected lease", actual)
+	}
+}
+
+func TestEachCaveatFailsOnlyItsStrictCheck(t *testing.T) {
+	editsByCheck := map[string][]edit{
+		"strict_order": {changeEntries("start", 3, 0, func(e *entry) { e.Peer = 3 }), addEntries(
+			entry{Time: 41000, Event: "start", Client: 5, Peer: 3, Directory: "d", Feeds: []string{publicFeed}},
+			entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: 9, Hash: "9"})},
+		"strict_retrieval": {addEntries(entry{Time: 20000, Event: "partition"}), changeEntries("get_result", 2, 0, func(e *entry) { e.Time = 35001 })},
+		"strict_sampled":   {addOracleLease(49000)},
+		"strict_per_version": {addBatches("1", "2"),
+			addEntries(slices.Repeat([]entry{{Time: 41000, Event: "request", Client: 1, Feed: publicFeed, Status: "503"}}, 8)...)},
+		"strict_progress": {addEntries(entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{quietFeed}})},
+	}
+	for _, check := range strictChecks {
+		entries := buildValidRecord()
+		for _, applyEdit := range editsByCheck[check.name] {
+			entries = applyEdit(entries)
+		}
+		actual := listFailedChecks(entries)
+		for _, r := range checkStrictReadings(buildHistory(entries)) {
+			if len(r.violations) > 0 {
+				actual = append(actual, r.name)
+			}
+		}
+		if !slices.Equal(actual, []string{check.name}) {
+			t.Errorf("failed checks = %v, expected %s", actual, check.name)
+		}
 	}
 }

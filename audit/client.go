@@ -84,7 +84,7 @@ func runClient(configPath string) error {
 		sources[parsed.Key()] = parsed
 	}
 	createFeed := func(key, name string) (*fetchmesh.Feed[[]byte], error) {
-		return fetchmesh.NewFeed(sources[key], fetchmesh.FeedOptions[[]byte]{Parameters: map[string]string{"name": name}})
+		return fetchmesh.NewFeed(sources[key], fetchmesh.FeedOptions[[]byte]{Parameters: map[string]string{sourcesByKey[key].getParameter(): name}})
 	}
 	mesh, err := fetchmesh.New(fetchmesh.Options{
 		Namespace: config.Namespace, Trackers: config.Trackers, StateDirectory: config.StateDirectory,
@@ -99,7 +99,7 @@ func runClient(configPath string) error {
 	}
 	defer mesh.Close()
 	for _, watched := range config.Feeds {
-		watchedFeed, err := createFeed(watched.Source, watched.Parameters["name"])
+		watchedFeed, err := createFeed(watched.Source, watched.Parameters[sourcesByKey[watched.Source].getParameter()])
 		if err != nil {
 			return err
 		}

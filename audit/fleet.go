@@ -27,6 +27,8 @@ type profile struct {
 	requestCap *float64
 	// directory is the name of the state directory, or empty for a new one.
 	directory string
+	// peer is the number of the client's first process.
+	peer int
 }
 
 type process struct {
@@ -71,21 +73,21 @@ func (f *fleet) startClient(p profile) {
 
 func (f *fleet) startProcess(p *process) error {
 	name := fmt.Sprintf("client-%d", p.number)
-	p.directory = cmp.Or(p.directory, name)
+	p.directory, p.peer = cmp.Or(p.directory, name), cmp.Or(p.peer, p.number)
 	config := clientConfig{
 		Namespace: p.namespace, Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
 		BindAddress: getSideAddress(p.side), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly, MaxRequestsPerMinute: p.requestCap,
 	}
-	for _, s := range slices.Concat([]source{privateSource}, publicSources, orderingSources, epochSources) {
+	for _, s := range listSources() {
 		// `fetchmesh peer` refuses a source that has placeholders and no feed.
 		if p.isCLI && !slices.ContainsFunc(p.feeds, func(watched *feed) bool { return watched.key == s.key }) {
 			continue
 		}
 		config.Sources = append(config.Sources, s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey))
 	}
-	start := entry{Event: "start", Client: p.number, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
+	start := entry{Event: "start", Client: p.number, Peer: p.peer, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
 	for _, watched := range p.feeds {
-		config.Feeds = append(config.Feeds, feedConfig{watched.key, map[string]string{"name": watched.name}})
+		config.Feeds = append(config.Feeds, feedConfig{watched.key, map[string]string{watched.getParameter(): watched.name}})
 		start.Feeds = append(start.Feeds, watched.getPath())
 	}
 	text, _ := json.Marshal(config) // The configuration has only encodable fields.

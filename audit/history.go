@@ -31,12 +31,14 @@ func buildHistory(entries []entry) *history {
 	// A peer names a feed in an event only if it watches it.
 	feedPaths := map[string]string{}
 	publicationNumbers := map[[2]string]uint64{}
+	oracleNumbers := map[versionKey]uint64{}
 	for _, e := range entries {
 		if e.FeedID != "" && e.Feed != "" {
 			feedPaths[e.FeedID] = e.Feed
 		}
 		if e.Event == "publish" {
 			publicationNumbers[[2]string{e.Feed, e.Hash}] = e.Version
+			oracleNumbers[versionKey{e.Feed, e.ProviderVersion}] = e.Version
 		}
 	}
 	for _, e := range entries {
@@ -46,6 +48,10 @@ func buildHistory(entries []entry) *history {
 		// The content identifies the publication, so every check of states applies to these feeds too.
 		if e.Event == "state" && isOrderingFeed(e.Feed) {
 			e.ProviderVersion, e.Version = e.Version, publicationNumbers[[2]string{e.Feed, e.Hash}]
+		}
+		// An oracle's version is a time. One that was never published stays as it is, and fails checkContent.
+		if number, exists := oracleNumbers[versionKey{e.Feed, e.Version}]; exists && getSource(e.Feed).isOracle {
+			e.Version = number
 		}
 		h.byEvent[e.Event] = append(h.byEvent[e.Event], e)
 		c, key := h.clients[e.Client], versionKey{e.Feed, e.Version}
@@ -85,6 +91,39 @@ func (h *history) isSeparated(a, b *clientHistory, from, to float64) bool {
 		}
 	}
 	return false
+}
+
+// hasPartition reports whether any side was cut off at some time in [from, to].
+func (h *history) hasPartition(from, to float64) bool {
+	partitions := h.byEvent["partition"]
+	for index, e := range partitions {
+		if len(e.Sides) > 0 && e.Time <= to && (index+1 == len(partitions) || partitions[index+1].Time >= from) {
+			return true
+		}
+	}
+	return false
+}
+
+// listPaidRequests returns the entries of each HTTP request, in time order.
+func (h *history) listPaidRequests() (requests [][]entry) {
+	indexes := map[int64]int{}
+	for _, e := range h.byEvent["request"] {
+		if index, exists := indexes[e.RequestID]; exists && e.RequestID != 0 {
+			requests[index] = append(requests[index], e)
+		} else {
+			indexes[e.RequestID], requests = len(requests), append(requests, []entry{e})
+		}
+	}
+	return requests
+}
+
+// listUpdates returns the publications of public feeds that had a counted watcher. An oracle has one update per sample.
+func (h *history) listUpdates() []entry {
+	clients := h.listClients()
+	return slices.DeleteFunc(slices.Clone(h.byEvent["publish"]), func(e entry) bool {
+		return isPrivate(e.Feed) || getSource(e.Feed).isOracle && e.Version%oracleSampleSeconds != 0 ||
+			!slices.ContainsFunc(clients, func(c *clientHistory) bool { return c.isCountedWatcher(e.Feed, e.Time) })
+	})
 }
 
 // listClients returns the clients in the order of their starts.

@@ -22,7 +22,7 @@ type runOptions struct {
 func main() {
 	var options runOptions
 	flag.Uint64Var(&options.seed, "seed", 1, "seed of the feeds, the subscriptions and the faults")
-	flag.StringVar(&options.scenarioName, "scenario", churnScenario, "churn, restart or split")
+	flag.StringVar(&options.scenarioName, "scenario", churnScenario, "churn, restart, split or unreliable")
 	flag.BoolVar(&options.hasProviderDate, "provider-date", false, "send the provider's clock in the Date header instead of the host's")
 	recordPath := flag.String("record", "", "check this record instead of running")
 	clientPath := flag.String("client", "", "run one client with this configuration file; the audit uses it for its child processes")
@@ -48,7 +48,7 @@ func runAudit(options runOptions, recordPath string) (int, error) {
 	if recordPath == "" {
 		selected, exists := scenarios[options.scenarioName]
 		if !exists {
-			return 0, fmt.Errorf("--scenario is %q, expected churn, restart or split", options.scenarioName)
+			return 0, fmt.Errorf("--scenario is %q, expected churn, restart, split or unreliable", options.scenarioName)
 		}
 		outputDirectory, err := os.MkdirTemp("", fmt.Sprintf("fetchmesh-audit-%s-%d-", options.scenarioName, options.seed))
 		if err != nil {
@@ -66,7 +66,13 @@ func runAudit(options runOptions, recordPath string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	return printResults(checkRecord(entries)), nil
+	violationCount := printResults(checkRecord(entries))
+	h := buildHistory(entries)
+	fmt.Println("\nWithout the limits in docs/promises.md (no effect on the exit status):")
+	printResults(checkStrictReadings(h))
+	fmt.Println()
+	printSourceTable(h)
+	return violationCount, nil
 }
 
 func printResults(results []*result) (violationCount int) {

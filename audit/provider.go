@@ -31,8 +31,15 @@ type provider struct {
 	onResponse func(client int, feedPath string)
 	// clientStatuses maps a client's number to the HTTP status with which all of its requests fail.
 	clientStatuses sync.Map
-	mutex          sync.Mutex
-	random         *rand.Rand
+	// itemFaults maps a feed's path to one of itemFaultNames.
+	itemFaults sync.Map
+	// hasOnlyBadProofs applies to the signed feeds of unreliableSources.
+	hasOnlyBadProofs atomic.Bool
+	requestCount     atomic.Int64
+	// onRequest runs for each feed of a request to unreliableSources, before the response.
+	onRequest func(client int, feedPath string)
+	mutex     sync.Mutex
+	random    *rand.Rand
 }
 
 // envelope is the documented layout "envelope".
@@ -53,6 +60,8 @@ func (p *provider) recordPublications() {
 			e := entry{Time: float64(publishTime) + 0.001, Event: "publish", Feed: path, Version: version, Hash: hashContent(f.buildContent(version))}
 			if isVersionless(path) {
 				e.ProviderVersion = uint64(p.recorder.start.UnixMilli() + publishTime)
+			} else if f.isOracle {
+				e.ProviderVersion, e.Hash = p.getOracleVersion(f, version), hashContent(p.buildOracleContent(f, version))
 			} else if isOrderingFeed(path) {
 				e.ProviderVersion = f.getProviderVersion(version)
 			}
@@ -74,14 +83,20 @@ func (p *provider) buildEnvelope(f *feed, now int64, isLagging bool) envelope {
 	}
 	if f.isSigned {
 		response.AsOf = p.epochMs + now
-		statement := []byte("fetchmesh statement 1\x00")
-		for _, field := range []int64{int64(f.getProviderVersion(uint64(count))), response.PublishedAt, response.AsOf, response.NextAt} {
-			statement = binary.BigEndian.AppendUint64(statement, uint64(field))
-		}
-		hash := sha256.Sum256(response.Content)
-		response.Signature = ed25519.Sign(p.signingKey, append(append(statement, hash[:]...), f.name...))
+		signed := response
+		signed.Version = f.getProviderVersion(response.Version)
+		response.Signature = signEnvelope(p.signingKey, signed, f.name)
 	}
 	return response
+}
+
+func signEnvelope(key ed25519.PrivateKey, response envelope, feedName string) []byte {
+	statement := []byte("fetchmesh statement 1\x00")
+	for _, field := range []int64{int64(response.Version), response.PublishedAt, response.AsOf, response.NextAt} {
+		statement = binary.BigEndian.AppendUint64(statement, uint64(field))
+	}
+	hash := sha256.Sum256(response.Content)
+	return ed25519.Sign(key, append(append(statement, hash[:]...), feedName...))
 }
 
 // ServeHTTP answers /{client}/{feed...}. Of the responses of signed sources, 2% lag and 1% have content that does not match the signature.

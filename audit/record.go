@@ -27,6 +27,8 @@ type entry struct {
 	// ProviderVersion is set for the feeds of orderingSources, where Version numbers the publications. In publish it is the provider's
 	// version or, for a versionless feed, the host's Unix milliseconds. buildHistory moves the Version of a state here.
 	ProviderVersion uint64 `json:"provider_version,omitempty"`
+	// RequestID is common to the entries of one request to unreliableSources, which has an entry for each feed that it names.
+	RequestID int64 `json:"request_id,omitempty"`
 	// MissingKey belongs to incomplete_start, whose Status is the exit code and whose Reason is the output.
 	MissingKey string `json:"missing_key,omitempty"`
 	// Status is a feed's status, an HTTP status, or ok or failed for get_result.
@@ -45,7 +47,8 @@ type entry struct {
 	LatenessMs float64 `json:"lateness_ms,omitempty"`
 	// Sides belongs to partition. It lists the sides that are cut off from all others, and is empty when the partition ends.
 	Sides []int `json:"sides,omitempty"`
-	// The remaining fields belong to start.
+	// The remaining fields belong to start. Peer is the same for all processes of one client, whatever their state directories.
+	Peer          int      `json:"peer,omitempty"`
 	Side          int      `json:"side,omitempty"`
 	RequestCap    *float64 `json:"request_cap,omitempty"`
 	Directory     string   `json:"directory,omitempty"`

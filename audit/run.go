@@ -31,6 +31,8 @@ type run struct {
 	tracker  *exec.Cmd
 	// fetcherKillCount is the number of fetchers that are still to be killed at their next response.
 	fetcherKillCount int
+	// requestKillCounts has that number by feed path, for fetchers that are killed before the response.
+	requestKillCounts map[string]int
 }
 
 // recordRun runs the schedule and writes the record to recordPath.
@@ -63,7 +65,11 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 	r.provider = &provider{
 		catalog: r.catalog, recorder: record, signingKey: signingKey, epochMs: record.start.UnixMilli() + random.Int64N(60000) - 30000,
 		limiter: rate.NewLimiter(rate.Inf, throttledRequestRate), random: rand.New(rand.NewPCG(seed, 1)), onResponse: r.handleResponse,
-		hasOwnDate: options.hasProviderDate,
+		hasOwnDate: options.hasProviderDate, onRequest: r.handleRequest,
+	}
+	if options.scenarioName == unreliableScenario {
+		r.provider.hasOwnDate = true
+		r.catalog.drawUnreliableFeeds(random, selected.duration, r.provider.epochMs)
 	}
 	record.addEntry(entry{Event: "scenario", Reason: options.scenarioName})
 	fmt.Printf("the provider's clock is off by %d ms\n", r.provider.epochMs-record.start.UnixMilli())
@@ -72,6 +78,11 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 	r.provider.recordPublications()
 	routes := http.NewServeMux()
 	routes.Handle("GET /{client}/{feed...}", r.provider)
+	for _, s := range unreliableSources {
+		routes.HandleFunc(s.getRoute(), func(writer http.ResponseWriter, request *http.Request) {
+			r.provider.serveUnreliable(s, writer, request)
+		})
+	}
 	server := httptest.NewServer(routes)
 	defer server.Close()
 	r.providerURL = server.URL

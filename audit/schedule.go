@@ -10,6 +10,7 @@ const (
 	churnScenario         = "churn"
 	restartScenario       = "restart"
 	splitScenario         = "split"
+	unreliableScenario    = "unreliable"
 	productionClientCount = 44
 	stagingClientCount    = 4
 	throttledRequestRate  = 3
@@ -31,9 +32,10 @@ type scenario struct {
 }
 
 var scenarios = map[string]scenario{
-	churnScenario:   {235 * time.Second, nil, (*run).scheduleChurnFaults},
-	restartScenario: {300 * time.Second, (*run).adjustRestartProfile, (*run).scheduleRestartFaults},
-	splitScenario:   {600 * time.Second, (*run).adjustSplitProfile, (*run).scheduleSplitFaults},
+	churnScenario:      {235 * time.Second, nil, (*run).scheduleChurnFaults},
+	restartScenario:    {300 * time.Second, (*run).adjustRestartProfile, (*run).scheduleRestartFaults},
+	splitScenario:      {600 * time.Second, (*run).adjustSplitProfile, (*run).scheduleSplitFaults},
+	unreliableScenario: {600 * time.Second, (*run).adjustUnreliableProfile, (*run).scheduleUnreliableFaults},
 }
 
 // scheduleClients starts the clients within 10 s. The feed of rank k has a watcher share of about 2/(k+2), and at least one watcher.
@@ -43,7 +45,7 @@ func (r *run) scheduleClients() {
 		if index < productionClientCount {
 			p = profile{namespace: productionNamespace, isCLI: index%10 == 3, isReceiveOnly: index >= productionClientCount-2}
 			for rank, candidate := range r.catalog.production {
-				if rank == index || r.random.Float64() < 2/float64(rank+2) {
+				if rank%(productionClientCount-2) == index || r.random.Float64() < 2/float64(rank+2) {
 					p.feeds = append(p.feeds, candidate)
 				}
 			}
