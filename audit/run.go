@@ -38,7 +38,7 @@ type run struct {
 // recordRun runs the schedule and writes the record to recordPath.
 func recordRun(ctx context.Context, options runOptions, outputDirectory, recordPath string) error {
 	selected, seed := scenarios[options.scenarioName], options.seed
-	if options.scenarioName == splitScenario {
+	if options.scenarioName == splitScenario || options.scenarioName == unreliableScenario {
 		if err := configureSides(); err != nil {
 			return err
 		}

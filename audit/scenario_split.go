@@ -27,7 +27,7 @@ func runCommand(name string, arguments ...string) error {
 // configureSides adds the sides' addresses and an empty packet filter. It refuses to change the host's own network.
 func configureSides() error {
 	if os.Getenv("FETCHMESH_ISOLATED") == "" {
-		return errors.New("--scenario split changes the packet filter, so it needs the network namespace of e2e/isolate.sh")
+		return errors.New("this --scenario changes the packet filter, so it needs the network namespace of e2e/isolate.sh")
 	}
 	for _, side := range []int{minoritySide, smallSide} {
 		if err := runCommand("ip", "address", "replace", getSideAddress(side).String()+"/8", "dev", "lo"); err != nil {
