@@ -78,8 +78,9 @@ func (d Advertisement) outranks(other Advertisement) bool {
 type claim struct {
 	labelAt     wire.Time
 	isContested bool
-	// evidence is this peer's part of minEvidence. It leaves out the last announce, whose answers may be on their way.
-	evidence, lastEvidence float64
+	// evidence is this peer's part of minEvidence. It leaves out the lastOfferCount offers of the last announce, whose answers may be on their way.
+	evidence                        float64
+	lastOfferCount, lastMemberCount int
 	// These are the last times of a loss or tracker outage, of a foreign share, and of any contender.
 	disruptedAt, shareSeenAt, contenderSeenAt wire.Time
 	// superior is a component to which this one must yield, unless they merge.
@@ -99,7 +100,7 @@ func (a *Account) setLabel(now wire.Time, label Label, drawnAt wire.Time) {
 	}
 	if c := &a.claim; label != a.state.Label {
 		a.state.Label = label
-		c.labelAt, c.isContested, c.evidence, c.lastEvidence = now, false, 0, 0
+		c.labelAt, c.isContested, c.evidence, c.lastOfferCount = now, false, 0, 0
 	}
 }
 
@@ -111,10 +112,13 @@ func (a *Account) Advertise(size float64) Advertisement {
 // NoteDisruption records that other components may exist without being on the tracker yet.
 func (a *Account) NoteDisruption(now wire.Time) { a.claim.disruptedAt = now }
 
-// NoteOffers counts the offers of one announce. The tracker gives them to different ones of its memberCount members.
+// NoteOffers counts the offers of one announce. The tracker gives them to different ones of its members.
+// memberCount is from its reply to the previous announce, so it includes the members that arrived just before that one.
 func (a *Account) NoteOffers(offerCount, memberCount int) {
-	c, missed := &a.claim, 1-float64(offerCount)/float64(max(memberCount-1, 1))
-	c.evidence, c.lastEvidence = c.evidence+c.lastEvidence, min(-math.Log(max(missed, 0)), minEvidence)
+	c := &a.claim
+	missed := 1 - float64(c.lastOfferCount)/float64(max(max(memberCount, c.lastMemberCount)-1, 1))
+	c.evidence += min(-math.Log(max(missed, 0)), minEvidence)
+	c.lastOfferCount, c.lastMemberCount = offerCount, memberCount
 }
 
 // HasContender reports whether a component that may claim before this one was seen lately.
