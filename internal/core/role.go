@@ -29,6 +29,8 @@ const (
 type roleState struct {
 	// changedAt is when the peer took its role.
 	changedAt Time
+	// notTinyAt is when a router last had overlay.NearCount others, or a reduced share.
+	notTinyAt Time
 	// neededDeferral is the needsDeferral that a router last told its leaves.
 	neededDeferral bool
 	reportedLoad   overlay.Load
@@ -148,6 +150,11 @@ func (p *Peer) tickRole() {
 	}
 	sample.AddInvitations(p.countInvitations())
 	isTiny := len(p.table.ListRouters()) < overlay.NearCount && !p.lacksWholeShare()
+	if !isTiny {
+		p.roles.notTinyAt = p.now
+	}
+	// A table is short for a moment while it is built, and after a neighbor has stepped down.
+	needsPhones := p.now-max(p.roles.notTinyAt, p.roles.changedAt) > longPause
 	rate := sample.GetPromotionRate(routerCount)
 	if usual := &p.roles.usualTabsPerRouter; p.lacksWholeShare() {
 		rate = max(rate, overlay.GetReplacementRate(p.roles.tabsPerRouter, *usual))
@@ -157,7 +164,7 @@ func (p *Peer) tickRole() {
 	}
 	if draw := p.drawFraction(); draw < rate || (isTiny && draw < 0.25) {
 		p.inviteLeaf(func(l *link) bool {
-			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (isTiny || sample.GetPressure() >= mobilePressure))
+			return l.ticket > overlay.TicketMobile || (p.now-l.readyAt > longPause && (needsPhones || sample.GetPressure() >= mobilePressure))
 		})
 	} else if p.now-p.roles.changedAt > establishedAge && draw > 1-p.getDemotionRate(sample) {
 		p.setRole(roleLeaf)
@@ -200,10 +207,13 @@ func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 			desktopCount++
 		}
 	}
-	switch estimate := p.estimatePeerCount(); {
+	estimate := p.estimatePeerCount()
+	// The table of a small mesh may have fewer than minDesktopRouters links, so it is only a sample.
+	hasDesktops := desktopCount >= minDesktopRouters || (desktopCount >= overlay.NearCount && estimate*float64(desktopCount) >= float64(minDesktopRouters*len(p.table.ListRouters())))
+	switch {
 	case p.lacksWholeShare() || len(p.table.ListRouters()) <= overlay.NearCount:
 		return 0
-	case p.options.IsMobile && sample.GetPressure() < 0 && ((desktopCount >= minDesktopRouters && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
+	case p.options.IsMobile && sample.GetPressure() < 0 && ((hasDesktops && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
 		return 0.1
 	case desktopCount < 2*minDesktopRouters || slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		return entry.feed.holding != nil && p.isCurrentHolder(entry.feed.holding) || entry.feed.root != nil
