@@ -167,6 +167,18 @@ func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Re
 	if e.shortlist.Release(fetcher); done.deferral > 0 {
 		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.now)
 	}
+	// Failures count alike whether their requests overlap or follow each other.
+	if !done.hasFailed() || current.Compare(e.record) != 0 || e.failures == (election.FailureLog{}) || !e.failures.Add(done.failure) {
+		return
+	}
+	if e.failure == StatusLive {
+		// Peers get the results in different orders, and must draw the same delay.
+		o := done.observation
+		o.id = uint32(f.id)
+		e.plan, e.failure = p.planAfterFailure(f, &e.round, &o), o.getFailureStatus()
+	}
+	e.plan.ObserveRetryAfter(done.servedAt, done.retryAfter)
+	p.startRound(f, e.round)
 }
 
 // completeRound ends the round with fetcher's result, and starts that result's round.

@@ -133,3 +133,9 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 		p.retryAt = p.dueAt
 	}
 }
+
+// ObserveRetryAfter applies the Retry-After of a request that overlapped the one for which the feed has backed off.
+func (p *Plan) ObserveRetryAfter(servedAt wire.Time, retryAfter time.Duration) {
+	p.retryAt = max(p.retryAt, servedAt+min(retryAfter, MaxRetryAfter)+clockMargin)
+	p.dueAt = max(p.dueAt, p.retryAt)
+}
