@@ -223,8 +223,8 @@ func TestRestoredRecordIsNotReplacedByAnOlderLiveOne(t *testing.T) {
 			tab := n.addTab(Options{IsReceiveOnly: true})
 			n.run(2*time.Minute - n.now%period - time.Second)
 			// Until two requests have come just too early, a lease without times may end right after the next result is due.
-			watcher := n.tabs[0]
-			for end := n.now + 5*time.Minute; n.now < end && watcher.origin+watcher.peer.feeds.get(id).notice.leaseAt < n.now-2*time.Second; {
+			watcher := n.tabs[0].peer
+			for end := n.now + 5*time.Minute; n.now < end && watcher.feeds.get(id).notice.leaseAt < watcher.now-time.Second; {
 				n.run(period)
 			}
 			for _, other := range n.tabs {

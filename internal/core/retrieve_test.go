@@ -274,8 +274,11 @@ func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
 	n.loss, n.contentBytes = 0, 64<<10
 	descriptor := newTestDescriptor("eth")
 	closest := n.listClosestTabs(descriptor.ComputeID("test"))
-	holder, requester := closest[0], closest[len(closest)-1]
+	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
+	// The answer to a neighbor of the holder needs no relay.
+	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.links.getByPeer(holder.peer.id) != nil })
+	requester := closest[len(closest)-1]
 	var holderEndAt, relayStartAt Time
 	n.onPacket = func(from, _ *testTab, packet []byte) {
 		if len(packet) > maxBodyBytes/2 && messageType(packet[0]) == wire.MsgFragment {
