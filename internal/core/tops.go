@@ -48,10 +48,11 @@ func (p *Peer) computeTopCount(f *feed) int {
 
 // hasTopVacancy reports whether the root accepts another top. A former top is accepted even if the count is reached.
 func (p *Peer) hasTopVacancy(f *feed, wasTop bool) bool {
+	if f.root == nil {
+		return false
+	}
 	count := p.computeTopCount(f)
 	switch {
-	case f.root == nil:
-		return false
 	case wasTop:
 		count = min(max(2*count, 2), maxTopCount)
 	case p.now-f.root.startedAt < f.getUpdateInterval()+searchTimeout && f.node.HasChildOnRoute():

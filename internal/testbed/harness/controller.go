@@ -126,7 +126,7 @@ func (c *Controller) Advance(now, until time.Duration) (crashTokenCount int) {
 	return crashTokenCount
 }
 
-// ReturnCrashTokens takes back the tokens of the last Advance that crashed no tab.
+// ReturnCrashTokens takes back the tokens of the last Advance that crashed no tab. A negative count is an overrun.
 func (c *Controller) ReturnCrashTokens(count int) { c.crashBudget += float64(count) }
 
 // crashHolders leaves the feed for a later version if the crash budget is too low.

@@ -194,7 +194,7 @@ func (s *simulation) runWindow() error {
 	if !s.hasEnded {
 		crashTokenCount = s.controller.Advance(s.now, s.windowEnd)
 	}
-	s.divideCrashTokens(crashTokenCount)
+	unusedTokenCount := -s.divideCrashTokens(crashTokenCount)
 	for _, w := range s.workers {
 		// The worker releases these payloads when it starts.
 		w.expired.takeChunks(&w.getOutbox(0).payloads)
@@ -215,8 +215,9 @@ func (s *simulation) runWindow() error {
 		return err
 	}
 	for _, p := range s.partitions {
-		s.controller.ReturnCrashTokens(p.crashTokenCount)
+		unusedTokenCount += p.crashTokenCount
 	}
+	s.controller.ReturnCrashTokens(unusedTokenCount)
 	s.observeWindow()
 	start := s.now
 	if s.now = s.windowEnd; s.hasEnded {
@@ -237,13 +238,15 @@ func (s *simulation) runWindow() error {
 	return nil
 }
 
-// divideCrashTokens gives the remainder to different partitions in each window.
-func (s *simulation) divideCrashTokens(tokenCount int) {
+// divideCrashTokens rounds each partition's part up, so that a winner in any partition can crash while the limit allows it.
+// What a window spends beyond tokenCount is taken from the next ones. It returns the tokens added by rounding.
+func (s *simulation) divideCrashTokens(tokenCount int) (addedCount int) {
 	count := len(s.partitions)
-	first := int(s.now/s.window) * tokenCount
-	for index := range count {
-		s.partitions[(first+index)%count].crashTokenCount = (tokenCount + count - 1 - index) / count
+	part := (tokenCount + count - 1) / count
+	for _, p := range s.partitions {
+		p.crashTokenCount = part
 	}
+	return part*count - tokenCount
 }
 
 // observeWindow passes the window's events to the observer and the trace. Events
