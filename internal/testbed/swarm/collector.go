@@ -35,6 +35,17 @@ type hostRecord struct {
 	runningTime, cpuTime time.Duration
 	tabSeconds           float64
 	maxTabCount          int
+	// cpuTimeline is indexed by timeline interval, and includes the pauses.
+	cpuTimeline map[int]time.Duration
+}
+
+// addCPUTime spreads cpuTime evenly over period, which counts from the start of the measurement.
+func (r *hostRecord) addCPUTime(period interval, cpuTime time.Duration) {
+	for from := max(period.From, 0); from < period.Until; {
+		until := min(from.Truncate(sampleInterval)+sampleInterval, period.Until)
+		r.cpuTimeline[int(from/sampleInterval)] += time.Duration(float64(cpuTime) * float64(until-from) / float64(period.Until-period.From))
+		from = until
+	}
 }
 
 type outageKey struct {
@@ -65,7 +76,7 @@ func newCollector(h *host, publishes []check.Event) *collector {
 	c := &collector{host: h, publishes: publishes, observer: h.newHarness(publishes).Observer, hosts: make([]hostRecord, len(h.options.Hosts))}
 	c.shard = c.observer.NewShard()
 	for index := range c.hosts {
-		c.hosts[index] = hostRecord{lag: newLagHistogram(), warmupLag: newLagHistogram(), outages: map[outageKey]time.Duration{}}
+		c.hosts[index] = hostRecord{lag: newLagHistogram(), warmupLag: newLagHistogram(), outages: map[outageKey]time.Duration{}, cpuTimeline: map[int]time.Duration{}}
 	}
 	return c
 }
@@ -142,6 +153,8 @@ func (c *collector) addUsage(record *hostRecord, previous, received *checkpoint)
 	if received.Time > c.host.workload.MeasureEnd || len(received.LagCounts) != len(snapshot.Counts) {
 		return
 	}
+	start := c.host.workload.MeasureStart
+	record.addCPUTime(interval{previous.Time - start, received.Time - start}, received.CPUTime-previous.CPUTime)
 	snapshot.Counts = received.LagCounts
 	lag := hdrhistogram.Import(snapshot)
 	if measured < 0 {

@@ -86,6 +86,10 @@ func TestFailedProbeIsAViolationOnlyIfAHoldersHostIsReachable(t *testing.T) {
 		if int(report.Violations.SavedUnretrievable) != test.violationCount || len(hosts.Partitions) != test.partitionCount {
 			t.Errorf("%s: got %+v and partitions %v, expected %d and %d", name, report.Violations, hosts.Partitions, test.violationCount, test.partitionCount)
 		}
+		// The probe starts 110 s after the warmup of 90 s.
+		if count := hosts.UnretrievableTimeline[11]; count != test.violationCount {
+			t.Errorf("%s: interval 11 has %d violations, expected %d", name, count, test.violationCount)
+		}
 	}
 }
 
@@ -110,5 +114,17 @@ func TestArrivalRateLimitLengthensWarmup(t *testing.T) {
 	getSettlingTime := func(w *workload.Workload) time.Duration { return w.MeasureStart - w.Slots[len(w.Slots)-1].OpenAt }
 	if difference := getSettlingTime(limited) - getSettlingTime(original); difference < 0 || difference >= time.Second {
 		t.Errorf("the time from the last arrival to the measurement changed by %v", difference)
+	}
+}
+
+func TestCPUTimelineSplitsCheckpointsAtIntervalBoundaries(t *testing.T) {
+	buildCheckpoint := func(host, sequence int, at, cpuTime time.Duration) checkpoint {
+		return checkpoint{Host: host, Sequence: sequence, Time: at, CPUTime: cpuTime, LagCounts: newLagHistogram().Export().Counts}
+	}
+	// The warmup ends at 90 s. Host 0 uses 1 core until 95 s and then 3 until 105 s; host 1 uses 2 until 100 s.
+	_, hosts := mergeCheckpoints(t, buildCheckpoint(0, 1, 95*time.Second, 95*time.Second), buildCheckpoint(0, 2, 105*time.Second, 125*time.Second),
+		buildCheckpoint(1, 1, 100*time.Second, 200*time.Second))
+	if expected := []float64{4, 1.5, 0}; !slices.Equal(hosts.CPUTimeline[:3], expected) {
+		t.Errorf("got %v cores, expected %v", hosts.CPUTimeline[:3], expected)
 	}
 }

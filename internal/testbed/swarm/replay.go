@@ -56,6 +56,9 @@ func (c *collector) buildReport() (*check.Report, error) {
 		if e.Kind.IsGlobal() && e.Kind != check.KindPublish && e.Kind != check.KindMeasureStart {
 			c.observer.ObserveGlobal(e)
 		}
+		if e.Kind == check.KindRetrieve {
+			hosts.addRetrieval(e, h.workload.MeasureStart)
+		}
 		if trace != nil {
 			trace.Write(e)
 		}

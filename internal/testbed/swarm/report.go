@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,11 +31,15 @@ type Report struct {
 	WarmupSeconds float64 `json:"warmup_seconds"`
 	Usage
 	// LagTimeline has the lag of all hosts in each interval of the report's timeline.
-	LagTimeline     []check.Percentiles `json:"lag_timeline_ms"`
-	OverloadedHosts []int               `json:"overloaded_hosts"`
-	Partitions      []Period            `json:"partitions"`
-	UnverifiedSaves int                 `json:"unverified_saves"`
-	Hosts           []HostReport        `json:"hosts"`
+	LagTimeline []check.Percentiles `json:"lag_timeline_ms"`
+	// CPUTimeline has the cores that all hosts used in each of those intervals.
+	CPUTimeline []float64 `json:"cpu_timeline_cores"`
+	// UnretrievableTimeline counts the completed probes that are violations, by the interval of their start.
+	UnretrievableTimeline []int        `json:"unretrievable_timeline"`
+	OverloadedHosts       []int        `json:"overloaded_hosts"`
+	Partitions            []Period     `json:"partitions"`
+	UnverifiedSaves       int          `json:"unverified_saves"`
+	Hosts                 []HostReport `json:"hosts"`
 }
 
 // Usage is the load of one host or of all. Datagrams covers the whole run, and the other fields the measurement or the warmup.
@@ -138,7 +143,23 @@ func (c *collector) summarizeHosts() *Report {
 	for _, intervalLag := range c.lagTimeline {
 		report.LagTimeline = append(report.LagTimeline, summarizeLag(intervalLag))
 	}
+	for duration, index := c.host.workload.Scenario.Duration, 0; duration > 0; duration, index = duration-sampleInterval, index+1 {
+		var intervalCPUTime time.Duration
+		for host := range c.hosts {
+			intervalCPUTime += c.hosts[host].cpuTimeline[index]
+		}
+		report.CPUTimeline = append(report.CPUTimeline, computeRate(intervalCPUTime.Seconds(), min(duration, sampleInterval)))
+	}
+	report.UnretrievableTimeline = make([]int, len(report.CPUTimeline))
 	return report
+}
+
+// addRetrieval counts a KindRetrieve event that the observer has processed, if it is a violation.
+func (r *Report) addRetrieval(e *check.Event, measureStart time.Duration) {
+	if e.Probe.HasLiveHolder && (!e.IsOK || e.Elapsed.Microseconds() > e.Probe.TimeLimitMicroseconds) {
+		index := int(max(e.Time-e.Elapsed-measureStart, 0) / sampleInterval)
+		r.UnretrievableTimeline[min(index, len(r.UnretrievableTimeline)-1)]++
+	}
 }
 
 // FormatSummary returns the main keys of r as text for a terminal.
@@ -153,7 +174,7 @@ func (r *Report) FormatSummary() string {
 		states[StateFinished], states[StateLost], states[StateMissing], pausedCount, len(r.Partitions), r.UnverifiedSaves)
 	fmt.Fprintf(&text, "lag        p50 %.1f ms, p99 %.1f ms, max %.1f ms; in warmup p99 %.1f ms, max %.1f ms\n",
 		r.LagMilliseconds.P50, r.LagMilliseconds.P99, r.LagMilliseconds.Max, r.WarmupLagMilliseconds.P99, r.WarmupLagMilliseconds.Max)
-	fmt.Fprintf(&text, "cpu        %.2f cores, %.0f tabs per core\n", r.CPUCores, r.TabsPerCore)
+	fmt.Fprintf(&text, "cpu        %.2f cores, %.0f tabs per core; %.2f cores in the busiest %v\n", r.CPUCores, r.TabsPerCore, slices.Max(r.CPUTimeline), sampleInterval)
 	fmt.Fprintf(&text, "datagrams  %d sent, %d lost, %d send errors\n", r.Datagrams.Sent, r.Datagrams.Lost, r.Datagrams.SendErrors)
 	if len(r.OverloadedHosts) > 0 {
 		fmt.Fprintf(&text, "overloaded hosts %v have a p99 lag of %d ms or more, in warmup or after it, which affects the figures below\n", r.OverloadedHosts, overloadedLagMilliseconds)

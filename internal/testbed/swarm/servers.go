@@ -43,6 +43,8 @@ func (h *host) startServers(listener net.Listener, results *collector) {
 			return
 		}
 		results.addEventCount(scenario.EventSignalingOutage, 1)
+		// An idle connection for each refused tab would use up the file descriptors of host 0.
+		writer.Header().Set("Connection", "close")
 		http.Error(writer, "the scenario has a signaling_outage", http.StatusServiceUnavailable)
 	})
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return h.ctx }}
@@ -59,10 +61,11 @@ func (h *host) startServers(listener net.Listener, results *collector) {
 	})
 }
 
-// newTracker returns a tracker that admits every tab, and the lingering connection of each one's predecessor.
+// newTracker returns a tracker that admits every tab, and the lingering connection of each one's predecessor,
+// but leaves a fifth of the process's file descriptors to the provider and the collector.
 func (h *host) newTracker() *tracker.Server {
 	options := tracker.DefaultServerOptions()
-	options.MaxConnectionCount += 2 * len(h.workload.Slots)
+	options.MaxConnectionCount = min(options.MaxConnectionCount+2*len(h.workload.Slots), readOpenFileLimit()/5*4)
 	return tracker.NewServer(options)
 }
 

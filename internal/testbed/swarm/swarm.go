@@ -29,8 +29,11 @@ import (
 // startDelay is the time that a single host allows for its remaining preparation.
 const startDelay = 300 * time.Millisecond
 
-// maxIdleConnectionCount bounds the provider connections that the tabs of one host keep open.
-const maxIdleConnectionCount = 256
+// Limits of the idle connections to host 0: of one host, and of all hosts together.
+const (
+	maxIdleConnectionCount      = 256
+	maxTotalIdleConnectionCount = 2 * MaxHostCount
+)
 
 // host is one process of a run.
 type host struct {
@@ -107,7 +110,8 @@ func (h *host) start(source *scenario.Scenario) (results *collector, err error) 
 		h.serverAddress, results = listener.Addr().String(), newCollector(h, publishes)
 		h.startServers(listener, results)
 	}
-	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnectionCount, DisableCompression: true}}
+	idleConnectionCount := min(maxIdleConnectionCount, maxTotalIdleConnectionCount/len(h.options.Hosts))
+	h.httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnectionCount, DisableCompression: true}}
 	context.AfterFunc(h.ctx, h.httpClient.CloseIdleConnections)
 	if h.feeds, err = declareFeeds(h.workload, "http://"+h.serverAddress); err != nil {
 		return nil, err

@@ -3,6 +3,7 @@
 package swarm
 
 import (
+	"math"
 	"runtime"
 	"syscall"
 	"time"
@@ -17,4 +18,11 @@ func readResourceUsage() (cpuTime time.Duration, maxMemoryBytes int64) {
 		maxMemoryBytes <<= 10
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), maxMemoryBytes
+}
+
+// readOpenFileLimit returns the number of file descriptors that the process may have.
+func readOpenFileLimit() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int(min(limit.Cur, math.MaxInt32))
 }
