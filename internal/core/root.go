@@ -13,6 +13,8 @@ const (
 	rootProbeRetry     = 600 * time.Millisecond
 	burstProbeInterval = 2500 * time.Millisecond
 	rootProbeInterval  = 20 * time.Second
+	// splitRepairTime, times the share that a component lacks, is how long its routers may need to replace their lost links.
+	splitRepairTime = 16 * time.Second
 )
 
 // rootState is kept by the router closest to a feed. It is the top of the feed's tree, and the
@@ -64,9 +66,13 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 	return p.getShare() > 0 && (isAlone || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
-// mayHaveCompetingRoot reports whether a root of a merging or fast-growing mesh, in which
+// mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
+	if p.now-f.root.startedAt < time.Duration((1-p.getRecordedShare())*float64(splitRepairTime)) {
+		// Lookups end at several routers, and each one's shortlist would spend the whole share.
+		return true
+	}
 	key, routers := uint64(f.id), p.table.ListRouters()
 	dialCount, isDialingCloser := 0, false
 	for _, l := range p.links.all {
