@@ -679,3 +679,34 @@ The product was at ddb8a48, and the audit was unchanged. Seed 104 was new; resta
 - **A restarted peer showed a withdrawn version for 6 ms.** It had stored (epoch 2, version 51), displayed (2, 1000000050) from a peer as live, and then (3, 52). The pair never decreased and the lease was valid, but older content replaced newer.
 - **In split 104 the side of 30% stopped paying within 10 s of the first cut,** and was stale until it ended, with the reasons `expired` and `unconfirmed`. The docs give it about 2 minutes. No check covers that. It had 12 of 46 routers, so its share was about the quarter under which a side cannot buy a next version; see `shares.md`. Such a side now shows `isolated`. In a repeat of that run it stayed live for about 90 s, then showed `isolated`, and every check passed.
 - **Saved versions had under three running holders for up to 46 s** (churn 104).
+
+## Batches, proofs and an unreliable provider
+
+The audit gained the scenario `unreliable`, six checks, and five counts without the limits of `docs/promises.md`. All limits were fixed before the first run. For the new scenario, `recovery` exempts feeds that have paused
+or are cached for over 5 s, `wrong_version` exempts partitions, and an oracle's freshness counts from its next sample. None of that affects the older scenarios.
+
+Each run was made once, over real WebRTC on loopback, up to three at a time on a 32-core host with a load average of 3 to 31. No timer was over 75 ms late. The product was at 89c36b7 in all;
+the audit of seed 203 was at f50feec. Seed 201 ran with the previous audit, and its records also pass `proof` and `progress`.
+
+| scenario, seed | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | versions retrieved in the sweep |
+| --- | --- | --- | --- | --- | --- | --- |
+| churn 201 | +14.6 s | none | 1.13, 1.07, 1.36 | 4 | 129 ms | |
+| restart 201 | -21.8 s | `recovery` 397 of 427, `cost_per_update` | 1.24, 1.22, **1.51** | 5 | 262 ms | all 3,235 |
+| split 201 | -28.5 s | `recovery` 364 of 394 | 1.33, 1.15, 1.35 | 4 | 278 ms | all 6,745 |
+| unreliable 202 | +1.4 s | no record: the audit had not created its packet filter, and stopped at 300 s | | | | |
+| churn 203 | +11.5 s | none | 1.08, 1.08, 1.32 | 4 | 130 ms | |
+| restart 203 | -25.8 s | `recovery` 388 of 418 | 1.25, 1.23, 1.47 | 4 | 296 ms | all 3,389 |
+| split 203 | +3.4 s | none | 1.22, 1.10, 1.19 | 6 | 129 ms | all 6,369 |
+| unreliable 203 | +3.4 s | `content` 3, `version_order` 111, `epoch` 109, `wrong_version` 26, `stale_mark` 55, `lease` 3,465, `recovery` 13, `progress` 13 | 0.75, 1.07, 1.17 | 7 | **-1,949 ms** | all 12,195 |
+
+The failures of `restart` and `split` are those of a provider behind its `Date` header, as before. The following are from unreliable 203, with causes inferred from the record.
+
+- **A version went backward when a partition ended.** Two watchers of `batch-jump/6` showed (epoch 5, version 162) and then (6, 161), both live. The provider had withdrawn a wrong version during the partition, but none between those two.
+- **Lagging unsigned replicas delayed the stale mark by up to 1,851 ms.** Without timing, an unchanged lagging answer extended the lease (5 readings). With a period, lagging misses seem to move the phase:
+  without publish times 50 readings were late, and with them none was, but 777 leases were up to 361 ms too long.
+- **A restarted sequence with one lagging answer stopped a feed for the last 229 s.** Five responses had the new numbering, no epoch followed, and no request came after second 424. Its 13 watchers showed stale.
+- **Two different glitch versions in a row confirmed each other** on the lone peer, which showed the second as live for 10 s. That accounts for `content`, and for 107 each of `version_order` and `epoch`.
+- **An old state directory showed its values 72 to 79 ms after the start,** stale with the reason `isolated`, as the peer joined. `docs/go.md` says that they wait for the mesh. Old directories gave 32 older readings, and 24 in restart 203.
+- **The checks of batches and proofs passed.** 218 versions were served only with bad proofs, and none was displayed. All 7,416 requests to batched sources had valid parameters, and each bad item failed only its feed.
+- **Other strict readings.** 128 oracle readings were live up to 1,319 ms too long if each publication counts, and 35,749 of 35,859 such leases allowed that. One of four paused feeds had not resumed after 200 s.
+  `strict_retrieval` and `strict_per_version` were 0 in every run.
