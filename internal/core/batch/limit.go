@@ -11,6 +11,10 @@ import (
 // SplitShare is the share below which the rest of the mesh may have over two requests of each version.
 const SplitShare = 0.75
 
+// repeatLimit is the count from which a group does not request a version only for its content. While a feed moves,
+// two or three groups do that at once, and a version that has had all its requests stops the feed for 10 minutes.
+const repeatLimit = schedule.MaxRequestsPerVersion / 2
+
 // Count is the number of requests that may have returned a feed's version, up to the one that was answered at At.
 // It travels down the feed's tree, so it outlasts a group's table and follows the feed to another group.
 type Count struct {
@@ -86,11 +90,20 @@ func (i *Item) getLimitEnd(share float64) wire.Time {
 	return i.getLedger().GetVersionLimitEnd(&i.Contract, share)
 }
 
-// getReserveEnd returns the time before which no request may reach the provider, or zero. A blind version's
-// last requests wait until the contract says that it is replaced, because only a request can show that it is.
+// getReserveEnd returns the time before which no request may reach the provider, or zero. A version's last
+// requests wait until the contract says that it is replaced, because only a request can show that it is.
 func (i *Item) getReserveEnd(share float64) wire.Time {
 	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, int(share*schedule.MaxRequestsPerVersion)/3)
-	if i.Contract.Timing != record.TimingNone || overdueAt == wire.Never {
+	if overdueAt == 0 && i.Contract.MaxInterval != 0 {
+		// Only other groups have requested the version.
+		overdueAt = max(i.inherited.At, i.Ledger.GetFoundTime()) + i.Contract.MaxInterval
+	}
+	switch {
+	case overdueAt == wire.Never:
+		return 0
+	case (i.Contract.Timing != record.TimingNone || i.answerCount == 0) && i.CountRequests(i.answeredAt) >= repeatLimit:
+		return overdueAt
+	case i.Contract.Timing != record.TimingNone:
 		return 0
 	}
 	// A request without an answer stops counting by itself, so it can stand in for the one that is reserved for a duplicate.
