@@ -64,3 +64,16 @@ average and `Get` probes fail, so we suspect overloaded roots; we did not trace 
 | 40% of tabs pause for 4 s, every 2 s for 60 s | 0.79 | 21% | 2 |
 | 55% loss for 60 s | 0.85 | 31% | 412 |
 | 1.5 s of latency for 60 s | 0.79 | 33% | 933 |
+
+## Model review of the test changes from d749f27 to 5ac12e9
+
+| change | verdict |
+| --- | --- |
+| exemption of `Get` calls without a path (f84c5b9) | Stricter: a subset of the earlier one. One separated sample still exempts a holder for the whole probe |
+| `islands` | Stricter: it also bounds the number of joined tabs |
+| `failCutLinks` (be8b732) | **More lenient** where partitions overlap, and faithful: a link cut for a few seconds used to fail, while the measured time is 15 to 31 s. Each link now gets the model's 30 s, the lenient end of that range |
+| sides chosen as the best of 200 draws in `TestSplitMeshMergesAndSettles` (bab6a2c) and `TestSideWhoseShareDoesNotPayForAFeedShowsIsolated` (edc3eb0) | **Weaker**: the workload was fitted to the share rule. Both are restored, and pass on their own seed. bab6a2c reports that on other seeds a 40% side gets a share of 0.34 and spends its surplus; that is not fixed |
+| smaller side in the leaf's uplink test (1ca4230) | As strict. The old test fails, but was wrong: its side has a share of 0.16, so the leaf is rightly joined |
+| epoch, join, retrieve, resume and share tests | As strict: additions, new signatures and corrected preconditions |
+| `overspend` (dfa27f9) | **Weaker in part**: it replays a real request id instead of inventing one, not in addition. The two overspending tests of the core pass with the old fault. The scenarios no longer send invented ids |
+| crash tokens (5ac12e9) | Stricter: more winners crash. A window can exceed 0.5% of the tabs per second, and later ones repay that |

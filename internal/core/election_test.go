@@ -257,3 +257,30 @@ func TestRepeatedForgedResultsAndRepliesDoNotStopAFeed(t *testing.T) {
 	}
 	n.requireLive(watchers, descriptor)
 }
+
+// The overspend fault names a real request. This root invents one for each recipient.
+func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	descriptor := newTestDescriptor("eth")
+	id, holders, watchers := n.startWatchers(descriptor, 15)
+	p, requestCount := holders[0].peer, 0
+	p.SetFaults(Faults{IsOverspending: true})
+	for range 400 {
+		holders[0].call(func(now Time) {
+			p.HandleTimer(now)
+			for _, watcher := range watchers {
+				f, recipient, requestID := p.feeds.get(id), watcher.peer.getAddress(0), uint32(p.random.Uint64())
+				state, list, _ := p.getSentState(f, recipient)
+				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
+				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
+				p.sendToPeer(recipient, msgResult, id, payload, f.encodeRecord(f.election.record, false))
+			}
+			p.HandleTimer(now)
+		})
+		requestCount += n.countRequests(50 * time.Millisecond)
+	}
+	if requestCount > 15 {
+		t.Errorf("10 updates cost %d requests, expected at most 15", requestCount)
+	}
+	n.requireLive(watchers, descriptor)
+}

@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -102,27 +101,6 @@ func TestGroupUnderAnEighthStopsPayingBeforeItHasAShortlist(t *testing.T) {
 	}
 }
 
-// drawProportionalSide returns count tabs that each have about the fraction count / len(n.tabs) of their links among
-// themselves, as the share rule assumes, and the other tabs. Tabs that joined together have more.
-func (n *testNetwork) drawProportionalSide(count int) (side, others []*testTab) {
-	leastError := math.Inf(1)
-	for range 200 {
-		tabs, squaredError := slices.Clone(n.tabs), 0.0
-		n.random.Shuffle(len(tabs), func(i, j int) { tabs[i], tabs[j] = tabs[j], tabs[i] })
-		for _, tab := range tabs[:count] {
-			routers, internalCount := tab.peer.table.ListRouters(), 0
-			for _, r := range routers {
-				internalCount += compareBools(slices.Contains(tabs[:count], n.findTab(r.Peer)), false)
-			}
-			squaredError += math.Pow(float64(internalCount)/float64(len(routers))-float64(count)/float64(len(tabs)), 2)
-		}
-		if squaredError < leastError {
-			side, others, leastError = tabs[:count], tabs[count:], squaredError
-		}
-	}
-	return side, others
-}
-
 func TestSideWhoseShareDoesNotPayForAFeedShowsIsolated(t *testing.T) {
 	// Of 50 tabs, 10 have a share for one request per version, and 15 stay live until the ledger's surplus is spent.
 	for sideCount, liveSeconds := range map[int]int{10: 0, 15: 30} {
@@ -130,8 +108,8 @@ func TestSideWhoseShareDoesNotPayForAFeedShowsIsolated(t *testing.T) {
 		descriptor := newTestDescriptor("eth")
 		n.subscribeAll(descriptor)
 		n.run(10 * time.Second)
-		side, others := n.drawProportionalSide(sideCount)
-		n.partition(func(tab *testTab) int { return compareBools(slices.Contains(side, tab), false) })
+		side := n.tabs[:sideCount]
+		n.partition(func(tab *testTab) int { return min(tab.index/sideCount, 1) })
 		n.run(15 * time.Second)
 		n.requireShare(side, 0.125, 0.35)
 		isolatedCount := 0
@@ -151,7 +129,7 @@ func TestSideWhoseShareDoesNotPayForAFeedShowsIsolated(t *testing.T) {
 		if isolatedCount == 0 {
 			t.Errorf("the side of %d was live throughout, expected it to spend its share", sideCount)
 		}
-		n.requireLive(others, descriptor)
+		n.requireLive(n.tabs[sideCount:], descriptor)
 	}
 }
 
