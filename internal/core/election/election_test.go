@@ -220,3 +220,27 @@ func TestNameThatNoFetcherHasHeardFillsNoVacancyAndIsNotPassedOn(t *testing.T) {
 		t.Errorf("%d members are available and %v are encoded, expected peers 1 and 2", count, decoded)
 	}
 }
+
+func TestUnlistedMemberStaysOnlyIfRecentOrHeardAndRanked(t *testing.T) {
+	for name, test := range map[string]struct {
+		member           Member
+		isListed, isKept bool
+	}{
+		"only named":       {Member{}, false, false},
+		"only heard":       {Member{isHeard: true}, false, false},
+		"only ranked":      {Member{IsRanked: true}, false, false},
+		"heard and ranked": {Member{isHeard: true, IsRanked: true}, false, true},
+		"recent":           {Member{heardAt: dueAt}, false, true},
+		"listed":           {Member{}, true, true},
+	} {
+		test.member.Address = toAddress(1)
+		list, listed := Shortlist{members: []Member{test.member}}, []Member{{Address: toAddress(2)}}
+		if test.isListed {
+			listed = append(listed, test.member)
+		}
+		list.RemoveUnlisted(listed, dueAt, dueAt+time.Second)
+		if isKept := list.find(1) >= 0; isKept != test.isKept {
+			t.Errorf("%s: isKept is %t, expected %t", name, isKept, test.isKept)
+		}
+	}
+}

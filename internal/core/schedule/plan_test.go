@@ -279,3 +279,16 @@ func TestBlindFeedSpendsItsSurplusBeforeASmallLossOfShareSlowsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOverlappingFailuresObeyTheLongestRetryAfter(t *testing.T) {
+	for retryAfter, expected := range map[time.Duration]time.Duration{0: 30 * second, 10 * second: 30 * second, minute: minute, time.Hour: MaxRetryAfter} {
+		var plan Plan
+		plan.ObserveFailure(&Ledger{}, Failure{At: testStart, RetryAfter: 30 * second, Share: 1})
+		plan.ObserveRetryAfter(testStart, retryAfter)
+		delay := plan.GetDueTime() - testStart
+		plan.WakeAfterFailure(testStart)
+		if wokenDelay := plan.GetDueTime() - testStart; delay != expected+clockMargin || wokenDelay != delay {
+			t.Errorf("retryAfter %v: the delay is %v, and %v after a wake, expected %v", retryAfter, delay, wokenDelay, expected+clockMargin)
+		}
+	}
+}

@@ -50,3 +50,26 @@ func TestUplinkIsMeasuredAgainWhenTheRateIsOld(t *testing.T) {
 		}
 	}
 }
+
+func TestFragmentsArePacedToAMeasuredUplink(t *testing.T) {
+	n, hub := newJitteryStar(125_000, 80*time.Millisecond)
+	n.loss = 0
+	hub.MeasureUplink()
+	n.run(2 * time.Second)
+	for _, end := range hub.ends {
+		end.send(make([]byte, 16<<10), ClassControl)
+	}
+	n.run(testStep)
+	if delay := hub.busyUntil - n.now; delay <= 0 || delay > 60*time.Millisecond {
+		t.Errorf("the first fragments fill the uplink for %v, expected up to 60 ms", delay)
+	}
+	if delay, queueDelay := hub.GetDeadline()-hub.now, hub.uplinkFreeAt-hub.now; delay <= 0 || delay >= queueDelay {
+		t.Errorf("the deadline is in %v, expected before the uplink is idle in %v", delay, queueDelay)
+	}
+	n.run(3 * time.Second)
+	for index, end := range hub.ends {
+		if received := end.remote.received; len(received[len(received)-1]) != 16<<10 {
+			t.Errorf("link %d has not delivered its message after 3 s", index)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+)
+
+func TestHeavySubtreeDisplacesOnlyALightChildWhoseLinkHasNoOtherUse(t *testing.T) {
+	for name, test := range map[string]struct {
+		weight, childWeight, otherFeedWeight   uint32
+		isRouter, isPinned, isParent, expected bool
+	}{
+		"heavy subtree":          {weight: tree.HeavyWeight, childWeight: 1, expected: true},
+		"light subtree":          {weight: tree.HeavyWeight - 1, childWeight: 1},
+		"at the ratio":           {weight: 32, childWeight: 2, otherFeedWeight: 2, expected: true},
+		"under the ratio":        {weight: 31, childWeight: 2},
+		"heavy in another feed":  {weight: 32, childWeight: 1, otherFeedWeight: 3},
+		"parent in another feed": {weight: 32, childWeight: 1, isParent: true},
+		"pinned link":            {weight: 32, childWeight: 1, isPinned: true},
+		"router":                 {weight: 32, childWeight: 1, isRouter: true},
+	} {
+		p, l, f, other := &Peer{}, &link{}, &feed{}, &feed{}
+		p.role, l.isForSlot, p.feeds.entries = roleLeaf, true, []feedEntry{{feed: f}, {feed: other}}
+		for target, weight := range map[*feed]uint32{f: test.childWeight, other: test.otherFeedWeight} {
+			target.node.SetChild(tree.Child[*link]{Link: l, Report: tree.Report{Weight: weight}})
+		}
+		switch {
+		case test.isRouter:
+			p.role = roleRouter
+		case test.isPinned:
+			l.pinnedUntil = never
+		case test.isParent:
+			other.placed = l
+		}
+		if isDisplaced := p.selectDisplacedChild(f, test.weight) == l; isDisplaced != test.expected {
+			t.Errorf("%s: isDisplaced is %t, expected %t", name, isDisplaced, test.expected)
+		}
+	}
+}
