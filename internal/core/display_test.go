@@ -1,0 +1,37 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStaleReasonOfAJoinedPeerDoesNotReleaseAnOldValue(t *testing.T) {
+	for name, setStaleReason := range map[string]func(*Peer, *feed){
+		"no share":        func(p *Peer, _ *feed) { p.share.isJoined, p.share.wasJoined = false, true },
+		"small share":     func(p *Peer, _ *feed) { p.share.isJoined, p.share.isSmallSide = true, true },
+		"provider failed": func(_ *Peer, f *feed) { f.notice.failure = StatusProviderFailed },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 8)
+			descriptor := newTestSource(n, 2*time.Second, "no times").descriptor
+			id := n.subscribeAll(descriptor)
+			n.run(10 * time.Second)
+			old := n.tabs[0].values[id].Record
+			n.run(time.Minute)
+			expected, tab := n.tabs[0].values[id].Record.Version, n.addTab(Options{})
+			tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+			deadline := n.now + catchUpTimeout
+			for tab.peer.join.joinedAt == 0 && n.now < deadline {
+				n.run(time.Millisecond)
+			}
+			setStaleReason(tab.peer, tab.peer.feeds.get(id))
+			tab.peer.updateAllStatuses()
+			for tab.values[id].Record == nil && n.now < deadline {
+				n.run(time.Millisecond)
+			}
+			if first := tab.values[id]; first.Record == nil || first.Record.Version < expected {
+				t.Errorf("the first value is %+v, expected at least version %d", first, expected)
+			}
+		})
+	}
+}
