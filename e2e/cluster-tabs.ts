@@ -1,6 +1,8 @@
 // Opens Chromium tabs in the mesh of a `fetchmesh cluster` with several hosts, and writes what they display as
 // a trace with the class "browser". docs/scenarios.md describes its use.
 import { createHash } from 'node:crypto';
+import { createSocket } from 'node:dgram';
+import { once } from 'node:events';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -18,6 +20,7 @@ const NAMESPACE = 'scenario';
 const EXTERNAL_TAB_BASE = 1_000_000_000;
 const PROVIDER_TIMEOUT_MS = 120_000;
 const POLL_INTERVAL_MS = 1000;
+const CLOCK_SAMPLE_COUNT = 16;
 
 interface Catalog {
   epoch: number;
@@ -101,6 +104,24 @@ async function fetchCatalog(): Promise<Catalog> {
   }
 }
 
+/** Returns time zero of the run on this host's clock, as measureStart in internal/testbed/cluster does. */
+async function measureEpoch(): Promise<number> {
+  const socket = createSocket(host.startsWith('[') ? 'udp6' : 'udp4');
+  let best = { epoch: NaN, roundTripMs: Infinity };
+  for (let index = 0; index < CLOCK_SAMPLE_COUNT; index++) {
+    const request = Buffer.alloc(8);
+    request.writeDoubleBE(performance.now());
+    socket.send(request, Number(port), host.replace(/[[\]]/g, ''));
+    const [reply] = (await once(socket, 'message', { signal: AbortSignal.timeout(POLL_INTERVAL_MS) }).catch(() => [])) as [Buffer?];
+    if (!reply) continue;
+    const roundTripMs = performance.now() - reply.readDoubleBE();
+    if (roundTripMs < best.roundTripMs) best = { epoch: Date.now() - Number(reply.readBigInt64BE(8)) / 1000 - roundTripMs / 2, roundTripMs };
+  }
+  socket.close();
+  if (Number.isNaN(best.epoch)) throw new Error(`no reply to ${CLOCK_SAMPLE_COUNT} time requests to UDP address ${flags.provider}`);
+  return Math.round(best.epoch);
+}
+
 /** Draws feeds with probabilities inverse to their ranks, and declares them as mockprovider.DeclareFeed does. */
 function drawSources({ feeds, public_key: publicKey }: Catalog): Source[] {
   const drawn = feeds.map((feed) => ({ feed, order: -Math.log(Math.random()) * feed.rank })).sort((a, b) => a.order - b.order);
@@ -150,7 +171,7 @@ function formatTrace(tabs: RecordedTab[], epoch: number): string {
 
 const releases: (() => unknown)[] = [];
 const scope = { after: (release: () => unknown) => releases.push(release) };
-const catalog = await fetchCatalog();
+const catalog = { ...(await fetchCatalog()), epoch: await measureEpoch() };
 const endTime = catalog.epoch + untilSeconds * 1000;
 if (Date.now() > endTime) exitWithUsage(`--until is ${untilSeconds}, but the cluster started ${Math.round((Date.now() - catalog.epoch) / 1000)} s ago`);
 const tabs: RecordedTab[] = [];

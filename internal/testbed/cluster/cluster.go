@@ -110,6 +110,9 @@ func Run(ctx context.Context, options Options) (_ *check.Report, err error) {
 	if options.Start.IsZero() {
 		options.Start = time.Now()
 	}
+	if err := options.synchronizeStart(ctx); err != nil {
+		return nil, err
+	}
 	clock := newClock(options.Start.UnixMilli())
 	var model *mockprovider.Model
 	if options.HostIndex == 0 {

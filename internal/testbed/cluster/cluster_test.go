@@ -254,3 +254,12 @@ func TestDeclaredFeedsHaveTheWorkloadsIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedHostProbesVersionsSavedBeforeTheKill(t *testing.T) {
+	options := buildOptions(t, "tabs: {count: 2}")
+	restarted := newSupervisor(&options, newClock(0), newRecorder(&options, nil), nil)
+	restarted.recoverTabs([]check.Event{{Time: time.Second, Kind: check.KindSaved, Tab: 1, Feed: 3, Version: 7}})
+	if saved := restarted.versions.saved; len(saved) != 1 || saved[0].versionKey != (versionKey{3, 7}) {
+		t.Errorf("got versions %v to probe, expected version 7 of feed 3", saved)
+	}
+}

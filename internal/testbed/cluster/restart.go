@@ -66,7 +66,7 @@ func (l *eventLog) close(isRunComplete bool) error {
 }
 
 // recoverTabs returns the last tab of each slot in events, which a killed process
-// recorded. The tabs that were open are closed at the time of the last event.
+// recorded. The tabs that were open are closed at the time of the last event, and the saved versions are probed again.
 func (s *supervisor) recoverTabs(events []check.Event) map[int]*supervisedTab {
 	lastTabs, slotCount := map[int]*supervisedTab{}, len(s.Workload.Slots)
 	if len(events) == 0 {
@@ -75,6 +75,9 @@ func (s *supervisor) recoverTabs(events []check.Event) map[int]*supervisedTab {
 	var killedAt time.Duration
 	for _, event := range events {
 		killedAt = max(killedAt, event.Time)
+		if event.Kind == check.KindSaved {
+			s.versions.markSaved(event)
+		}
 		slot := event.Tab % slotCount
 		if event.Kind == check.KindOpen {
 			tab := &supervisedTab{Tab: s.Workload.DrawTab(slot, event.Tab/slotCount), id: event.Tab, isLostWithHost: true}

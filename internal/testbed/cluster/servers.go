@@ -43,6 +43,11 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start the tracker: %w", err), providerListener.Close())
 	}
+	timeSocket, err := net.ListenPacket("udp", netip.AddrPortFrom(listenAddress, options.Port).String())
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("start the time server: %w", err), providerListener.Close(), trackerListener.Close())
+	}
+	go serveTime(timeSocket, clock)
 
 	source := options.Workload
 	provider := mockprovider.NewServer(model, mockprovider.ServerOptions{ObserveRequest: func(record mockprovider.RequestRecord) {
@@ -81,7 +86,7 @@ func startServers(options *Options, clock clock, model *mockprovider.Model, reco
 		tracker:     tracker.NewServer(tracker.DefaultServerOptions()),
 		stop: func() error {
 			cancel()
-			return errors.Join(<-results, <-results)
+			return errors.Join(<-results, <-results, timeSocket.Close())
 		},
 	}
 	go func() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -47,6 +48,25 @@ type supervisor struct {
 	crashes     crashState
 	// maxTimerDelay is the largest sample.TimerDelay outside pauses.
 	maxTimerDelay time.Duration
+	progress      progressTotals
+}
+
+// progressTotals sums the samples since the last call of logProgress.
+type progressTotals struct {
+	tabTime, maxTimerDelay       time.Duration
+	uploadedBytes, datagramCount int64
+	// protocolBytes and packetCount are what the core passed to the data channels.
+	protocolBytes, packetCount uint64
+}
+
+func (p *progressTotals) addSample(previous, next *sample) {
+	p.tabTime += next.Until - next.From
+	p.uploadedBytes += next.Traffic.UploadedBytes
+	p.datagramCount += int64(len(next.QueueDelays))
+	p.protocolBytes += next.Stats.SentBytes - previous.Stats.SentBytes
+	for index, count := range next.Stats.SentPacketsByMessage {
+		p.packetCount += uint64(count - previous.Stats.SentPacketsByMessage[index])
+	}
 }
 
 // supervisedTab is the supervisor's view of one tab.
@@ -238,9 +258,11 @@ func (s *supervisor) handleMessage(tab *supervisedTab, next *message) {
 		s.decideWinnerCrash(tab)
 	case next.Sample != nil:
 		s.recorder.addSample(tab.id, tab.ClassIndex, tab.lastSample.Stats, next.Sample)
+		s.progress.addSample(&tab.lastSample, next.Sample)
 		tab.lastSample = *next.Sample
 		if sample := next.Sample; sample.From > tab.interruptedAt && !tab.isPaused {
 			s.maxTimerDelay = max(s.maxTimerDelay, sample.TimerDelay)
+			s.progress.maxTimerDelay = max(s.progress.maxTimerDelay, sample.TimerDelay)
 		}
 	case next.Event != nil:
 		s.handleEvent(tab, *next.Event, next)
@@ -294,6 +316,12 @@ func (s *supervisor) logProgress() {
 			joinedCount++
 		}
 	}
+	totals := s.progress
+	s.progress = progressTotals{}
+	computeRate := func(total float64) float64 { return math.Round(10*total/max(totals.tabTime.Seconds(), 1)) / 10 }
 	slog.Info("cluster running", "elapsed", s.clock.getTime().Round(time.Second), "warmup", s.Workload.MeasureStart,
-		"end", s.Workload.MeasureEnd, "open_tabs", len(tabs), "joined_tabs", joinedCount)
+		"end", s.Workload.MeasureEnd, "open_tabs", len(tabs), "joined_tabs", joinedCount,
+		"upload_kbps", computeRate(float64(totals.uploadedBytes)*8/1000), "datagrams_per_second", computeRate(float64(totals.datagramCount)),
+		"protocol_kbps", computeRate(float64(totals.protocolBytes)*8/1000), "packets_per_second", computeRate(float64(totals.packetCount)),
+		"max_timer_delay", totals.maxTimerDelay.Round(time.Millisecond))
 }
