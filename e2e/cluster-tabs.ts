@@ -89,7 +89,7 @@ function parseCount(name: 'from' | 'until' | 'tabs' | 'feeds', minimum: number):
   return Number.isInteger(count) && count >= minimum ? count : exitWithUsage(`--${name} is ${flags[name] ?? 'missing'}, expected an integer of at least ${minimum}`);
 }
 
-const [, host, port] = /^([^/]+):(\d+)$/.exec(flags.provider) ?? exitWithUsage(`--provider is "${flags.provider}", expected HOST:PORT`);
+const [, host = '', port] = /^([^/]+):(\d+)$/.exec(flags.provider) ?? exitWithUsage(`--provider is "${flags.provider}", expected HOST:PORT`);
 const fromSeconds = parseCount('from', 0);
 const [untilSeconds, tabCount, feedCount] = [parseCount('until', fromSeconds + 1), parseCount('tabs', 1), parseCount('feeds', 1)];
 if (!flags.trace) exitWithUsage('--trace is missing');
