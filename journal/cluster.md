@@ -60,3 +60,50 @@ confined to ranks 30 to 551 had a mean rank of 177 in place of 290. Swaps now st
 The merged traces gave 583 `hash_mismatch` and 392 `unmarked_stale`. Every native peer's displayed hash was the provider's. The machines' clocks differed by up to about 130 ms, so displays of long polls preceded their publication by up to 30 ms, and the checker
 discarded them. `cluster` should measure the offset as `swarm` does. We instead moved every other machine's trace 35 ms later, which makes the freshness check stricter by as much. That left **one `unmarked_stale`** in warmup, 77 ms late,
 with no cause found, and no other violation. [docs/performance.md](../docs/performance.md) has the figures.
+
+## Power loss of all holders, on one machine
+
+The run with 1,000 processes and 20 browsers was **not repeated** on this core: the time reserved on the machines ended before the
+tooling was ready. Four machines were held for 19.6 core-hours and ran no scenario. The runs below are real WebRTC on one shared
+32-core machine, with the core of `cea0dad`, seed 1, once each.
+
+Hosts now measure their clock offset from the first, and a restarted host probes the versions that were saved before its kill.
+The offset measurement has run only on one machine. A first run of 12 tabs and one browser for 18 s had no violation.
+
+`real-webrtc.yaml` ran with `--tabs 48 --duration 390s` as six hosts, with two Chromium tabs until 399 s. Five hosts kept their state on a
+loop-mounted ext4 image. At 402 s their processes got `SIGKILL`, and the image was copied while mounted, which omits what that file system had
+not written out. They restarted 28 tabs from the copy 10 s later. The control, 110 s of `peak.yaml` with the loss at 52 s, erased the state too.
+
+| probes after the restart, of versions whose recorded holders had all stopped | probes | failed | slowest success | version regressions |
+| --- | --- | --- | --- | --- |
+| at least one holder restarted with its state | 777 | 0 | 6.9 s | 0 |
+| control: state erased | 144 | 135 | | 63 |
+
+A script counted these from the traces, because `check` does not treat a reloaded tab as the holder that it was: it reported no
+`saved_unretrievable` for the control. The control also failed 8 of 471 probes of versions with a recorded holder that had not closed
+by the restart; `check` excused them, and I did not examine them.
+
+The main run had no violation. Six of its 7,612 probes failed, each after all holders of the version had closed in the scenario. One version lost its
+holders at 221, 247 and 250 s, and got no new one in between.
+
+## Against the simulator at 50 tabs
+
+`real-webrtc.yaml --tabs 50`; the six hosts are the run above, until 400 s.
+
+| | simulated, seeds 1 / 2 / 3 | one host | six hosts, two browsers |
+| --- | --- | --- | --- |
+| all feeds p50, ms | 301 / 305 / 317 | 343 | 329 |
+| all feeds p99, ms | 3,451 / 3,509 / 3,499 | 3,457 | 3,457 |
+| prices p50, ms | 285 / 255 / 312 | 332 | 322 |
+| prices p99, ms | 925 / 876 / 894 | **1,709** | **1,332** |
+| upload mean, kbps | 238 / 202 / 218 | 276 | 300 |
+| uplink queue p99, ms | 152 / 124 / 165 | 666 | |
+| requests per update | 1.146 / 1.125 / 1.131 | 1.151 | 1.140 |
+| failed probes | 0 (seed 1) | 1 | 5 |
+| violations | 0 | 0 | 0 |
+
+The 300 kbps is the loopback interface's counter, which includes the provider's responses, the datagram prefix and DevTools traffic.
+
+Prices p99 differs by over 20%, and most during faults: for displayed versions on one host it was 1,149 against 894 ms before the first
+event, and 2,248 against 1,029 ms around the pause. I first suspected that each of six hosts has its own crash limit (13 closes
+against 9), but one host, with 9, was worse. The core sends the same in both (114 and 111 kbps), so the extra upload is the transport's.
