@@ -41,3 +41,9 @@ The peer waits only if the stored record's own times, or the time of its write, 
 The audit then caught a restarted peer that showed a withdrawn version for 6 ms. Its stored record was the first of a new epoch, and a neighbor sent the last of the old one, with 37 ms of lease left.
 Any live record with a higher version overruled a stored one, because the mesh's epoch counter may have restarted. But a lease allows 5 s in which a newer record exists, and the stored one can be that record.
 Every step from a stored record that its order and publish time do not both support now needs evidence from after the restore. The same gap let a lower version of a higher epoch replace a record that was fetched outside the mesh.
+
+## Epochs after a partition
+
+The audit (`unreliable`, seed 203) showed version 161 live after 162 when a partition healed. One side had accepted a jump and abandoned it in a new epoch; the other had held the jump back, and needed none.
+The display took any live record of a higher epoch for a withdrawal, but a lease allows 5 s in which a newer version exists. The rule for restored values now applies to every change of epoch: a step down needs
+a later publish time, or a lease from after the displayed record arrived. Relays and holders keep their order, and the next request numbers the current version in the higher epoch.

@@ -27,6 +27,8 @@ type display struct {
 	epoch     uint64
 	status    Status
 	staleAt   Time // When the status must be evaluated again, or zero.
+	// displayedAt is when displayed was set, so its version existed by then.
+	displayedAt Time
 	// catchUpUntil is nonzero until the application has its first value.
 	catchUpUntil Time
 	floor        *floor
@@ -42,7 +44,7 @@ type floor struct {
 
 // startDisplay begins with the restored value. Its signature is not checked: an earlier release signed it for another feed id.
 func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
-	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, catchUpUntil: p.now + catchUpTimeout}
+	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && restored.HasContent && sha256.Sum256(restored.Content) == restored.Hash {
 		isOld := options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
 		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld}
@@ -127,6 +129,8 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		if f.catchUpUntil == 0 {
 			return false
 		}
+	case previous != nil && f.floor == nil && next.Epoch != previous.Epoch && p.mayPrecedeDisplayed(f):
+		return false
 	case previous == nil || (order > 0 && next.Version >= previous.Version && !p.isPublishedBeforeFloor(f)):
 	case !isLive && !f.isPublishedAfterDisplayed():
 		// A holder's old disk or a replay can have any epoch, but neither a lease nor a later publish time.
@@ -136,7 +140,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case next.Version < previous.Version:
 		f.epoch++
 	}
-	f.displayed, f.floor = next, nil
+	f.displayed, f.displayedAt, f.floor = next, p.now, nil
 	return true
 }
 
@@ -147,9 +151,24 @@ func (f *feed) isPublishedAfterDisplayed() bool {
 // isPublishedBeforeFloor reports whether f.record is older than a restored record whose publish time is plausible.
 // Their order does not show that if the restored one has the epoch of another mesh, or was fetched outside the mesh.
 func (p *Peer) isPublishedBeforeFloor(f *feed) bool {
-	restoredTime := f.displayed.PublishedAt
-	return f.floor != nil && f.record.PublishedAt != 0 && f.record.PublishedAt < restoredTime &&
-		restoredTime <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
+	return f.floor != nil && p.isPublishedBeforeDisplayed(f)
+}
+
+// isPublishedBeforeDisplayed is false if the displayed record's publish time is in the future.
+func (p *Peer) isPublishedBeforeDisplayed(f *feed) bool {
+	displayedTime := f.displayed.PublishedAt
+	return f.record.PublishedAt != 0 && f.record.PublishedAt < displayedTime &&
+		displayedTime <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
+}
+
+// mayPrecedeDisplayed reports whether f.record, which is of another epoch, can be older than the displayed record. Each side of a
+// partition counts its own epochs, so only a later publish time, or a lease that starts after displayedAt, shows that it is not.
+// The margins exceed the error of a lease from a lagging replica. They are finite, so that no wrong publish time is permanent.
+func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
+	if p.isPublishedBeforeDisplayed(f) {
+		return f.notice.leaseAt <= f.displayedAt+record.WallClockTolerance
+	}
+	return f.record.Version < f.displayed.Version && !f.isPublishedAfterDisplayed() && f.notice.leaseAt <= f.displayedAt+record.ContradictionTime
 }
 
 // overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have a later publish

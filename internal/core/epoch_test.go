@@ -378,3 +378,53 @@ func TestFeedThatIsNeverLiveFollowsARestartAtOneRequestPerVersion(t *testing.T) 
 		})
 	}
 }
+
+// Only the other side of a partition saw a withdrawn version, so its epoch is higher. Its last record is one version behind, and still has a lease.
+func TestOlderRecordOfAHigherEpochIsNotDisplayed(t *testing.T) {
+	const period = 3 * time.Second
+	for name, test := range map[string]struct {
+		kind            string
+		versionIncrease uint64
+		leaseExcess     time.Duration
+	}{
+		"previous version":                        {"times", 0, 0},
+		"previous version without times":          {"no times", 0, 0},
+		"previous version from a lagging replica": {"times", 0, 10 * time.Second},
+		"withdrawn version":                       {"times", 1e9, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 8)
+			s := newTestSource(n, period, test.kind)
+			id := n.subscribeAll(s.descriptor)
+			n.run(time.Minute - n.now%period + period/2)
+			result := n.buildEarlier(period, s.build)
+			older := &Record{
+				Epoch: 1, Version: result.Version + test.versionIncrease, PublishedAt: result.PublishedAt,
+				HasContent: true, Content: result.Content, Hash: sha256.Sum256(result.Content),
+			}
+			signer := n.tabs[0].peer
+			signer.signRecord(signer.feeds.get(id), older)
+			for _, tab := range n.tabs {
+				p, f := tab.peer, tab.peer.feeds.get(id)
+				tab.call(func(now Time) {
+					p.HandleTimer(now)
+					received := notice{checkedAt: p.now - period, leaseAt: p.now - period/2 + test.leaseExcess, dueAt: p.now}
+					p.acceptUpdate(f, p.verifyRecord(f, older.Encode(), signer.id), received, nil, OriginPeer, p.now)
+				})
+				if status, _ := p.evaluateLease(f); status != StatusLive || f.record.Epoch != 1 {
+					t.Fatalf("tab %d has a record of epoch %d that is %v, expected a live one of epoch 1", tab.index, f.record.Epoch, status)
+				}
+				if value := tab.values[id]; value.Record.Version != s.getVersion() {
+					t.Fatalf("tab %d shows version %d as %v, expected version %d", tab.index, value.Record.Version, value.Status, s.getVersion())
+				}
+			}
+			s.requireRecovery(recoveryLimit)
+			for _, tab := range n.tabs {
+				if epoch := tab.values[id].Epoch; epoch != 0 {
+					t.Errorf("tab %d shows epoch %d, expected 0", tab.index, epoch)
+				}
+			}
+		})
+	}
+}
