@@ -94,9 +94,9 @@ func (i *Item) getLimitEnd(share float64) wire.Time {
 // requests wait until the contract says that it is replaced, because only a request can show that it is.
 func (i *Item) getReserveEnd(share float64) wire.Time {
 	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, int(share*schedule.MaxRequestsPerVersion)/3)
-	if overdueAt == 0 && i.Contract.MaxInterval != 0 {
+	if longest := max(i.Contract.Period, i.Contract.MaxInterval); overdueAt == 0 && longest != 0 {
 		// Only other groups have requested the version.
-		overdueAt = max(i.inherited.At, i.Ledger.GetFoundTime()) + i.Contract.MaxInterval
+		overdueAt = max(i.inherited.At, i.Ledger.GetFoundTime()) + longest
 	}
 	switch {
 	case overdueAt == wire.Never:

@@ -146,17 +146,17 @@ func TestSideWithoutHistoryRequestsAnOverdueVersionOnce(t *testing.T) {
 }
 
 func TestMovedFeedKeepsItsLastRequestsForTheNextVersion(t *testing.T) {
-	declared := record.Contract{Timing: record.TimingDeclared, Period: 12 * time.Second, MinInterval: 12 * time.Second, MaxInterval: 12 * time.Second}
-	for _, contract := range []record.Contract{declared, blindContract} {
+	for _, contract := range []record.Contract{periodicContract, blindContract} {
+		longest := max(contract.Period, contract.MaxInterval)
 		for requestCount, isExpectedAtOnce := range map[uint8]bool{repeatLimit - 1: true, repeatLimit: false, schedule.MaxRequestsPerVersion - 1: false} {
-			m := newModel(1, contract, func(int, int) time.Duration { return contract.MaxInterval })
+			m := newModel(1, contract, func(int, int) time.Duration { return longest })
 			item, displayed := m.table.ListItems()[0], &record.Record{Version: 1}
 			item.Adopt(displayed, false)
 			item.Inherit(displayed, Count{RequestCount: requestCount, At: m.now}, 0)
 			isSelected := func(at time.Duration) bool {
 				return len(m.table.Select(&Request{SentAt: at, ArrivesAt: at, Share: 1, Limit: 1})) > 0
 			}
-			if atOnce, whenReplaced := isSelected(m.now), isSelected(m.now+contract.MaxInterval); atOnce != isExpectedAtOnce || !whenReplaced {
+			if atOnce, whenReplaced := isSelected(m.now), isSelected(m.now+longest); atOnce != isExpectedAtOnce || !whenReplaced {
 				t.Errorf("timing %v, %d requests: selected at once = %v, when replaced = %v, expected %v and true", contract.Timing, requestCount, atOnce, whenReplaced, isExpectedAtOnce)
 			}
 		}
