@@ -47,3 +47,9 @@ Every step from a stored record that its order and publish time do not both supp
 The audit (`unreliable`, seed 203) showed version 161 live after 162 when a partition healed. One side had accepted a jump and abandoned it in a new epoch; the other had held the jump back, and needed none.
 The display took any live record of a higher epoch for a withdrawal, but a lease allows 5 s in which a newer version exists. The rule for restored values now applies to every change of epoch: a step down needs
 a later publish time, or a lease from after the displayed record arrived. Relays and holders keep their order, and the next request numbers the current version in the higher epoch.
+
+## A restart behind a lagging replica
+
+In the same run a feed got 1, 1, 25 (lagging), 2, 4 and 18 after version 25, and was stale for the remaining 229 s. The lagging answer erased the dispute although its publish time was earlier, the second dispute
+had no prompt confirmations left, and the ledger counted every held response toward the limit of version 25. The ledger also forgot those responses on acceptance, so a provider that stopped at a restarted version was asked 10 times.
+Entries now carry a one-byte hash of a held version, and each version has its own count. The ledger lists 16 entries, so 16 answers in 10 minutes without an accepted version still stop a feed.

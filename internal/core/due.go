@@ -92,6 +92,9 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
+	if o.verdict == record.VerdictHeld && current != nil && !f.descriptor.Contract.IsUnversioned {
+		observed.HeldTag = schedule.ComputeVersionTag(o.evidence.History.GetHeldVersion())
+	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
 	} else if current != nil && current.PublishedAt != 0 {

@@ -428,3 +428,48 @@ func TestOlderRecordOfAHigherEpochIsNotDisplayed(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartIsFollowedDespiteOneLaggingResponse(t *testing.T) {
+	for _, kind := range []string{"signed", "times", "no times"} {
+		for _, tabCount := range []int{1, 8} {
+			for laggingIndex := 1; laggingIndex <= 3; laggingIndex++ {
+				t.Run(fmt.Sprint(kind, "/", tabCount, " tabs/response ", laggingIndex), func(t *testing.T) {
+					t.Parallel()
+					n := newTestNetwork(t, tabCount)
+					s := newTestSource(n, 3*time.Second, kind)
+					n.subscribeAll(s.descriptor)
+					n.run(time.Minute - n.now%(3*time.Second) + 2*time.Second)
+					last, firstIndex := s.build(), len(n.requestTimes)
+					s.shift -= s.getVersion()
+					n.respond = func(*Descriptor) FetchResult {
+						if len(n.requestTimes)-1 == firstIndex+laggingIndex {
+							return last
+						}
+						return s.build()
+					}
+					s.requireRecovery(recoveryLimit)
+				})
+			}
+		}
+	}
+}
+
+// The provider stops at the first version of a restarted sequence, which is accepted only if it has a publish time.
+func TestHeldVersionIsRequestedAtMost8Times(t *testing.T) {
+	for _, kind := range []string{"times", "no times"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 8)
+			s := newTestSource(n, 3*time.Second, kind)
+			n.subscribeAll(s.descriptor)
+			n.run(time.Minute - n.now%(3*time.Second))
+			s.shift -= 500
+			stopped, previousCount := s.build(), len(n.requestTimes)
+			n.respond = func(*Descriptor) FetchResult { return stopped }
+			n.run(10 * time.Minute)
+			if count := len(n.requestTimes) - previousCount; count < 4 || count > 8 {
+				t.Errorf("the version was requested %d times, expected 4 to 8", count)
+			}
+		})
+	}
+}

@@ -70,10 +70,12 @@ type Response struct {
 type dispute struct {
 	count                uint8
 	isLower, hasAdvanced bool
-	// version is the first response's, or the lowest if isLower.
-	version   uint64
-	fetcher   wire.PeerID
-	startedAt wire.Time
+	// isLater means that the last response had a lower version and a later publish time than the known record.
+	isLater bool
+	// version is the lowest of the responses' versions.
+	version, lastVersion uint64
+	fetcher              wire.PeerID
+	startedAt            wire.Time
 }
 
 // History is what the responses so far say about a feed's numbering. Its zero value is no history.
@@ -95,6 +97,9 @@ const digestCount = 8
 // IsFirstAmendment reports whether the last accepted response was the first to disagree about the content of a version that cannot have reorgs.
 func (h *History) IsFirstAmendment() bool { return h.amendmentCount == 1 }
 
+// GetHeldVersion returns the version of the last response, if its verdict was VerdictHeld.
+func (h *History) GetHeldVersion() uint64 { return h.dispute.lastVersion }
+
 // Judge compares fetched with known, which may be nil, and adds it to the history. If the verdict is accepted and
 // the provider has not signed fetched, it sets the Epoch, Revision and, in an unversioned feed, Version that order it.
 func (h *History) Judge(contract *Contract, known, fetched *Record, response *Response) Verdict {
@@ -102,7 +107,12 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 	if !verdict.IsAccepted() {
 		return verdict
 	}
-	h.dispute = dispute{}
+	if d := &h.dispute; verdict == VerdictSame && d.isLater && d.count > 1 {
+		// The known record precedes the disputed ones, so it may be from a lagging replica. It cancels only one of them.
+		d.count--
+	} else {
+		*d = dispute{}
+	}
 	if len(fetched.Signature) == 0 {
 		assignPosition(contract, known, fetched, verdict, uint64(max(response.WallClock, 0)))
 	}
@@ -158,7 +168,8 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	case fetched.Version > known.Version:
 		return h.holdBack(isInFuture || h.isJump(contract, known, fetched, response), VerdictNew, fetched, response)
 	case hasTimes && fetched.PublishedAt > known.PublishedAt:
-		if h.addDispute(true, fetched, response); h.dispute.isConfirmed(response) {
+		h.addDispute(true, fetched, response)
+		if h.dispute.isLater = true; h.dispute.isConfirmed(response) {
 			return VerdictNewEpoch
 		}
 		return VerdictHeld
@@ -202,7 +213,7 @@ func (h *History) addDispute(isLower bool, fetched *Record, response *Response) 
 	}
 	d.count = min(d.count+1, contradictionCount)
 	d.hasAdvanced = d.hasAdvanced || fetched.Version > d.version
-	d.version = min(d.version, fetched.Version)
+	d.version, d.lastVersion, d.isLater = min(d.version, fetched.Version), fetched.Version, false
 }
 
 // isConfirmed reports whether response is from a second device, or the first one had to repeat its request.
@@ -281,7 +292,7 @@ func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict,
 // Encode writes h with its times relative to stamp.
 func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 	d := &h.dispute
-	w.PutFlags(h.seenAt != 0, d.count > 0, d.isLower, d.hasAdvanced)
+	w.PutFlags(h.seenAt != 0, d.count > 0, d.isLower, d.hasAdvanced, d.isLater)
 	if h.seenAt != 0 {
 		w.PutDuration(h.seenAt - stamp)
 		w.PutDuration(h.generatedBefore - stamp)
@@ -297,6 +308,7 @@ func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 		w.PutUvarint(d.version)
 		w.PutUint64(uint64(d.fetcher))
 		w.PutDuration(d.startedAt - stamp)
+		w.PutUvarint(d.lastVersion)
 	}
 }
 
@@ -305,7 +317,7 @@ func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 	*h = History{}
 	d := &h.dispute
 	var hasVersion, hasDispute bool
-	r.GetFlags(&hasVersion, &hasDispute, &d.isLower, &d.hasAdvanced)
+	r.GetFlags(&hasVersion, &hasDispute, &d.isLower, &d.hasAdvanced, &d.isLater)
 	if hasVersion {
 		h.seenAt, h.generatedBefore = stamp+min(r.GetDuration(), 0), stamp+min(r.GetDuration(), 0)
 		h.rate, h.amendmentCount = r.GetFloat(), r.GetByte()
@@ -315,6 +327,6 @@ func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 	if hasDispute {
 		d.count, d.version, d.fetcher = min(r.GetByte(), contradictionCount), r.GetUvarint(), wire.PeerID(r.GetUint64())
-		d.startedAt = stamp + min(r.GetDuration(), 0)
+		d.startedAt, d.lastVersion = stamp+min(r.GetDuration(), 0), r.GetUvarint()
 	}
 }

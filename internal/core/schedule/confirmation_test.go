@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func TestHeldResponseIsRequestedAgainOnceItCanStartAnEpoch(t *testing.T) {
@@ -37,5 +38,28 @@ func TestUnchangedConfirmationDoesNotWaitForMaxAge(t *testing.T) {
 	}
 	if gap := plan.GetDueTime() - o.ServedAt; gap > contract.Period {
 		t.Errorf("the next request is due in %v, expected at most %v", gap, contract.Period)
+	}
+}
+
+func TestRequestCountsTowardTheVersionThatItReturned(t *testing.T) {
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}
+	var ledger Ledger
+	first, second := ComputeVersionTag(1), ComputeVersionTag(2)
+	for index, step := range []struct {
+		kind          AnswerKind
+		tag           VersionTag
+		expectedCount int
+	}{
+		{AnswerNew, ComputeVersionTag(25), 7}, {AnswerSame, first, 7}, {AnswerSame, first, 6}, {AnswerSame, 0, 6},
+		{AnswerSame, first, 5}, {AnswerSame, second, 5}, {AnswerNew, second, 6},
+	} {
+		now := time.Hour + time.Duration(index)*time.Second
+		ledger.Settle(uint32(index+1), now, Answer{Kind: step.kind, Tag: step.tag})
+		var w wire.Writer
+		ledger.Encode(&w, now)
+		ledger.Decode(&wire.Reader{Bytes: w.Bytes}, now)
+		if count := ledger.CountRemainingRequests(now, contract, 1); count != step.expectedCount {
+			t.Errorf("%d requests remain after answer %d, expected %d", count, index, step.expectedCount)
+		}
 	}
 }

@@ -75,6 +75,10 @@ func (l *Ledger) AddMissingRequests(count int, at wire.Time) {
 			count--
 		}
 	}
+	if count > 0 {
+		// The missing requests may have returned any of the held versions.
+		l.clearHeldTags()
+	}
 	for ; count > 0 && l.entryCount < maxEntryCount; count-- {
 		l.addEntry(entry{at: at, cost: requestCost, kind: AnswerSame})
 	}
@@ -95,7 +99,7 @@ func (l *Ledger) GetFoundTime() wire.Time { return l.foundAt }
 func (l *Ledger) MergeEntries(other *Ledger, isSameVersion bool, now wire.Time) {
 	for _, e := range other.entries[:other.entryCount] {
 		if own := l.findEntry(e.id); isSameVersion && own != nil && own.kind == unsettled {
-			own.kind = e.kind
+			own.kind, own.heldTag = e.kind, e.heldTag
 		} else if isSameVersion && own == nil && e.kind != unsettled && l.entryCount == maxEntryCount {
 			// A peer that has had no table for long lists many requests of earlier versions, which must not keep this one out.
 			l.addEntry(e)

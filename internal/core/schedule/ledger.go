@@ -56,9 +56,20 @@ const (
 	AnswerFailed
 )
 
-// Answer is the result of a request. Only Kind applies unless it is AnswerNew.
+// VersionTag is a nonzero hash of a version. Versions with the same tag share one limit.
+type VersionTag uint8
+
+// ComputeVersionTag uses a prime modulus, so that the tags of evenly spaced timestamps differ.
+func ComputeVersionTag(version uint64) VersionTag { return VersionTag(version%251 + 1) }
+
+// encodedTaggedKind is the wire form of AnswerSame with a tag, which follows it.
+const encodedTaggedKind = AnswerFailed + 1
+
+// Answer is the result of a request. Only Kind and Tag apply unless it is AnswerNew.
 type Answer struct {
 	Kind AnswerKind
+	// Tag identifies the returned version if that is new or not accepted yet, and is otherwise zero.
+	Tag VersionTag
 	// UpdateCount is the number of versions since the previous one that was found.
 	UpdateCount int
 	// Spacing is the least time between those versions.
@@ -74,12 +85,14 @@ type entry struct {
 	id   uint32
 	cost cost
 	kind AnswerKind
+	// heldTag is nonzero if the request returned a version that is not accepted yet. It counts toward that version's limit.
+	heldTag VersionTag
 }
 
 // Ledger counts one feed's requests and updates. The zero value is that of a new feed.
 type Ledger struct {
 	window window
-	// entries are the requests since the one that found the current version.
+	// entries are the requests since the first one that returned the current version.
 	entries    [maxEntryCount]entry
 	entryCount int
 	// foundAt is when the current version was found, or the first request was made.
@@ -185,19 +198,25 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if e.kind != unsettled {
 		return
 	}
-	e.at, e.kind = at, answer.Kind
+	if e.at, e.kind = at, answer.Kind; answer.Kind == AnswerSame {
+		e.heldTag = answer.Tag
+	}
 	if answer.Kind != AnswerNew {
 		return
 	}
 	l.previousCount, l.recentCount, l.isWoken, l.hasWokenRequest = 0, 0, false, false
 	for _, other := range l.entries[:l.entryCount] {
-		if other.id != id && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
+		if other.id != id && other.heldTag == 0 && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
 			l.previousCount++
 		}
 	}
 	l.removeEntries(func(other entry) bool {
+		if other.heldTag != 0 {
+			return other.heldTag != answer.Tag
+		}
 		return other.id != id && (other.kind != unsettled || other.at < answer.PublishedAfter-timeTolerance-time.Second)
 	})
+	l.recentCount = l.clearHeldTags()
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
 	l.window.add(at, bucket{income: cost(math.Round(transfer * float64(requestCost)))})
@@ -214,6 +233,17 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		l.meanInterval += (max(at-l.foundAt, 0) - time.Duration(updateCount)*l.meanInterval) / time.Duration(l.sampleCount)
 	}
 	l.foundAt, l.sampleCount = at, min(max(l.sampleCount, 1), maxIntervalSamples)
+}
+
+// clearHeldTags counts the requests that returned held versions toward the current one, and returns their number.
+func (l *Ledger) clearHeldTags() (count int) {
+	for index := range l.entries[:l.entryCount] {
+		if e := &l.entries[index]; e.heldTag != 0 {
+			e.heldTag = 0
+			count++
+		}
+	}
+	return count
 }
 
 // Merge takes in another peer's ledger for the same version. The result allows no request that l
@@ -332,6 +362,16 @@ func (e *expiries) add(at wire.Time) {
 	slices.Sort(e.times[:e.count])
 }
 
+// raiseTo makes getLimitEnd return, for every limit, the later of e's and other's times.
+func (e *expiries) raiseTo(other expiries) {
+	if other.count > e.count {
+		*e, other = other, *e
+	}
+	for offset := 1; offset <= other.count; offset++ {
+		e.times[e.count-offset] = max(e.times[e.count-offset], other.times[other.count-offset])
+	}
+}
+
 // getLimitEnd returns the time from which fewer than limit requests count.
 func (e *expiries) getLimitEnd(limit int) wire.Time {
 	if e.count < limit {
@@ -341,8 +381,21 @@ func (e *expiries) getLimitEnd(limit int) wire.Time {
 }
 
 // listExpiries returns the requests that may have returned the current version and those that returned an older one.
-// An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
+// The next request can also return a held version, so current is that version's list where it has had more requests.
 func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, older expiries) {
+	current, older = l.listVersionExpiries(contract, limit, 0)
+	for _, e := range l.entries[:l.entryCount] {
+		if e.heldTag != 0 {
+			held, _ := l.listVersionExpiries(contract, limit, e.heldTag)
+			current.raiseTo(held)
+		}
+	}
+	return current, older
+}
+
+// listVersionExpiries is listExpiries for the version with heldTag, or the current version if that is zero.
+// An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
+func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldTag VersionTag) (current, older expiries) {
 	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == AnswerNew || e.kind == AnswerSame {
@@ -354,6 +407,7 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 		case e.kind == AnswerFailed:
 		case e.kind == AnswerOlder:
 			older.add(e.at + entryLifetime)
+		case e.kind != unsettled && e.heldTag != heldTag:
 		case e.kind != AnswerNew && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit >= 2 && limit < MaxRequestsPerVersion/2:
 			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
 			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
@@ -405,7 +459,7 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
 		limit--
 	}
-	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit))
+	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit), l.getCapacityEnd())
 	if older.count > 0 && 1+l.previousCount >= limit {
 		// A replica that is one version behind returns the previous one until the current one is replaced.
 		end = max(end, l.foundAt+l.getReplacementTime(contract))
@@ -415,6 +469,20 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
 	}
 	return end
+}
+
+// getCapacityEnd returns the time from which addEntry need not remove an answered request that still counts.
+func (l *Ledger) getCapacityEnd() wire.Time {
+	if l.entryCount < maxEntryCount {
+		return -wire.Never
+	}
+	var answered expiries
+	for _, e := range l.entries {
+		if e.kind != unsettled && e.kind != AnswerFailed {
+			answered.add(e.at + entryLifetime)
+		}
+	}
+	return answered.getLimitEnd(maxEntryCount)
 }
 
 // quota is what a ledger leaves to a plan.
@@ -505,7 +573,12 @@ func (l *Ledger) encodeEntries(w *wire.Writer, stamp wire.Time) {
 	for _, e := range l.entries[:l.entryCount] {
 		w.PutUint32(e.id)
 		w.PutDuration(stamp - e.at)
-		w.PutUvarint(uint64(e.cost-requestCost)<<3 | uint64(e.kind))
+		if e.heldTag != 0 {
+			e.kind = encodedTaggedKind
+		}
+		if w.PutUvarint(uint64(e.cost-requestCost)<<3 | uint64(e.kind)); e.heldTag != 0 {
+			w.PutByte(byte(e.heldTag))
+		}
 	}
 }
 
@@ -525,5 +598,8 @@ func (l *Ledger) decodeEntries(r *wire.Reader, stamp wire.Time) {
 	for index := range l.entryCount {
 		id, at, packed := r.GetUint32(), getPastTime(r, stamp), r.GetCount(int(MaxRequestsPerVersion*requestCost)<<3)
 		l.entries[index] = entry{at: at, id: id, cost: requestCost + cost(packed>>3), kind: min(AnswerKind(packed&7), AnswerFailed)}
+		if AnswerKind(packed&7) == encodedTaggedKind {
+			l.entries[index].kind, l.entries[index].heldTag = AnswerSame, VersionTag(r.GetByte())
+		}
 	}
 }

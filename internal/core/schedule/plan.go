@@ -27,6 +27,8 @@ type Observation struct {
 	Verdict record.Verdict
 	// Previous and Current are the feed's accepted records before and after the response. Either may be nil.
 	Previous, Current *record.Record
+	// HeldTag identifies the version of a response that was held back. It is zero if Current is nil.
+	HeldTag VersionTag
 	// IsHeartbeat means that the request is a long poll that stays open.
 	IsHeartbeat bool
 	// ServedAt estimates when the request reached the provider, or when the provider answered a long poll.
@@ -105,11 +107,16 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	answer := Answer{Kind: AnswerSame}
 	if o.Verdict == record.VerdictLagging {
 		answer.Kind = AnswerOlder
+	} else if o.HeldTag != 0 && o.HeldTag != ComputeVersionTag(o.Current.Version) {
+		answer.Tag = o.HeldTag
 	}
 	ledger.AddRequest(id, o.ServedAt, o.Share)
 	switch {
 	case o.isNew() || isSample(contract, o):
 		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), Spacing: max(contract.Period, contract.MinInterval), PublishedAfter: p.getPublishBound(o)}
+		if o.isNew() {
+			answer.Tag = ComputeVersionTag(o.Current.Version)
+		}
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
@@ -120,6 +127,8 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	case o.Verdict == record.VerdictSame && !p.hasVersion:
 		p.observeVersion(contract, o)
 	case o.Verdict == record.VerdictSame:
+		// The response ends a dispute, so the next one needs its own confirmations. Only a held response raises the count above 1.
+		p.confirmationCount = min(p.confirmationCount, 1)
 		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
 	}
 	p.observeCache(contract, o)

@@ -34,6 +34,8 @@ interface Dispute {
   count: number;
   isLower: boolean;
   hasAdvanced: boolean;
+  /** The last response had a lower version and a later publish time than the known sample. */
+  isLater: boolean;
   /** The lowest of their versions. */
   version: bigint;
   startedAt: number;
@@ -72,7 +74,9 @@ export class History {
   judge(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
     const verdict = this.classify(contract, known, fetched, response);
     if (!isAccepted(verdict)) return verdict;
-    this.dispute = undefined;
+    // The known sample precedes the disputed ones, so it may be from a lagging replica. It cancels only one of them.
+    if (verdict === 'same' && this.dispute?.isLater && this.dispute.count > 1) this.dispute.count--;
+    else this.dispute = undefined;
     assignPosition(contract, known, fetched, verdict, BigInt(Math.floor(Math.max(response.wallClock, 0))));
     if (verdict === 'new') this.observeGrowth(contract, known, fetched, response);
     else if (verdict === 'new_epoch') [this.seenAt, this.rate, this.digests] = [response.receivedAt, 0, []];
@@ -104,7 +108,11 @@ export class History {
     // A higher version with an earlier time is left over from the previous epoch.
     if (isEarlier && (fetched.version < known.version || known.epoch > 0)) return 'lagging';
     if (fetched.version > known.version) return holdBack('new', isInFuture || this.isJump(contract, known, fetched, response));
-    if (hasTimes && fetched.publishedAt > known.publishedAt) return this.addDispute(true, fetched, response).count > 1 ? 'new_epoch' : 'held';
+    if (hasTimes && fetched.publishedAt > known.publishedAt) {
+      const dispute = this.addDispute(true, fetched, response);
+      dispute.isLater = true;
+      return dispute.count > 1 ? 'new_epoch' : 'held';
+    }
     if (!isKnownInFuture && this.couldBeReplica(known, fetched)) return 'lagging';
     const { count, startedAt, hasAdvanced } = this.addDispute(true, fetched, response);
     const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version);
@@ -119,9 +127,10 @@ export class History {
   }
 
   private addDispute(isLower: boolean, { version }: Sample, response: ResponseTimes): Dispute {
-    if (this.dispute?.isLower !== isLower) this.dispute = { count: 0, isLower, hasAdvanced: false, version, startedAt: response.receivedAt };
+    if (this.dispute?.isLower !== isLower) this.dispute = { count: 0, isLower, hasAdvanced: false, isLater: false, version, startedAt: response.receivedAt };
     const { dispute } = this;
     dispute.count++;
+    dispute.isLater = false;
     if (version > dispute.version) dispute.hasAdvanced = true;
     else dispute.version = version;
     return dispute;
