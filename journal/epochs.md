@@ -53,3 +53,8 @@ a later publish time, or a lease from after the displayed record arrived. Relays
 In the same run a feed got 1, 1, 25 (lagging), 2, 4 and 18 after version 25, and was stale for the remaining 229 s. The lagging answer erased the dispute although its publish time was earlier, the second dispute
 had no prompt confirmations left, and the ledger counted every held response toward the limit of version 25. The ledger also forgot those responses on acceptance, so a provider that stopped at a restarted version was asked 10 times.
 Entries now carry a one-byte hash of a held version, and each version has its own count. The ledger lists 16 entries, so 16 answers in 10 minutes without an accepted version still stop a feed.
+
+## Two glitches
+
+Any two implausible responses in a row confirmed each other, so the audit saw version 7292e9 live after a held 7269e9. The second must now be within the feed's growth bound of the first.
+That alone would stop a feed that changes from a counter to a timestamp, so three responses over 5 s are accepted whatever their distance.

@@ -72,6 +72,8 @@ type dispute struct {
 	isLower, hasAdvanced bool
 	// isLater means that the last response had a lower version and a later publish time than the known record.
 	isLater bool
+	// isConsistent means that the last two responses can be of one sequence. Each response sets it, so it is not encoded.
+	isConsistent bool
 	// version is the lowest of the responses' versions.
 	version, lastVersion uint64
 	fetcher              wire.PeerID
@@ -142,7 +144,7 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 func (h *History) classify(contract *Contract, known, fetched *Record, response *Response) Verdict {
 	isInFuture := max(fetched.PublishedAt, fetched.AsOf) > response.MaxTime
 	if known == nil {
-		return h.holdBack(isInFuture, VerdictNew, fetched, response)
+		return h.holdBack(contract, isInFuture, VerdictNew, fetched, response)
 	}
 	isSigned := len(fetched.Signature) != 0
 	hasTimes := known.PublishedAt != 0 && fetched.PublishedAt != 0
@@ -155,20 +157,20 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	case isSigned && fetched.Compare(known) < 0:
 		return VerdictLagging
 	case isSameVersion && fetched.Hash == known.Hash:
-		return h.holdBack(isInFuture, VerdictSame, fetched, response)
+		return h.holdBack(contract, isInFuture, VerdictSame, fetched, response)
 	case isSameVersion && !isSigned && (isEarlier || h.mayPrecede(known, fetched, response)):
 		return VerdictLagging
 	case contract.IsUnversioned:
-		return h.holdBack(isInFuture, VerdictNew, fetched, response)
+		return h.holdBack(contract, isInFuture, VerdictNew, fetched, response)
 	case isSameVersion:
-		return h.holdBack(isInFuture, VerdictAmended, fetched, response)
+		return h.holdBack(contract, isInFuture, VerdictAmended, fetched, response)
 	case isEarlier && (fetched.Version < known.Version || known.Epoch > 0):
 		// A higher version with an earlier time is left over from the previous epoch.
 		return VerdictLagging
 	case fetched.Version > known.Version:
-		return h.holdBack(isInFuture || h.isJump(contract, known, fetched, response), VerdictNew, fetched, response)
+		return h.holdBack(contract, isInFuture || h.isJump(contract, known, fetched, response), VerdictNew, fetched, response)
 	case hasTimes && fetched.PublishedAt > known.PublishedAt:
-		h.addDispute(true, fetched, response)
+		h.addDispute(contract, true, fetched, response)
 		if h.dispute.isLater = true; h.dispute.isConfirmed(response) {
 			return VerdictNewEpoch
 		}
@@ -176,7 +178,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	case !isKnownInFuture && h.couldBeReplica(known, fetched):
 		return VerdictLagging
 	}
-	h.addDispute(true, fetched, response)
+	h.addDispute(contract, true, fetched, response)
 	d := &h.dispute
 	isKnownGlitch := h.rate == 0 && isOfHigherMagnitude(known.Version, fetched.Version)
 	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime && (d.hasAdvanced || isKnownGlitch) {
@@ -197,27 +199,45 @@ func (h *History) mayPrecede(known, fetched *Record, response *Response) bool {
 }
 
 // holdBack returns verdict, unless the response is implausible and no other one agrees with it.
-func (h *History) holdBack(isImplausible bool, verdict Verdict, fetched *Record, response *Response) Verdict {
+func (h *History) holdBack(contract *Contract, isImplausible bool, verdict Verdict, fetched *Record, response *Response) Verdict {
 	if isImplausible {
-		if h.addDispute(false, fetched, response); !h.dispute.isConfirmed(response) {
+		if h.addDispute(contract, false, fetched, response); !h.dispute.isConfirmed(response) {
 			return VerdictHeld
 		}
 	}
 	return verdict
 }
 
-func (h *History) addDispute(isLower bool, fetched *Record, response *Response) {
+func (h *History) addDispute(contract *Contract, isLower bool, fetched *Record, response *Response) {
 	d := &h.dispute
 	if d.count == 0 || d.isLower != isLower {
 		*d = dispute{isLower: isLower, version: fetched.Version, fetcher: response.Fetcher, startedAt: response.ReceivedAt}
 	}
+	d.isConsistent = d.count > 0 && h.isNearHeldVersion(contract, fetched, response)
 	d.count = min(d.count+1, contradictionCount)
 	d.hasAdvanced = d.hasAdvanced || fetched.Version > d.version
 	d.version, d.lastVersion, d.isLater = min(d.version, fetched.Version), fetched.Version, false
 }
 
-// isConfirmed reports whether response is from a second device, or the first one had to repeat its request.
+// isNearHeldVersion reports whether fetched differs from the dispute's last version by no more than the feed can have grown.
+func (h *History) isNearHeldVersion(contract *Contract, fetched *Record, response *Response) bool {
+	low, high := min(fetched.Version, h.dispute.lastVersion), max(fetched.Version, h.dispute.lastVersion)
+	distance, seconds := float64(high-low), (response.ReceivedAt - h.dispute.startedAt + contract.MaxInterval + growthSlack).Seconds()
+	switch {
+	case contract.MaxVersionsPerSecond > 0 && distance > float64(contract.MaxVersionsPerSecond)*seconds:
+		return false
+	case h.rate > 0:
+		return distance <= jumpFactor*max(h.rate*seconds, 1)
+	}
+	return distance <= max(float64(low/magnitudeFactor), jumpFactor*seconds)
+}
+
+// isConfirmed reports whether response agrees with the previous one, and is from a second device or the first one had to repeat its request.
 func (d *dispute) isConfirmed(response *Response) bool {
+	if !d.isConsistent {
+		// A new numbering can grow faster than any bound from the old one.
+		return d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime
+	}
 	return d.count >= contradictionCount || (d.count > 1 && (response.Fetcher == 0 || response.Fetcher != d.fetcher))
 }
 

@@ -38,7 +38,15 @@ interface Dispute {
   isLater: boolean;
   /** The lowest of their versions. */
   version: bigint;
+  lastVersion: bigint;
+  /** The last two responses can be of one sequence. */
+  isConsistent: boolean;
   startedAt: number;
+}
+
+/** Responses that disagree confirm a dispute only if it lasts: a new numbering can grow faster than any bound from the old one. */
+function isConfirmed({ isConsistent, count, startedAt }: Dispute, response: ResponseTimes): boolean {
+  return isConsistent || (count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME);
 }
 
 export function isAccepted(verdict: Verdict): boolean {
@@ -92,7 +100,7 @@ export class History {
 
   private classify(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
     const isInFuture = Math.max(fetched.publishedAt, fetched.asOf) > response.maxTime;
-    const holdBack = (verdict: Verdict, isImplausible = isInFuture): Verdict => (isImplausible && this.addDispute(false, fetched, response).count < 2 ? 'held' : verdict);
+    const holdBack = (verdict: Verdict, isImplausible = isInFuture): Verdict => (isImplausible && !isConfirmed(this.addDispute(contract, false, fetched, response), response) ? 'held' : verdict);
     if (!known) return holdBack('new');
     const hasTimes = known.publishedAt !== 0 && fetched.publishedAt !== 0;
     // The device's clock decides only if `fetched` agrees with it.
@@ -109,12 +117,12 @@ export class History {
     if (isEarlier && (fetched.version < known.version || known.epoch > 0)) return 'lagging';
     if (fetched.version > known.version) return holdBack('new', isInFuture || this.isJump(contract, known, fetched, response));
     if (hasTimes && fetched.publishedAt > known.publishedAt) {
-      const dispute = this.addDispute(true, fetched, response);
+      const dispute = this.addDispute(contract, true, fetched, response);
       dispute.isLater = true;
-      return dispute.count > 1 ? 'new_epoch' : 'held';
+      return isConfirmed(dispute, response) ? 'new_epoch' : 'held';
     }
     if (!isKnownInFuture && this.couldBeReplica(known, fetched)) return 'lagging';
-    const { count, startedAt, hasAdvanced } = this.addDispute(true, fetched, response);
+    const { count, startedAt, hasAdvanced } = this.addDispute(contract, true, fetched, response);
     const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version);
     return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME && (hasAdvanced || isKnownGlitch) ? 'new_epoch' : 'held';
   }
@@ -126,14 +134,28 @@ export class History {
     return this.seenAt !== 0 && response.generatedAfter < this.generatedBefore;
   }
 
-  private addDispute(isLower: boolean, { version }: Sample, response: ResponseTimes): Dispute {
-    if (this.dispute?.isLower !== isLower) this.dispute = { count: 0, isLower, hasAdvanced: false, isLater: false, version, startedAt: response.receivedAt };
+  private addDispute(contract: Contract, isLower: boolean, { version }: Sample, response: ResponseTimes): Dispute {
+    if (this.dispute?.isLower !== isLower) {
+      this.dispute = { count: 0, isLower, hasAdvanced: false, isLater: false, isConsistent: false, version, lastVersion: version, startedAt: response.receivedAt };
+    }
     const { dispute } = this;
+    dispute.isConsistent = dispute.count > 0 && this.areVersionsNear(contract, version, dispute.lastVersion, response.receivedAt - dispute.startedAt);
+    dispute.lastVersion = version;
     dispute.count++;
     dispute.isLater = false;
     if (version > dispute.version) dispute.hasAdvanced = true;
     else dispute.version = version;
     return dispute;
+  }
+
+  /** Reports whether two versions differ by no more than the feed can grow in `elapsed` milliseconds. */
+  private areVersionsNear(contract: Contract, version: bigint, other: bigint, elapsed: number): boolean {
+    const [low, high] = version < other ? [version, other] : [other, version];
+    const distance = Number(high - low);
+    const seconds = (elapsed + contract.maxInterval + GROWTH_SLACK) / 1000;
+    if (contract.maxVersionsPerSecond > 0 && distance > contract.maxVersionsPerSecond * seconds) return false;
+    if (this.rate > 0) return distance <= JUMP_FACTOR * Math.max(this.rate * seconds, 1);
+    return distance <= Math.max(Number(low / MAGNITUDE_FACTOR), JUMP_FACTOR * seconds);
   }
 
   /** Returns the time in which the version grew from that of `known` to that of `fetched`, or zero if unknown. */
