@@ -1,7 +1,5 @@
-// Measures what fetchmesh costs one Chromium tab that is a router with about 46 links and 20 feeds, while
-// native peers leave and join. Linux only. Usage: npm run bench -- [--minutes 30] [--leaf] [--idle-leaves] [--no-transfer] [--dist DIRECTORY]
-// With --leaf the tab is receive-only, so it has a few links and neither pays nor holds versions.
-// With --idle-leaves only one native leaf in seven watches feeds, so the tab forwards each update about once.
+// Measures what fetchmesh costs one Chromium tab while native peers leave and join. The tab watches 20 feeds, and is a leaf or, with
+// --router, a router with about 46 links. Linux only. Usage: npm run bench -- [--minutes 30] [--router] [--no-transfer] [--dist DIRECTORY]
 import { readdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -10,26 +8,19 @@ import { brotliCompressSync } from 'node:zlib';
 import { createPage, launchChromium } from '../../e2e/harness/browser.ts';
 import { CLI_PATH, REPOSITORY_ROOT, startTracker } from '../../e2e/harness/commands.ts';
 import { serveDirectories } from '../../e2e/harness/http.ts';
-import { startProcess, type ManagedProcess } from '../../e2e/harness/process.ts';
+import { startProcess } from '../../e2e/harness/process.ts';
 import { createTemporaryDirectory } from '../../e2e/harness/scope.ts';
 import type { MeshStats } from '../src/index.ts';
+import { MeshForLeaf, MeshForRouter } from './native-mesh.ts';
 
-const FEED_COUNT = 20;
-// In a mesh this small only leaves, which keep 4 links each, can bring a router to 46 links.
-const ROUTER_COUNT = 3;
-const TARGET_LINK_COUNT = 46;
-const LINK_COUNT_TOLERANCE = 2;
-const MAX_PEER_COUNT = 120;
 const CHURN_INTERVAL_MS = 10_000;
-const CRASH_FRACTION = 0.3;
 const WARMUP_MS = 60_000;
 const CLOCK_TICKS_PER_SECOND = 100;
 
 const { values: flags } = parseArgs({
   options: {
     minutes: { type: 'string', default: '30' },
-    leaf: { type: 'boolean', default: false },
-    'idle-leaves': { type: 'boolean', default: false },
+    router: { type: 'boolean', default: false },
     'no-transfer': { type: 'boolean', default: false },
     dist: { type: 'string', default: join(REPOSITORY_ROOT, 'dist') },
   },
@@ -56,9 +47,9 @@ function readProcessGroup(group: number): { cpuSeconds: number; megabytes: numbe
   return total;
 }
 
-async function startProvider(): Promise<object[]> {
+async function startProvider(feedCount: number): Promise<object[]> {
   const scenarioPath = join(directory, 'scenario.yaml');
-  writeFileSync(scenarioPath, JSON.stringify({ duration: '24h', feeds: { groups: [{ name: 'prices', count: FEED_COUNT }] } }));
+  writeFileSync(scenarioPath, JSON.stringify({ duration: '24h', feeds: { groups: [{ name: 'prices', count: feedCount }] } }));
   const [url] = await startProcess(scope, CLI_PATH, ['provider', scenarioPath, '--listen', '127.0.0.1:0']).waitForOutput(/^http:\S+/);
   const catalog = (await (await fetch(`${url}/catalog`)).json()) as { public_key: string; feeds: { name: string; period_ms: number; jitter_ms: number }[] };
   return catalog.feeds.map(({ name, period_ms: periodMs, jitter_ms: jitterMs }) => ({
@@ -73,18 +64,10 @@ async function startProvider(): Promise<object[]> {
   }));
 }
 
-const sources = await startProvider();
+const Mesh = flags.router ? MeshForRouter : MeshForLeaf;
+const sources = await startProvider(Mesh.feedCount);
 const options = { namespace: 'browser-cost', trackers: [(await startTracker(scope)).url] };
-
-/** A router watches every feed, and a leaf watches two. */
-function startNativePeer(index: number): ManagedProcess {
-  const isLeaf = index >= ROUTER_COUNT;
-  const isIdle = flags['idle-leaves'] && index % 7 !== 0;
-  const watched = sources.filter((_, feed) => !isLeaf || (!isIdle && (feed + index) % (FEED_COUNT / 2) === 0));
-  const configPath = join(createTemporaryDirectory(), 'peer.json');
-  writeFileSync(configPath, JSON.stringify({ ...options, receiveOnly: isLeaf, sources: watched, stateDirectory: 'state' }));
-  return startProcess(scope, CLI_PATH, ['peer', configPath]);
-}
+const nativeMesh = new Mesh(scope, options, sources);
 
 writeFileSync(join(directory, 'index.html'), '<!doctype html><link rel="icon" href="data:,">');
 const browser = await launchChromium(scope, { isNetworkInspected: false });
@@ -102,8 +85,7 @@ async function takeSample(): Promise<{ seconds: number; mainThreadSeconds: numbe
   return { seconds: performance.now() / 1000, mainThreadSeconds: getMetric('TaskDuration'), connectionCount: getMetric('RTCPeerConnections'), ...readProcessGroup(group) };
 }
 
-const peers = Array.from({ length: ROUTER_COUNT }, (_, index) => startNativePeer(index));
-await sleep(15_000);
+await nativeMesh.start();
 const empty = await takeSample();
 // The content is random bytes, and the listener renders nothing, so that only the library is measured.
 const startup = await page.evaluate(`(async () => {
@@ -118,9 +100,9 @@ const startup = await page.evaluate(`(async () => {
   const { createMesh, httpSource } = await import('/dist/index.js');
   const startup = {};
   const recordFirst = (name) => (startup[name] ??= Math.round(performance.now() - startedAt));
-  globalThis.mesh = createMesh({ ...${JSON.stringify(options)}, receiveOnly: ${flags.leaf}, onEvent: ({ type }) => type === 'joined' && recordFirst('joinedMs') });
+  globalThis.mesh = createMesh({ ...${JSON.stringify(options)}, onEvent: ({ type }) => type === 'joined' && recordFirst('joinedMs') });
   await new Promise((resolve) => {
-    for (const source of ${JSON.stringify(sources)}) {
+    for (const source of ${JSON.stringify(nativeMesh.selectTabSources())}) {
       mesh.subscribe(httpSource({ ...source, decode: (content) => content }), ({ status }) => status === 'live' && resolve(recordFirst('firstLiveMs')));
     }
   });
@@ -129,30 +111,15 @@ const startup = await page.evaluate(`(async () => {
 console.log('startup', startup);
 const getStats = (): Promise<MeshStats> => page.evaluate('mesh.getStats()') as Promise<MeshStats>;
 
-async function addMissingLeaves(): Promise<void> {
-  while (!flags.leaf && peers.length < MAX_PEER_COUNT && (await getStats()).linkCount < TARGET_LINK_COUNT) {
-    peers.push(startNativePeer(peers.length));
-    await sleep(500);
-  }
-}
-
-/** Replaces a peer. It also adjusts the number of leaves, because the tab would otherwise drift to the limit of 64 links. */
 async function applyChurn(): Promise<void> {
-  const { linkCount } = await getStats();
+  const { linkCount, isRouter } = await getStats();
+  if (isRouter !== flags.router) throw new Error(`the tab's isRouter is ${isRouter}, expected ${flags.router}`);
   linkCounts.push(linkCount);
-  if (flags.leaf) return;
-  for (let excess = linkCount - TARGET_LINK_COUNT; excess > LINK_COUNT_TOLERANCE && peers.length > ROUTER_COUNT; excess -= 2) peers.pop()?.sendSignal('SIGTERM');
-  if (linkCount < TARGET_LINK_COUNT - LINK_COUNT_TOLERANCE && peers.length < MAX_PEER_COUNT) peers.push(startNativePeer(peers.length));
-  replaceRandomPeer();
+  if (nativeMesh instanceof MeshForRouter) nativeMesh.adjustLeafCount(linkCount);
+  nativeMesh.replaceRandomPeer();
 }
 
-function replaceRandomPeer(): void {
-  const index = Math.floor(Math.random() * peers.length);
-  peers[index]?.sendSignal(Math.random() < CRASH_FRACTION ? 'SIGKILL' : 'SIGTERM');
-  peers[index] = startNativePeer(index);
-}
-
-await addMissingLeaves();
+if (nativeMesh instanceof MeshForRouter) await nativeMesh.addLeaves(async () => (await getStats()).linkCount);
 const linkCounts: number[] = [];
 const churnTimer = setInterval(() => void applyChurn(), CHURN_INTERVAL_MS);
 await sleep(WARMUP_MS);
