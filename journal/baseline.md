@@ -67,3 +67,59 @@ These are all the runs, in order. Latency is from publish to display, in ms.
 - Both commits used 4 to 5 cores, and no run warned of a late timer. The runs of 89854d3 with seeds 12 and 14 waited 32 and 22 CPU seconds for the
   hypervisor, against at most 3.3 in the others; they have its two highest p99 of prices.
 - An update has 2 watchers on average here, so trees are shallow and these runs say little about scale. [gossipsub.md](gossipsub.md) compares the same commits at 1,000 and 5,000 simulated tabs.
+
+## Release 0.1.0 against f50feec, over real WebRTC
+
+**With 50 peers the new design gains on blocks, and loses on `peak.yaml`.** Every peer of so small a mesh is a router, so these runs do not test leaves or deep trees.
+6051d33 and f50feec alternated, with a new seed for each pair, on a 32-core AMD EPYC virtual machine. In a checkout of each, with the scenario files of f50feec:
+
+    go build -o fetchmesh ./cmd/fetchmesh
+    e2e/isolate.sh ./fetchmesh cluster scenarios/large-content.yaml --tabs 50 --duration 90s --seed 7201   # then 7202, 7203; and peak.yaml
+
+These are all the runs, in order. Latency is p50 / p99 from publish to display, in ms. CPU time includes the 90 s of warmup. Every run held all promises, and none warned of a late timer.
+
+`large-content.yaml`:
+
+| seed | commit | prices | books | blocks | blocks within 5 s | requests per update | stale | upload mean / p99, kbps | mean of 1 Mbps tabs | links mean / max | CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7201 | 6051d33 | 347 / 1,053 | 940 / 20,783 | 1,719 / 81,329 | 66.3% | 0.99 | 1.04% | 577 / 1,728 | 546 | 24.5 / 39 | 980 |
+| 7201 | f50feec | 328 / 1,103 | 672 / 3,389 | 542 / 6,479 | 97.1% | 1.01 | 0.12% | 567 / 1,167 | 533 | 27.2 / 42 | 1,163 |
+| 7202 | 6051d33 | 329 / 958 | 691 / 3,969 | 1,635 / 24,335 | 92.6% | 1.01 | 0.21% | 621 / 1,879 | 560 | 23.5 / 37 | 937 |
+| 7202 | f50feec | 386 / 1,210 | 583 / 4,033 | 1,026 / 5,071 | 98.4% | 1.01 | 0.30% | 545 / 1,798 | 433 | 23.9 / 40 | 1,153 |
+| 7203 | 6051d33 | 318 / 1,032 | 1,196 / 18,511 | 2,947 / 31,215 | 57.1% | 1.00 | 1.42% | 673 / 1,674 | 587 | 23.2 / 39 | 1,013 |
+| 7203 | f50feec | 309 / 1,037 | 914 / 10,871 | 505 / 5,347 | 97.8% | 1.02 | 1.02% | 527 / 1,680 | 483 | 24.1 / 40 | 1,072 |
+
+`peak.yaml`:
+
+| seed | commit | prices | chain_state | balances | long_poll | blind | requests per update | stale | upload mean / p99, kbps | links mean / max | dials per tab-hour | CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7201 | 6051d33 | 303 / 776 | 462 / 1,584 | 311 / 1,543 | 279 / 616 | 1,805 / 3,831 | 1.11 | 0.006% | 128 / 245 | 24.6 / 41 | 322 | 630 |
+| 7201 | f50feec | 321 / 864 | 435 / 1,080 | 305 / 1,137 | 278 / 668 | 1,881 / 3,931 | 1.11 | 0.012% | 188 / 374 | 26.3 / 41 | 206 | 828 |
+| 7202 | 6051d33 | 180 / 706 | 466 / 964 | 198 / 776 | 95 / 156 | 1,919 / 3,795 | 1.11 | 0.003% | 102 / 219 | 22.1 / 35 | 191 | 590 |
+| 7202 | f50feec | 183 / 793 | 668 / 1,189 | 288 / 812 | 96 / 453 | 1,991 / 3,887 | 1.12 | 0.025% | 165 / 391 | 25.4 / 38 | 178 | 815 |
+| 7203 | 6051d33 | 331 / 795 | 175 / 915 | 298 / 684 | 110 / 545 | 1,734 / 3,935 | 1.12 | 0.007% | 126 / 249 | 22.9 / 42 | 329 | 617 |
+| 7203 | f50feec | 334 / 899 | 201 / 2,991 | 311 / 1,653 | 111 / 700 | 1,710 / 3,923 | 1.13 | 0.034% | 194 / 411 | 24.6 / 40 | 284 | 839 |
+
+- Most of the gain on blocks comes before the first tab has them: the p99 from publish to fetched falls from 24 to 31 s to about 1 s. The median of books gains in every pair, and their p99 in two.
+- Prices gain nothing in either workload. In `peak.yaml` their p99 is 87 to 104 ms higher in each pair. So is the p99 from publish to fetched (649 to 688 ms against 534 to 595),
+  while the p99 from there to display differs by -4 to 46 ms. Upload is 47 to 61% higher, and CPU time 31 to 38%.
+- f50feec has a longer extreme tail. With seeds 7202 and 7203 its slowest display in `peak.yaml` took 8.4 s, where 0.1.0 had none over 5 s; its slowest price in
+  `large-content.yaml` took 17.7 and 10.0 s, against at most 1.9 s. Neither was an `unmarked_stale` violation. The cause was not traced.
+- With seed 7203 of `large-content.yaml`, f50feec replicated only 89.9% of the fetched versions, against 98.1 and 99.2% with the other seeds.
+
+### Why 50 peers
+
+We expected 200 peers to fit. A first machine got only 7 to 8 of its 32 cores from the hypervisor, and timers ran up to 2.3 s late. Its runs, of 30 s after 40 s of warmup with seed 7200,
+measure that overload. 89c36b7 has the core of f50feec, and degraded more than 0.1.0 did:
+
+| scenario, tabs | commit | prices p50 / p99, ms | stale | `unmarked_stale` | `saved_unretrievable` |
+| --- | --- | --- | --- | --- | --- |
+| `large-content`, 120 | 6051d33 | 844 / 3,949 | 7% | 26 | 0 |
+| | 89c36b7 | 932 / 9,279 | 14% | 28 | 0 |
+| `large-content`, 200 | 6051d33 | 2,847 / 22,063 | 40% | 167 | 2 |
+| | 89c36b7 | 3,343 / 24,127 | 43% | 178 | 3 |
+| `peak`, 200 | 6051d33 | 3,061 / 22,143 | 33% | 129 | 0 |
+| | 89c36b7 | 6,155 / 27,695 | 50% | 131 | 0 |
+
+On the next machine, short runs of 0.1.0 with 200, 130, 80 and 50 peers used 14.7, 16.3, 10.0 and 6.1 cores, and waited for another 13.2, 4.8, 4.0 and 0. We took the size with no steal time.
+The first pair of `large-content.yaml` then waited 26 and 8 CPU seconds, and no other run over 4.

@@ -75,9 +75,40 @@ browsers and native peers separate code for the bytes that they hash. So the mes
 repeats request building and parsing for polling. `js/test/wasm-conformance.test.ts` runs 27 responses through both. Private sources
 use the direct path too: a source that never reaches the Worker cannot leak through it, at the cost of plain polling.
 
-## What a router costs
+## What an ordinary leaf costs
 
-docs/integration.md has the current figures. All runs here are `npm run bench -- --idle-leaves`: 20 feeds, 3.2 updates a second, a peer
+The target was under 6% of a core, with flat memory over 30 minutes. **Both are missed.** The earlier "leaf" of the benchmark was receive-only and had one link,
+so its 4 to 5% said little. Under 300 tabs every tab becomes a router; the benchmark therefore builds 16 native routers that invite only each other, and runs the unmodified
+tab among 64 unmodified leaves. All runs are at 89c36b7, with a load average of 6 to over 80. A cell has the mean links, share of a core and added MB:
+
+| minutes | 1 to 5 | 6 to 10 | 11 to 15 | 16 to 20 | 21 to 25 | 26 to 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| leaf, first run | 19, 6.2%, 40 | 22, 6.5%, 46 | 26, 7.8%, 48 | 31, 8.7%, 52 | 48, 10.7%, 55 | 50, 11.4%, 60 |
+| leaf, second run | 21, 6.9%, 42 | 24, 7.8%, 48 | 18, 6.4%, 49 | 23, 6.7%, 50 | 19, 5.6%, 51 | 29, 7.2%, 52 |
+| leaf, a forced collection every minute; 29 minutes | 19, 7.5%, 36 | 24, 8.6%, 39 | 26, 8.4%, 41 | 29, 7.6%, 42 | 31, 8.1%, 44 | 32, 8.2%, 44 |
+| router | 44, 14.9%, 58 | 48, 17.5%, 63 | 44, 14.7%, 66 | 46, 15.0%, 70 | 46, 14.3%, 72 | 45, 16.1%, 75 |
+| router, the same collections; 28 minutes | 36, 15.6%, 53 | 41, 16.7%, 57 | 45, 16.5%, 62 | 42, 14.6%, 65 | 44, 15.7%, 69 | 46, 14.4%, 72 |
+
+**Links decide the CPU time.** In the first run Chromium's packet path took 3.7% of a core at 22 links and 7.8% at 50. The Worker took 1.2 and 1.6%, the browser process
+with IndexedDB about 1%, and the main thread 0.3%. So 6% allows about 18 links. Native peers live for 13 minutes on average, so the tab becomes one of the oldest, which trees prefer as parents;
+in the first run its payload rose from under 20 to over 100 kbps. A lower limit on a leaf's children is the change to try. No attempt was measured.
+
+**We found no leak.** The runs with forced collections read the heaps through DevTools:
+
+| part | growth |
+| --- | --- |
+| JavaScript heaps | none: 1.5 MB in the page, and 1.0 to 1.2 MB in the Worker |
+| the module's memory | a leaf: 7.9 to 8.1 MB. A router: 8.9 to 12.3 MB by minute 13, about the time for which versions are held, and 13.1 MB after a burst in minute 25 |
+| closed connections | none: the count follows the links |
+| the browser process | a leaf: a cycle between 40 and 46 MB. A router: 43 to 51 MB, from about minute 12 |
+| the rest of the renderer | 0.2 to 0.3 MB a minute in the router's second half, at a constant link count. It is outside those heaps, and was not attributed |
+
+The browser process grows with IndexedDB. A page that only wrote through `ValueStore` and `HeldStore`, keeping 2,200 held rows, took that process from 42 MB to 51 after 4,000 updates,
+58 after 8,000 and 61 after 12,000. It then stayed at 59 to 61 MB up to 36,000 updates, which is three hours of the benchmark.
+
+## What a router cost in 0.1.0
+
+docs/integration.md has the current figures. All runs here are `npm run bench -- --idle-leaves`, now `--router`: 20 feeds, 3.2 updates a second, a peer
 replaced every 10 s. The host's load average was 5 to 94. Old (c25021f) and new (565cb45) JavaScript with one module, run alternately
 for 2 minutes each; a cell has both minutes:
 

@@ -1,5 +1,60 @@
 # The comparison with gossipsub
 
+## Trees of watchers, at f50feec
+
+The target at 5,000 tabs was a lower p99 than default gossipsub, at under half its upload. **Both halves are missed:** the p99 of prices is 1.4 to 1.5 times
+gossipsub's, at 85 to 92% of its upload. All figures are simulated, for 60 s after 90 s of warmup, and times are from fetched to display. In `bench/`:
+
+    go run . compare --scenarios scenarios/static.yaml --tunings default --watcher-tunings= --tabs 5000 --seed 7101   # and 7102, 7103
+
+A cell lists the seeds in that order; a row with single values has seed 7101.
+
+| system | prices p50, ms | prices p99, ms | chain_state p99, ms | upload mean, kbps | upload p99, kbps | links mean | links max |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| gossipsub `default` | 264, 287, 256 | 484, 564, 488 | 751, 725, 788 | 103, 106, 101 | 612, 578, 574 | 37, 36, 36 | 383, 290, 431 |
+| **fetchmesh** | 308, 333, 300 | 712, 787, 706 | 2185, 1677, 1665 | 93, 90, 93 | 229, 214, 218 | 38, 38, 38 | 64 |
+| attempt 1: more tops | 301, 330, 292 | 759, 836, 742 | 1786, 1574, 1450 | 96, 95, 96 | 235, 229, 236 | 40, 40, 41 | 64 |
+| attempt 2: more reuse of links | 320, 347, 303 | 718, 820, 796 | 1672, 1670, 1637 | 91, 89, 91 | 229, 212, 222 | 37, 36, 37 | 64 |
+| fetchmesh without loss | 301 | 646 | 1696 | 88 | 220 | 37 | 64 |
+| fetchmesh with `warmup: 4m` | 309 | 835 | 1286 | 81 | 214 | 40 | 64 |
+| fetchmesh 0.1.0 | 374 | 780 | 1575 | 66 | 155 | 40 | 61 |
+| `default`, a watcher publishes | 289 | 3921 | 931 | 101 | 595 | 37 | 383 |
+| `d4-wide` | 269 | 536 | 731 | 57 | 330 | 25 | 264 |
+
+At this size prices take 66 ms less than in 0.1.0 at p50 and 68 ms less at p99, for 40% more upload. Default gossipsub loses only when a watcher has to publish over its own uplink.
+
+### Breakdown, seed 7101
+
+- **Hops.** In the trace, the display times of prices peak near 100, 190, 280 and 370 ms, so a hop takes about 92 ms. The median is three to four hops, and the p99 takes as long as eight; gossipsub's takes as long as five.
+  Of all displays, 3% are the fetchers' own, and the following intervals of 80 ms, from 80 ms on, have 3, 19, 29, 24, 11, 6 and 3%. The last 2.4% take over 640 ms.
+- **The tail is not the depth of the largest trees.** Versions with under 16 displays have a p50 / p99 of 202 / 608 ms; up to 127, 282 / 730; up to 1,023, 355 / 762; and larger ones 340 / 677.
+- **The publisher's fan-out.** The first hop reaches about one watcher per version. A fetcher sends to the holders, which seldom watch, and to tops, which only feeds of 16 watchers or more have.
+  Gossipsub's free publisher sends to six watchers, which explains a difference of up to one hop.
+- **Loss recovery** is 66 ms of the p99 and 5 kbps. Without loss, 162 ms of the difference of 228 ms remain.
+- **Upload**, where the target is 52 kbps:
+
+| part | kbps |
+| --- | --- |
+| keepalives of 38 links | 26.4 |
+| headers of 29 packets a second, of which 14 are `ack` | 18.1 |
+| `update` and `fragment` | 13.6 |
+| `result`, `publish`, `bundle` and `store` | 8.9 |
+| all other messages | 7.2 |
+| the remainder: transport acknowledgements, connection setup and requests | 18.6 |
+
+Keepalives and the first two kinds of content are 49 kbps without any header, so the target needs far fewer links. The trees are also still forming: after 4 minutes of warmup,
+dials fall from 477 to 182 per tab-hour and upload by 11 kbps, but the p99 of prices was 123 ms higher in that one run.
+
+### Two attempts, neither kept
+
+1. **More tops**, against the first hop: `topBits` 1, `maxTopCount` 12 and `maxListedTops` 16, in place of 4, 8 and 12. The median gained 3 to 8 ms and chain_state 103 to 399 ms.
+   We expected the p99 of prices to gain too. It lost 36 to 49 ms, for 4 kbps and 2 more links.
+2. **More reuse of links**, against the keepalives: `reuseSlack` 50 and `lateSlack` 80, in place of 12 and 35. It saved one link and 1 to 2 kbps, and the p99 of prices lost 6 to 90 ms.
+
+## The first comparison, at 89854d3
+
+The rest of this entry describes that comparison.
+
 The aim was half of gossipsub's upload and half of its largest link count, at a lower dissemination p99. **Only the link count
 is met, and at 1,000 tabs not against the smallest mesh. Gossipsub is faster, and a tuned gossipsub uploads less.** All figures are simulated, with
 the protocol at 89854d3, on `bench/scenarios/static.yaml`; `bench/README.md` has the method. Times are from fetched to display.
