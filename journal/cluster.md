@@ -81,7 +81,7 @@ not written out. They restarted 28 tabs from the copy 10 s later. The control, 1
 
 A script counted these from the traces, because `check` does not treat a reloaded tab as the holder that it was: it reported no
 `saved_unretrievable` for the control. The control also failed 8 of 471 probes of versions with a recorded holder that had not closed
-by the restart; `check` excused them, and I did not examine them.
+by the restart; that holder closed 1 s later, before all 8.
 
 The main run had no violation. Six of its 7,612 probes failed, each after all holders of the version had closed in the scenario. One version lost its
 holders at 221, 247 and 250 s, and got no new one in between.
