@@ -103,3 +103,24 @@ Only dropping the retry after a lagging answer would hold 1.3 in every run, and 
 
 A polling tab cannot repeat requests, and two answers 4 s apart leave it live for a quarter of the time. It takes the calendar for the second answer: an unchanged answer counts until the next version is due.
 That alone would leave it stale from 5 s into the slot until its next poll, so that poll moves ahead once, and the later ones keep the new phase.
+
+## Slow servers behind lagging replicas
+
+The audit found late leases where responses take 0.2 to 1.2 s and a tenth of them are 0.5 to 4 s behind. Requests then come about 0.7 s after the publication, and a hit is dated by its receipt,
+so two lagging misses passed for the phase. Three things that the responses showed were unused:
+
+- **`Date` bounds the provider's clock from above too.** The calendar dated it by the receipt and ignored its rounding, which is up to 2.2 s late. A lease needs the other end: the send time, less 1 s.
+- **Without publish times the earliest hit was forgotten** with each version, so the lease followed a schedule that every lagging miss moved later. It is now carried by whole periods.
+  We did not keep it in `publishedBefore`: a provider whose phase drifts would have had every miss refuted, and stayed stale. For the same reason either cap takes at most 2 s.
+- **A feed without a period never learned of lag from a refuted answer,** only from an older version, which polls 4.4 s apart hardly see.
+
+| 60 simulated runs of 10 minutes (`lagging_replica_test.go`) | versions marked late, before | after | live, before | after |
+| --- | --- | --- | --- | --- |
+| period of 5 s, publish times | 2 | 0 | 96.1% | 96.1% |
+| period of 5 s, no publish times | 18 | 7 | 95.8% | 95.6% |
+| no period, publish times: refuted by arrivals | 147 | 96 | 84.8% | 69.0% |
+| the same, and by `Date` | 147 | 90 | 84.8% | 64.6% |
+
+Without lag the live fractions did not change, nor did any figure of `mainnet`, `blind` and `plain-rpc` at 500 tabs.
+Of the 90, 54 are the first of their run, and the other 36 also came while no lag was known. Only two answers for every lease would prevent them, at a cost in live time to providers that never lag.
+The 7 follow a slot in which no request found its version, so that the next hit was counted a period late. A margin of 1 s in place of 0.5 s before the earliest hit gained nothing.

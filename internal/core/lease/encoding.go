@@ -10,10 +10,10 @@ import (
 // of those conversions add up as a random walk, which a constant step outgrows. Requests narrow the bounds again.
 const conversionAllowance = 4 * time.Millisecond
 
-func (e *Evidence) listTimes() [14]*wire.Time {
+func (e *Evidence) listTimes() [15]*wire.Time {
 	return [...]*wire.Time{
 		&e.LeaseAt, &e.CheckedAt, &e.LagSeenAt, &e.confirmedAt, &e.publishedBefore, &e.publishedAfter[0], &e.publishedAfter[1], &e.earlySeenAt,
-		&e.misses[0], &e.misses[1], &e.misses[2], &e.nextMiss, &e.locatedAt, &e.calendarAt,
+		&e.misses[0], &e.misses[1], &e.misses[2], &e.nextMiss, &e.locatedAt, &e.calendarAt, &e.hitSentAt,
 	}
 }
 
@@ -23,7 +23,7 @@ func (e *Evidence) listDurations() [4]*time.Duration {
 
 // Encode writes e with its times relative to stamp.
 func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
-	var isSet [14]bool
+	var isSet [15]bool
 	for index, t := range e.listTimes() {
 		isSet[index] = *t != 0
 	}
@@ -58,6 +58,9 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 	e.History.Decode(r, stamp)
 	if e.confirmedAt != 0 {
 		e.publishedBefore += conversionAllowance
+		if e.hitSentAt != 0 {
+			e.hitSentAt += conversionAllowance
+		}
 		e.moveMissesEarlier(conversionAllowance)
 	}
 }

@@ -65,6 +65,9 @@ type Evidence struct {
 	publishedBefore wire.Time
 	publishedAfter  [2]wire.Time
 	location
+	// hitSentAt is the earliest time in its period at which a request that found its version was sent,
+	// carried forward to the known version. It is zero unless the feed has a declared period and no times.
+	hitSentAt wire.Time
 	// Its PublishedAt lies between minDelay and maxDelay after its nominal time.
 	minDelay, maxDelay time.Duration
 	// earliness is the most that the provider has published ahead of its contract, last seen at earlySeenAt.
@@ -164,7 +167,7 @@ func (e *Evidence) describeResponse(clock *Clock, known, fetched *record.Record,
 func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
 	unknown := o.ReceivedAt - unknownAge
 	e.LeaseAt, e.confirmedAt, e.publishedAfter, e.publishedBefore = unknown, unknown, [2]wire.Time{unknown, unknown}, o.ReceivedAt
-	e.minDelay, e.maxDelay, e.hasAdvanced = 0, contract.Jitter, false
+	e.minDelay, e.maxDelay, e.hasAdvanced, e.hitSentAt = 0, contract.Jitter, false, 0
 	e.location = location{misses: [...]wire.Time{unknown, unknown, unknown}, nextMiss: unknown, locatedAt: unknown}
 }
 
@@ -183,10 +186,13 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
 	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
 		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
+		e.observeHit(contract, o)
 	}
 	// Where PublishedAt is the start of a slot, versions appear at varying times after it.
 	limit := min(before, cmp.Or(o.ExistedAt, before)) + e.maxDelay - e.minDelay
-	_, isTimed := getMaxInterval(contract, fetched)
+	if e.isMissRefutedByDate(contract, known, fetched, o) {
+		e.LagSeenAt = o.ReceivedAt
+	}
 	shift := interval - interval/driftDivisor
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
 	e.carry(shift, limit-e.getWindow(), limit, unknown)
@@ -195,7 +201,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		switch best := &e.publishedAfter; {
 		case after <= limit:
 			best[0], best[1] = max(best[0], after), max(best[1], min(best[0], after))
-		case after > limit+resolution && isTimed && fetched.PublishedAt != 0 && fetched.AsOf == 0:
+		case after > limit+getLagTolerance(contract, known, fetched) && fetched.PublishedAt != 0 && fetched.AsOf == 0:
 			e.LagSeenAt = o.ReceivedAt
 		}
 	}
@@ -267,6 +273,10 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		// Any one response may lag, so a bound needs two. A private feed takes the calendar for the second.
 		after, confirmedAt = secondAfter, min(e.confirmedAt, e.CheckedAt)
 	}
+	after = e.limitByHit(after, mayLag, o)
+	if mayLag || hasPhase {
+		after = e.limitByDate(after, mayLag, fetched, o)
+	}
 	e.confirmedAt = max(e.confirmedAt, e.CheckedAt)
 	interval := getMinInterval(contract, e.maxDelay)
 	if fetched.PublishedAt != 0 {
@@ -281,6 +291,7 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		earliest = max(earliest, confirmedAt)
 	case !o.IsShared && hasPhase:
 		earliest = max(secondAfter+interval-e.earliness, min(max(earliest, confirmedAt), e.getNextDueTime(contract, interval)))
+		earliest = e.limitByDate(earliest-interval, mayLag, fetched, o) + interval
 	case e.publishedBefore-after > maxCoveredWindow && !o.IsShared:
 		earliest = max(earliest, confirmedAt)
 	case e.publishedBefore-after > maxCoveredWindow:

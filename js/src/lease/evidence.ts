@@ -12,6 +12,8 @@ export const RESOLUTION = 1000;
 const EARLINESS_MEMORY = 3_600_000;
 /** The widest window of publish times that one lease covers, leaving time for delivery. */
 const MAX_COVERED_WINDOW = FRESHNESS_BOUND_MS - 1000;
+/** The most by which an old hit or a Date shortens a lease, so that a feed whose phase has really moved stays live. */
+const MAX_CORRECTION = 2000;
 /** Dates a bound for which there is no evidence. */
 const UNKNOWN_AGE = 30 * 86_400_000;
 
@@ -52,6 +54,8 @@ export class Evidence {
   private locatedAt = 0;
   /** When the calendar read its `publishedAt`, or zero if the responses refute that. */
   private calendarAt = 0;
+  /** The earliest time in its period at which a request that found its version was sent. Zero unless the feed has a declared period and no times. */
+  private hitSentAt = 0;
   /** Its `publishedAt` lies between `minDelay` and `maxDelay` after its nominal time. */
   private minDelay = 0;
   private maxDelay = 0;
@@ -82,7 +86,7 @@ export class Evidence {
     this.isInDoubt = false;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
     if (!known || this.confirmedAt === 0 || verdict === 'new_epoch' || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
-    else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, receivedAt);
+    else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     else this.extendByRequest(fetched, observation);
     return verdict;
@@ -105,12 +109,12 @@ export class Evidence {
   private forgetPhase(receivedAt: number): void {
     const unknown = receivedAt - UNKNOWN_AGE;
     [this.leaseAt, this.confirmedAt, this.publishedAfter, this.publishedBefore] = [unknown, unknown, [unknown, unknown], receivedAt];
-    [this.minDelay, this.maxDelay, this.hasAdvanced] = [0, this.contract.jitter, false];
+    [this.minDelay, this.maxDelay, this.hasAdvanced, this.hitSentAt] = [0, this.contract.jitter, false, 0];
     [this.misses, this.nextMiss, this.locatedAt] = [[unknown, unknown, unknown], unknown, unknown];
   }
 
   /** Carries the bounds on the publication of `known` over to that of `fetched`. */
-  private observePublication(known: Sample, fetched: Sample, receivedAt: number): void {
+  private observePublication(known: Sample, fetched: Sample, { sentAt, receivedAt, date }: Observation): void {
     const { contract } = this;
     let interval = getMinInterval(contract, 0);
     let before = receivedAt;
@@ -125,19 +129,48 @@ export class Evidence {
       this.observeDelay(interval, fetched.publishedAt - known.asOf);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
       this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.maxDelay) - receivedAt, receivedAt);
+      if (contract.timing === 'declared') this.observeHit(sentAt);
     }
     // Where `publishedAt` is the start of a slot, versions appear at varying times after it.
     const limit = before + this.maxDelay - this.minDelay;
     const [, isTimed] = getMaxInterval(contract, fetched);
     const shift = interval - interval / DRIFT_DIVISOR;
     const candidates = [this.publishedAfter[0] + shift, this.publishedAfter[1] + shift, this.confirmedAt];
-    if (isTimed && fetched.publishedAt && !fetched.asOf && Math.max(...candidates) > limit + RESOLUTION) this.lagSeenAt = receivedAt;
+    if (contract.timing !== 'sampled' && fetched.publishedAt && !fetched.asOf) {
+      // A response lacked a version that existed, by an earlier arrival or by the provider's clock.
+      const isExact = !isTimed && (fetched.publishedAt - known.publishedAt) % RESOLUTION !== 0;
+      const isRefutedByDate = isExact && date && this.confirmedAt > receivedAt - (date - fetched.publishedAt) + this.maxDelay - this.minDelay;
+      if (isRefutedByDate || Math.max(...candidates) > limit + (isExact ? RESOLUTION / 4 : RESOLUTION)) this.lagSeenAt = receivedAt;
+    }
     const unknown = receivedAt - UNKNOWN_AGE;
     const [first = unknown, second = unknown] = candidates.filter((after) => after > unknown && after <= limit).sort((a, b) => b - a);
     [this.leaseAt, this.publishedBefore, this.publishedAfter] = [unknown, before, [first, second]];
     const misses = [...this.misses.map((at) => at + shift), this.nextMiss].filter((at) => at < before).sort((a, b) => b - a);
     [this.misses, this.nextMiss] = [[misses[0] ?? unknown, misses[1] ?? unknown, misses[2] ?? unknown], unknown];
     this.locatedAt = Math.max(this.locatedAt + shift > limit ? unknown : this.locatedAt + shift, this.misses[2]);
+  }
+
+  /** Carries `hitSentAt` forward to the slot of a new version, which a request from `sentAt` found. */
+  private observeHit(sentAt: number): void {
+    const { period } = this.contract;
+    const shift = Math.max(Math.round((sentAt - this.hitSentAt) / period), 1) * period;
+    this.hitSentAt = this.hitSentAt === 0 ? sentAt : Math.min(sentAt, this.hitSentAt + shift + shift / DRIFT_DIVISOR);
+  }
+
+  /** Caps `after`, a time at which a response lacked the sample, by the earliest hit or the Date header. Lagging replicas move neither. */
+  private limitMiss(after: number, mayLag: boolean, hasPhase: boolean, { publishedAt }: Sample, { sentAt, receivedAt, date }: Observation): number {
+    const window = this.maxDelay - this.minDelay;
+    let limit = Infinity;
+    if (date && publishedAt) {
+      const sinceWindow = date - publishedAt - window;
+      // A later located phase means that every replica serves its versions later than their publish times say.
+      if (mayLag || (hasPhase && this.locatedAt <= receivedAt - sinceWindow + RESOLUTION)) limit = sentAt - sinceWindow - RESOLUTION;
+    } else if (this.hitSentAt !== 0) {
+      limit = this.hitSentAt + window;
+      // Some miss was false, so those that kept the schedule from trying earlier may be false too.
+      if (mayLag || this.publishedAfter[0] > limit) limit -= 1.5 * RESOLUTION;
+    }
+    return Math.min(after, Math.max(limit, after - MAX_CORRECTION));
   }
 
   private noteEarliness(earliness: number, receivedAt: number): void {
@@ -193,7 +226,7 @@ export class Evidence {
     // An unchanged answer from as late as a request that found its version is not evidence of the phase.
     const limit = this.publishedBefore + window - this.roundTrip;
     const secondAfter = Math.min(this.publishedAfter[1], limit - RESOLUTION / 2, hasPhase ? this.getMissLimit(window) : Infinity);
-    const after = needsTwo ? secondAfter : Math.min(this.publishedAfter[0], limit);
+    const after = this.limitMiss(needsTwo ? secondAfter : Math.min(this.publishedAfter[0], limit), mayLag, hasPhase, fetched, observation);
     const confirmedAt = needsTwo ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
     this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
     const interval = (fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay)) - this.earliness;
@@ -205,6 +238,7 @@ export class Evidence {
       const nextDueAt = (this.calendarAt || this.publishedBefore - window) + interval + (contract.timing === 'declared' ? window : 0);
       earliest = Math.max(secondAfter + interval, Math.min(Math.max(earliest, confirmedAt), nextDueAt));
       this.isInDoubt = confirmedAt > earliest;
+      earliest = this.limitMiss(earliest - interval, mayLag, hasPhase, fetched, observation) + interval;
     } else if (!isCovered || this.publishedBefore - after > MAX_COVERED_WINDOW) {
       // One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
       earliest = Math.max(earliest, confirmedAt);
