@@ -106,6 +106,7 @@ went from 71 and 77 requests for a version to 5 and 5. The two changes were meas
 | a router on a side of 5% had a share of 0.14 for 3 s | two of its 15 links survived, and its idle neighbors had not sampled yet | A router that has lost most links tells the others: over 3.2 s in 7 of 28 seeds became 0. Two more of the 30 keep a share just over an eighth either way. |
 | during steady loss in 150 tabs, 45 routers changed back and forth between two grants | one router completed an attempt as another aborted it, and each router took whichever level looked higher | A replaced grant is refused for 8 s. Routers that had the aborted label still keep their old level for about 20 s. |
 | one feed stayed stale for 25 s after the share returned | each member rebuilt the round as due 5 s from then, lost its step, and was replaced by one that did the same | The bound counts from the notice: the worst 10 s from 35 s after the heal fell from 1.6% stale to under 0.1%. |
+| one router of 300 had no share 40 s after the latency spike of `islands` (simulated) | it opened a sample while its typical round trip was still 8 s, so the sample's timeout was 64 s, and an open sample blocks averaging | A sample ends within two timeouts by the current round trip, and a postponed exchange follows that end. |
 | a `Get` failed after 30 s on a side of a sixteenth | about 3% of the offers reach a router of that side, and the tab sent ten every 3 s | Ten a second while a `Get` is pending, and from the loss of the last router but one. At five times the probe rate, calls over 18 s fell from 7 to 1 in four runs. |
 | a `Get` took 10.4 s during the 90% departure | its proxies and then all its links crashed | The same change: calls over 8 s fell from 7 in four runs to 7 in eight, and none of those eight was late. The slowest took 9.6 s. Halving the retry interval gave no gain beyond noise, and was removed. |
 

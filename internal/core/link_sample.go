@@ -120,6 +120,11 @@ func (p *Peer) getSampleTimeout() time.Duration {
 func (p *Peer) reviewSample() {
 	s := &p.share.sample
 	s.reviewAt = p.now + sampleReviewDelay
+	if timeout := p.getSampleTimeout(); s.endAt > p.now+2*timeout {
+		// The round trip has fallen after a latency spike, and an open sample blocks averaging.
+		s.endAt = p.now + timeout
+		p.share.exchangeAt = min(p.share.exchangeAt, s.endAt)
+	}
 	silent := share.Loss{LinkCount: len(s.links)}
 	for _, l := range s.links {
 		if l.IsSilent() || l.hasFailed {
