@@ -71,7 +71,7 @@ average and `Get` probes fail, so we suspect overloaded roots; we did not trace 
 | --- | --- |
 | exemption of `Get` calls without a path (f84c5b9) | Stricter: a subset of the earlier one. One separated sample still exempts a holder for the whole probe |
 | `islands` | Stricter: it also bounds the number of joined tabs |
-| `failCutLinks` (be8b732) | **More lenient** where partitions overlap, and faithful: a link cut for a few seconds used to fail, while the measured time is 15 to 31 s. Each link now gets the model's 30 s, the lenient end of that range |
+| `failCutLinks` (be8b732) | **More lenient** where partitions overlap, and faithful: a link cut for a few seconds used to fail, while the measured time is 15 to 31 s. Each link now gets the model's 30 s, the lenient end of that range. Reverted, because the model may only become stricter |
 | sides chosen as the best of 200 draws in `TestSplitMeshMergesAndSettles` (bab6a2c) and `TestSideWhoseShareDoesNotPayForAFeedShowsIsolated` (edc3eb0) | **Weaker**: the workload was fitted to the share rule. Both are restored, and pass on their own seed. bab6a2c reports that on other seeds a 40% side gets a share of 0.34 and spends its surplus; that is not fixed |
 | smaller side in the leaf's uplink test (1ca4230) | As strict. The old test fails, but was wrong: its side has a share of 0.16, so the leaf is rightly joined |
 | epoch, join, retrieve, resume and share tests | As strict: additions, new signatures and corrected preconditions |

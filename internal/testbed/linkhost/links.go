@@ -229,10 +229,9 @@ func (h *Host) completeHandshake(l *link) {
 	h.scheduler.SendLinkEvent(l.remote, Event{Time: openAt, Kind: KindOpen, LinkID: l.remoteID})
 }
 
-// failCutLinks fails the links that were already cut when the partition began whose timeout this is.
 func (h *Host) failCutLinks() {
 	for _, l := range h.links.entries {
-		if l.isOpen && h.getPath(l.remote).IsCut && h.network.GetPath(h.slot.Now-linkmodel.FailureTimeout, int(h.address.Slot), int(l.remote.Slot)).IsCut {
+		if l.isOpen && h.getPath(l.remote).IsCut {
 			h.scheduler.ScheduleLinkEvent(Event{Time: h.slot.Now, Kind: KindClose, LinkID: l.id})
 		}
 	}
