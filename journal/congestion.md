@@ -67,9 +67,9 @@ and that phones among 6 or 7 desktops changed role every 20 s, because the estim
 that, but misses a relay that drops 40%. We kept the limit, because the largest feeds of the scenarios need a fifth of that rate, and an overloaded relay delays hundreds of feeds.
 Applying it only while other links' messages wait might get both, and was not tried. [failure-detection.md](failure-detection.md#loss-on-relayed-links) has the rule that replaced it.
 
-## Open: fragmented updates starve during a repair
+## Fragmented updates starved during a repair
 
 Seed 61 of the random faults has an `on_time_fraction` of 0.9892 after its faults at 5ac12e9 (simulated). Two of 27 tabs were replaced in one second.
 A router with an uplink of 1 Mbit/s then took in 500 held versions, and had 50 to 82 control messages queued for 4 s and up to 228 fragmented transfers.
 It had the new version of two feeds with large content while its children showed `expired` for 2 to 4 s, and 18 pairs were late in those 10 s.
-The probable cause is in `Transport.Flush`: an update of one packet alternates with control messages, but a fragmented one gets only what they leave of 80% of the window. No change has been tried.
+The probable cause is in `Transport.Flush`: an update of one packet alternates with control messages, but a fragmented one gets only what they leave of 80% of the window. It now gets one fragment for each packet of a backlog of control messages. A transport test shows the effect; the seed itself proves little, because any change shifts its trace.

@@ -122,10 +122,10 @@ func (t *Transport) pumpBulk() {
 	})
 }
 
-// sendInteractiveFragment sends one fragment of an interactive message, if a link allows, and reports whether it did.
-func (t *Transport) sendInteractiveFragment() bool {
-	for index := 0; index < len(t.bulk) && t.bulk[index].class == ClassInteractive; index++ {
-		if b := t.bulk[index]; t.sendFragment(b) {
+// sendFragmentOf sends one fragment of a transfer that isSelected accepts, if a link allows, and reports whether it did.
+func (t *Transport) sendFragmentOf(isSelected func(*bulkTransfer) bool) bool {
+	for index, b := range t.bulk {
+		if isSelected(b) && t.sendFragment(b) {
 			if b.nextIndex == b.countFragments() {
 				t.bulk = slices.Delete(t.bulk, index, index+1)
 			}

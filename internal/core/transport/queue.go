@@ -135,9 +135,12 @@ func (t *Transport) Flush() {
 		hasSent = t.sendBundle(&t.overlay)
 	}
 	for hasSent := true; hasSent && t.HasRoom(); {
-		hasSent = t.sendBundle(&t.control)
+		if hasSent = t.sendBundle(&t.control); hasSent && len(t.control) > 0 {
+			// A backlog of control messages leaves pumpBulk no room.
+			t.sendFragmentOf(func(b *bulkTransfer) bool { return b.feed != 0 })
+		}
 		hasSent = t.sendBundle(&t.updates) || hasSent
-		hasSent = t.sendInteractiveFragment() || hasSent
+		hasSent = t.sendFragmentOf(func(b *bulkTransfer) bool { return b.class == ClassInteractive }) || hasSent
 	}
 	t.pumpBulk()
 }

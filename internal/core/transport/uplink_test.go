@@ -73,3 +73,17 @@ func TestFragmentsArePacedToAMeasuredUplink(t *testing.T) {
 		}
 	}
 }
+
+func TestFragmentedUpdateOvertakesABacklogOfControlMessages(t *testing.T) {
+	n, hub := newJitteryStar(125_000, 80*time.Millisecond)
+	n.loss = 0
+	for range 400 {
+		hub.ends[0].send(make([]byte, 1000), ClassControl)
+	}
+	child := hub.ends[1]
+	receivedCount := len(child.remote.received)
+	hub.SendUpdate(&child.Link, Message{Type: testType, Body: make([]byte, 4000)}, 1)
+	if n.run(time.Second); len(hub.control) == 0 || len(child.remote.received) != receivedCount+1 {
+		t.Errorf("after 1 s, %d control messages wait and %d updates have arrived, expected a backlog and 1", len(hub.control), len(child.remote.received)-receivedCount)
+	}
+}
