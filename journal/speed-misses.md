@@ -1,4 +1,6 @@
-# The speed targets that are still missed
+# The speed targets that 0.1.0 missed
+
+[full-size.md](full-size.md) has those of the current design.
 
 Simulated at full size, seed 1, at 4122e0e. Times are p50 / p99 in ms.
 
