@@ -162,3 +162,15 @@ func TestMovedFeedKeepsItsLastRequestsForTheNextVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestRejectedFeedIsRequestedAlthoughOthersAreAlwaysDue(t *testing.T) {
+	m := newModel(2, periodicContract, func(int, int) time.Duration { return periodicContract.Period })
+	rejected, other := m.table.ListItems()[0], m.table.ListItems()[1]
+	rejected.suspectLimit, rejected.hasFailed = 1, true
+	for overdueTime, expected := range map[time.Duration]*Item{time.Second: other, 6 * time.Second: rejected} {
+		rejected.dueAt = m.now - overdueTime
+		if selected := m.table.Select(&Request{SentAt: m.now, ArrivesAt: m.now, Share: 1, Limit: 2}); !slices.Equal(selected, []*Item{expected}) {
+			t.Errorf("rejected feed overdue by %v: the selection is not only feed %s", overdueTime, expected.Parameter)
+		}
+	}
+}

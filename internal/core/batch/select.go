@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -106,10 +107,10 @@ func (i *Item) mayName(r *Request) bool {
 func (t *Table) Select(r *Request) []*Item {
 	items := slices.DeleteFunc(slices.Clone(t.items), func(i *Item) bool { return !i.mayName(r) })
 	slices.SortStableFunc(items, func(a, b *Item) int { return cmp.Compare(a.dueAt, b.dueAt) })
-	// A suspect shares a request only with its like, and after the other feeds have had theirs.
+	// A suspect shares a request only with its like, and after the other feeds have had theirs. Its wait is bounded, because one of them may always be due.
 	var first *Item
 	for _, i := range items {
-		if i.dueAt <= r.ArrivesAt+TimeTolerance && (first == nil || (first.suspectLimit > 0 && i.suspectLimit == 0)) {
+		if i.dueAt <= r.ArrivesAt+TimeTolerance && (first == nil || (first.suspectLimit > 0 && i.suspectLimit == 0 && r.ArrivesAt-first.dueAt < lease.FreshnessBound)) {
 			first = i
 		}
 	}
