@@ -710,3 +710,29 @@ The failures of `restart` and `split` are those of a provider behind its `Date` 
 - **The checks of batches and proofs passed.** 218 versions were served only with bad proofs, and none was displayed. All 7,416 requests to batched sources had valid parameters, and each bad item failed only its feed.
 - **Other strict readings.** 128 oracle readings were live up to 1,319 ms too long if each publication counts, and 35,749 of 35,859 such leases allowed that. One of four paused feeds had not resumed after 200 s.
   `strict_retrieval` and `strict_per_version` were 0 in every run.
+
+## Final check
+
+Only `churn` passed every check. Freshness fails in every `unreliable` run. The regular checks of integrity, durability and cost passed in all six runs.
+
+Each run was made once, over real WebRTC on loopback, with `e2e/isolate.sh go run ./audit --scenario SCENARIO --seed SEED`. The four of seed 204 ran side by side.
+The load average was 60 to 130 on 32 cores. It was 102 at the start of the last run, and was not recorded for the first.
+
+| scenario, seed | commit | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | versions retrieved in the sweep | timers over 50 ms late; worst |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| unreliable 203 | 186f1b0 | +3.4 s | `stale_mark` 42, `lease` 2,979, `recovery` 13, `progress` 13 | 0.74, 1.08, 1.17 | 8 | **-2,330 ms** | all 11,231 | 0 |
+| churn 204 | 5f1eef6 | -0.9 s | none | 1.14, 1.08, 1.35 | 5 | 129 ms | | 12; 87 ms |
+| restart 204 | 5f1eef6 | -26.9 s | `recovery` 395 of 425 | 1.19, 1.23, 1.47 | 5 | 468 ms | all 3,252 | 12; 71 ms |
+| split 204 | 5f1eef6 | -15.0 s | `recovery` 345 of 389 | 1.24, 1.14, 1.31 | 4 | 417 ms | all 6,293 | 54; 169 ms |
+| unreliable 204 | 5f1eef6 | -15.0 s | `stale_mark` 28, `lease` 595, `wrong_version` 13, `recovery` 7, `batch_item` 1 | 0.74, 1.07, 1.18 | 8 | **-1,621 ms** | all 11,797 | 55; 314 ms |
+| unreliable 203 | b14810c | +3.4 s | `stale_mark` 50, `lease` 1,494, `wrong_version` 2, `recovery` 2, `progress` 2 | 0.75, 1.10, 1.17 | 7 | **-2,263 ms** | all 12,099 | 4; 94 ms |
+
+- **The freshness promise is broken behind lagging unsigned replicas,** which the requirements include. The stale mark was up to 2,309, 1,589 and 2,207 ms late, far more than any timer.
+  Every printed case, 8 per check and run, is of a lagging source.
+- **A restarted sequence can still stop a feed at b14810c.** Two watchers of `lagging-reset/2` showed stale for the last 85 s, although responses at seconds 517 and 525 had the new numbering.
+  In seed 204, following a restarted sequence took up to 49 s.
+- **The stall of a rejected batch item did not recur at b14810c.** At 186f1b0, `batch-items/4` ended with a version from second 84. Seed 204 passed `progress` without the fix, so one run does not prove it.
+- **With a provider behind its `Date` header, most feeds are never live.** That matches the `recovery` failures of `restart` and `split`. Values arrive marked stale, which keeps the promise.
+- **In unreliable 204 a feed in a batch with a bad item took 5,195 ms** to reach one watcher. No late timer coincided with it.
+- **Strict readings.** In unreliable 204 a version went backward once across a restart with an empty or old state directory, marked stale. At b14810c, 79 oracle readings were live up to 980 ms too long
+  if each publication counts, and 2 of 23 subscriptions had not resumed 200 s after their feed's pause.
