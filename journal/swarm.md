@@ -2,7 +2,7 @@
 
 The simulator has one clock, no CPU limit and a model of the tracker. The swarm removes those three and keeps the link model.
 All figures are single runs on loopback sockets of one 32-core virtual machine that other jobs shared (load 8 to 57), with
-`--election shortlist --delivery push`. Only the last two sections are from several machines.
+`--election shortlist --delivery push`. Only the last three sections are from several machines.
 
 ## Merging results
 
@@ -88,3 +88,50 @@ mismatch, no version regression and no false save.
 The simulator passes a longer partition of more tabs, because each of its tabs has its own CPU, as a real one does. The failure still shows a gap in the product: a mesh in which everyone stalls falls into
 groups that all keep the right to pay. A root could refuse to pay while it is much farther from the feed than its nearest routers were before the failures. We estimate that this leaves some 36 roots per feed, which
 would not keep the limit of 8 either, and did not build it. A swarm that survives a partition needs about 300 tabs per core, which is a guess, or a cheaper repair.
+
+## Routers, shares and the repair budget
+
+Modelled links in real time unless noted, one run each. The mesh now recovers from every fault, but **two promises failed at 150,000 tabs**.
+
+### Rehearsals
+
+| run | commit | requests per update | most per version | violations | worst stale 10 s in the judged intervals |
+| --- | --- | --- | --- | --- | --- |
+| `overload.yaml`, 1,000 tabs on one core, a third of it when steady | 89c36b7 | 1.373 | 6 | none | 0.18% |
+| the same | cea0dad | 1.395 | 6 | none | 0.15% |
+| the four faults in 11 minutes, 10,000 tabs, simulated | 89c36b7 | 1.141 | 5 | 2 probes in the six-way split | 0.28% |
+| the same, 12,000 tabs in 12 processes of one machine | 89c36b7 with the changes of cea0dad | 1.173 | 6 | 3 probes in the six-way split | 0.27% |
+| no fault, 7,500 tabs on 3 machines for 20 s; 2,224 tabs per core | 3fdcd59 | 1.138 | 4 | none | |
+
+### 150,000 tabs (3fdcd59)
+
+    fetchmesh swarm bench/scenarios/peak-host-faults.yaml --dedicated-servers --max-arrival-rate 700 --batch-interval 16ms --datagram-bytes 59000
+
+There were 60 tab hosts of 8 cores: of 69 machines, those that lost the least CPU time to the hypervisor in a short test. Some still lost 3.5 cores on average, host 0 among them.
+Steady load was a tenth of the cores, against a sixth in the run that collapsed, so part of the recovery may be due to the headroom. `overload.yaml` is the test without it.
+
+| part | requests per update | most per version in 10 s | p99 of the worst 10 s, ms | stale | stale from 60 s after: mean; worst 10 s | cores; over steady |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 minutes | 1.157 | 5 | 3,967 | 0.06% | | 48.6, or 3,089 tabs per core |
+| 18 hosts destroyed in 57 s | 1.197 | 5 | 3,983 | 0.21% | 0.04%; 0.05% | 58.0; 1.2. Then steady at 33.6 |
+| 60 / 40 for 45 s | 2.39 | 7 (**9** across two intervals) | 36,095 | 12% | 1.08%; **2.02%** from 55 s after, 0.76%; 1.47% from 65 s | 93.9; 2.8 |
+| six sides for 45 s, no tracker for 70 s | 0.11 | 4 | 90,111 | 87% | 0.54%; 1.58% | 114.3; 3.4 |
+| 4 hosts stopped for 20 s | 1.154 | 5 | 14,015 | 1.3% | 0.08%; 0.15% | 53.1; 1.6 |
+
+The worst 10 minutes cost 1.281 requests per update. There was no hash mismatch, version regression or false save; 266 saves were unverified. The tracker had at most 13,993 connections.
+
+- **One version was bought 9 times,** by 8 tabs within 2.1 s, 9 s into the 60 / 40 partition. Seven requests came within 0.74 s, which suggests more than one shortlist per side. Host 0, and so the provider,
+  ran up to 1.2 s late in those 10 s. The cause was not traced, and nothing was changed.
+- **173 stale marks were late,** the sampled ones by up to 0.5 s. None came before the first partition. 120 were on one host, which was losing 3 to 4 cores to the hypervisor. In each logged sample the host's
+  greatest lag in those 10 s was above the excess, which is consistent with late timers but does not rule out a lease that was too long.
+- **16 probes failed or were late,** all begun in the six-way split or within 10 s of the tracker's return, where retrieval is not judged. None followed, but see the open outage below.
+- The 2.02% coincides with a stall of 0.9 s on one host, which has 2.4% of the tabs.
+
+The run showed two faults of the swarm itself. Both are fixed and have unit tests, but the run has not been repeated.
+
+- **Hosts' clocks jumped by up to 6 s** on the two hosts that we examined, late in the six-way split. Host 0 was refusing 107,000 tracker connections, and probably all 64 recent clock samples waited in a queue. The jumps showed as 5 s of lag
+  and as short pauses of over 30 hosts. A sample now replaces the best one only if its error bound is lower, or it refutes it.
+- **The second partition never ended in the report.** An outage that a checkpoint had opened was not closed if the clock stepped back. So 14 of the 16 probes had a limit of 10 s instead of 30 s (the 8 sampled
+  succeeded within 18 s), and holders on the affected pairs of hosts did not count for later probes, which made that check more lenient.
+
+The machines cost 372 core-hours, of which about 140 were idle time after the run.

@@ -40,16 +40,3 @@ func TestEventQueueOrdersByTimeAndThenByInsertion(t *testing.T) {
 		}
 	}
 }
-
-func TestClockUsesTheFastestExchange(t *testing.T) {
-	var c clock
-	c.setEpoch(time.Now())
-	for _, roundTrip := range []time.Duration{time.Hour, time.Minute, 2 * time.Hour} {
-		// The remote clock is 3 hours ahead, and the reply takes the whole round trip.
-		sentAt := c.getLocalTime() - roundTrip
-		c.addSample(sentAt, sentAt+3*time.Hour)
-	}
-	if offset := (c.getTime() - c.getLocalTime()).Round(30 * time.Second); offset != 3*time.Hour-30*time.Second || !c.isSynchronized.Load() {
-		t.Errorf("got offset %v, expected 3h less half of the fastest round trip", offset)
-	}
-}

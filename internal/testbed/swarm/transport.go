@@ -44,6 +44,8 @@ type remoteHost struct {
 	receivedCount, highestSequence int64
 	receivedAt                     time.Duration
 	outages                        []outage
+	// hasOpenOutage means that a checkpoint has an outage without an end.
+	hasOpenOutage bool
 }
 
 // transport batches the messages for each host into UDP datagrams. It never retransmits.
@@ -160,10 +162,10 @@ func (t *transport) countDatagram(sender int, sequence int64) {
 	if sequence > 0 {
 		remote.receivedCount, remote.highestSequence = remote.receivedCount+1, max(remote.highestSequence, sequence)
 	}
-	if now-remote.receivedAt > outageThreshold {
+	if now-remote.receivedAt > outageThreshold || remote.hasOpenOutage {
 		remote.outages = append(remote.outages, outage{sender, remote.receivedAt, now})
 	}
-	remote.receivedAt = max(now, 0)
+	remote.receivedAt, remote.hasOpenOutage = max(now, 0), false
 }
 
 func (t *transport) dispatchMessage(sender int, m message) {
@@ -171,7 +173,7 @@ func (t *transport) dispatchMessage(sender int, m message) {
 	case messageClockRequest:
 		t.sendToHost(sender, message{kind: messageClockReply, time: h.clock.getTime(), payload: m.payload})
 	case messageClockReply:
-		h.clock.addSample(time.Duration(m.getInteger()), m.time)
+		h.clock.addSample(time.Duration(m.getInteger()), h.clock.getLocalTime(), m.time)
 	case messageHeld, messageSaved:
 		if h.controller != nil && int(m.id) < len(h.workload.Feeds) {
 			h.controller.addObservation(m)
@@ -197,6 +199,7 @@ func (t *transport) collectStatistics(c *checkpoint) {
 		c.Outages, remote.outages = append(c.Outages, remote.outages...), nil
 		if c.Time-remote.receivedAt > outageThreshold && index != t.host.options.HostIndex {
 			c.Outages = append(c.Outages, outage{index, remote.receivedAt, workload.Never})
+			remote.hasOpenOutage = true
 		}
 		remote.receiveMutex.Unlock()
 	}
