@@ -43,3 +43,9 @@ So this case is still worse than before. We kept the change because a few resume
 ## Limit
 
 A backoff is shared through the feed's root. A fetcher that crashes before its report, or a root on the other side of a partition, can still cause a request within `Retry-After`.
+
+## A step of the wall clock
+
+Seed 11 of the random faults had two `Get` calls of 10 and 12 s (simulated). We suspected a latency event that began at the same time. A trace showed that the last connected holder had closed its 17 working links itself:
+its wall clock stepped by an hour, which a driver cannot tell from a sleep, and the tracker was down. A peer now tests its links, as after a pause. After a real sleep they time out in about a second, and its offers to the tracker outlast that.
+The clock offsets are wrong after a real sleep, and would make leases late, so a link delivers no message until its offset has been measured again.

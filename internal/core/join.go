@@ -183,7 +183,12 @@ func (p *Peer) restartJoin() {
 	j := &p.join
 	wasJoined := j.joinedAt != 0
 	j.joinedAt, j.isolatedAt, j.attempts, j.announceAt = 0, p.now, bootstrap.Attempts{}, 0
-	p.closeAllLinks()
+	for _, l := range slices.Clone(p.links.all) {
+		// A newcomer would send the same offers again.
+		if !l.isFromTracker || !l.isOfferer || l.state >= linkOpen {
+			p.closeLink(l)
+		}
+	}
 	p.forgetShare()
 	p.table.unreachable = nil
 	p.setRole(roleLeaf)

@@ -112,7 +112,8 @@ func (p *Peer) HandleTimer(now Time) {
 
 // HandleSleep tells the peer that the monotonic clock may have stopped, because
 // the wall clock advanced over a second more than it did. The peer marks every
-// feed stale and joins again. wallClock replaces Options.WallClock.
+// feed stale, and uses only the links that acknowledge a new packet: after a step of
+// the wall clock they all do, and the tracker may be down. wallClock replaces Options.WallClock.
 func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
@@ -122,8 +123,8 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	for _, entry := range p.feeds.entries {
 		p.forgetTimes(entry.feed)
 	}
-	p.closeAllLinks()
-	p.restartJoin()
+	p.transport.ForgetClocks()
+	p.recoverFromPause(longPause)
 	p.finishCall()
 }
 

@@ -187,3 +187,22 @@ func TestRejoinedHolderReportsToTheRootAtOnce(t *testing.T) {
 		t.Error("the root does not know the holder 600 ms after it has joined")
 	}
 }
+
+func TestStepOfTheWallClockKeepsTheLinksDuringATrackerOutage(t *testing.T) {
+	n := newTestNetwork(t, 10)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	for _, tab := range n.tabs {
+		tab.isOnTracker = false
+	}
+	n.isTrackerDown = true
+	tab := n.listRoots(id)[0]
+	tab.call(func(now Time) { tab.peer.HandleSleep(now, time.UnixMilli(testEpoch).Add(n.now+time.Hour)) })
+	n.run(time.Second)
+	if !tab.peer.GetStats().IsJoined {
+		t.Error("the peer is not joined 1 s after the step")
+	}
+	n.run(10 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+}

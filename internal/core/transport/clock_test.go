@@ -86,3 +86,21 @@ func TestClockOffsetIgnoresAPassingQueueAndFollowsAStoppedClock(t *testing.T) {
 		t.Errorf("the error is %v after the clocks moved apart, expected at most 5ms", end.getClockError())
 	}
 }
+
+func TestNoMessageIsDeliveredWithTheClockOffsetFromBeforeASleep(t *testing.T) {
+	n, hub := newStar(1, testLatency)
+	end := hub.ends[0]
+	hub.onMessage = func(*testEnd) {
+		if clockError := end.getClockError(); clockError.Abs() > 5*time.Millisecond {
+			t.Errorf("a message was delivered with a clock error of %v, expected at most 5ms", clockError)
+		}
+	}
+	end.remote.send([]byte("sent during the sleep"), ClassControl)
+	n.run(testLatency / 2)
+	end.remote.node.clockOffset += 100 * time.Millisecond
+	hub.ForgetClocks()
+	hub.SendNow(&end.Link, Message{Type: wire.MsgHello})
+	if n.run(time.Second); len(end.received) != 1 {
+		t.Errorf("%d messages were delivered, expected 1", len(end.received))
+	}
+}

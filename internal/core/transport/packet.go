@@ -147,7 +147,7 @@ func (t *Transport) Receive(l *Link, packet []byte) {
 	case kind == wire.MsgAck:
 		l.isReportedSlow = packet[1]&slowFlag != 0
 		t.handleAck(l, packet)
-	case kind == wire.MsgHello || l.state == stateReady:
+	case kind == wire.MsgHello || (l.state == stateReady && l.hasClock):
 		l.isReportedSlow = packet[1]&slowFlag != 0
 		if packet[1]&attemptMask != attemptUnreliable {
 			t.sendAck(l, packet)

@@ -156,6 +156,14 @@ func (t *Transport) DiscardQueued() {
 	t.updateDeadline()
 }
 
+// ForgetClocks drops the clock offsets, because this peer's clock may have stopped.
+// Each link then accepts only hellos and acknowledgements until its offset has been measured again.
+func (t *Transport) ForgetClocks() {
+	for _, l := range t.links {
+		l.hasClock, l.clock = false, clockBounds{}
+	}
+}
+
 func (t *Transport) countReadyLinks() (count int) {
 	for _, l := range t.links {
 		if l.state == stateReady {
