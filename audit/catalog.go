@@ -17,6 +17,7 @@ const (
 	productionNamespace = "production"
 	stagingNamespace    = "staging"
 	loneNamespace       = "lone"
+	fixtureNamespace    = "fixture"
 	privateKey          = "private"
 	reorgKey            = "reorg"
 	versionlessKey      = "versionless"
@@ -81,11 +82,11 @@ const epochLength = 25
 
 var privateSource = source{key: privateKey, mode: "declared", periodMs: 4000}
 
-// buildDocument returns the source document of docs/sources.md. Its URL names the client, for the provider's record.
+// buildDocument returns the source document of docs/sources.md. Its URL and baseURLHeader name the client, for the provider's record.
 func (s source) buildDocument(baseURL string, publicKey ed25519.PublicKey) map[string]any {
 	document := map[string]any{
 		"key": s.key, "scope": "public", "provider": "audit", "endpointGroup": "audit", "feed": "{name}", "url": baseURL + "/" + s.key + "/{name}",
-		"trust": map[string]string{"publicKey": hex.EncodeToString(publicKey)}, "response": "envelope",
+		"trust": map[string]string{"publicKey": hex.EncodeToString(publicKey)}, "response": "envelope", "headers": map[string]string{baseURLHeader: baseURL},
 		"timing": map[string]any{"mode": s.mode, "minIntervalMs": minIntervalMs, "maxIntervalMs": maxIntervalMs},
 	}
 	if s.mode == "declared" {
@@ -128,6 +129,15 @@ func formatFeedPath(namespace, key, name string) string { return namespace + "/"
 
 func getNamespace(path string) string {
 	namespace, _, _ := strings.Cut(path, "/")
+	return namespace
+}
+
+// getMeshNamespace returns the mesh of the clients that watch the feeds of namespace. The client of fixtureNamespace has
+// the mesh, the source keys and the feed names of stagingNamespace, but an endpoint with other content.
+func getMeshNamespace(namespace string) string {
+	if namespace == fixtureNamespace {
+		return stagingNamespace
+	}
 	return namespace
 }
 
@@ -193,13 +203,13 @@ func drawFeed(random *rand.Rand, namespace string, s source, index int, duration
 type catalog struct {
 	production, staging []*feed
 	// ordering has the production feeds of orderingSources, and lone those of the only client of loneNamespace.
-	// epochs has the production feeds of epochSources.
-	ordering, lone, epochs []*feed
-	private                *feed
-	byPath                 map[string]*feed
+	// epochs has the production feeds of epochSources, and fixture those of the only client of fixtureNamespace.
+	ordering, lone, epochs, fixture []*feed
+	private                         *feed
+	byPath                          map[string]*feed
 }
 
-// drawCatalog draws ordering, lone and epochs from extraRandom, so that they do not affect the other draws of a seed.
+// drawCatalog draws ordering, lone, epochs and fixture from extraRandom, so that they do not affect the other draws of a seed.
 func drawCatalog(random, extraRandom *rand.Rand, duration time.Duration) *catalog {
 	c := &catalog{byPath: map[string]*feed{}}
 	addFeed := func(namespace string, s source, index int) *feed {
@@ -226,6 +236,9 @@ func drawCatalog(random, extraRandom *rand.Rand, duration time.Duration) *catalo
 	}
 	for _, s := range epochSources {
 		c.epochs = append(c.epochs, addFeed(productionNamespace, s, 0))
+	}
+	for _, f := range c.staging {
+		c.fixture = append(c.fixture, addFeed(fixtureNamespace, f.source, 0))
 	}
 	return c
 }

@@ -33,11 +33,11 @@ var checks = []struct {
 	run      func(*history, *result)
 	scenario string
 }{
-	{"content", checkContent, ""}, {"version_order", checkVersionOrder, ""}, {"version_rule", checkVersionRule, ""},
+	{"content", checkContent, ""}, {"version_order", checkVersionOrder, ""}, {"lost_storage", checkLostStorage, restartScenario}, {"version_rule", checkVersionRule, ""},
 	{"epoch", checkEpoch, ""}, {"wrong_version", checkWrongVersion, restartScenario}, {"restore", checkRestore, ""},
 	{"saved", checkSaved, ""}, {"holder_kind", checkHolderKind, ""}, {"retrieval", checkRetrieval, ""}, {"no_loss", checkNoLoss, restartScenario},
 	{"stale_mark", checkStaleMark, ""}, {"lease", checkLease, ""}, {"stale_reason", checkStaleReason, ""}, {"recovery", checkRecovery, ""},
-	{"no_leader", checkNoLeader, restartScenario}, {"refused_client", checkRefusedClient, restartScenario},
+	{"survival", checkSurvival, ""}, {"no_leader", checkNoLeader, restartScenario}, {"refused_client", checkRefusedClient, restartScenario},
 	{"cost_per_update", checkCostPerUpdate, ""}, {"cost_per_version", checkCostPerVersion, ""}, {"request_owner", checkRequestOwner, ""},
 	{"request_cap", checkRequestCap, restartScenario}, {"small_side", checkSmallSide, splitScenario},
 	{"retry_after", checkRetryAfter, churnScenario}, {"unreachable", checkUnreachable, churnScenario},
@@ -47,10 +47,9 @@ var checks = []struct {
 	{"declaration", checkDeclaration, ""}, {"scope", checkScope, ""}, {"no_exit", checkNoExit, ""},
 }
 
-// checkRecord runs every check. One that finds no case to test fails, so an empty record does not pass, unless the record
+// checkHistory runs every check. One that finds no case to test fails, so an empty record does not pass, unless the record
 // names a scenario and the check belongs to another.
-func checkRecord(entries []entry) []*result {
-	h := buildHistory(entries)
+func checkHistory(h *history) []*result {
 	var results []*result
 	for _, check := range checks {
 		r := &result{name: check.name}

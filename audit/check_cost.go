@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"path"
 	"slices"
 	"strings"
 )
@@ -30,29 +31,25 @@ func checkCostPerUpdate(h *history, r *result) {
 }
 
 func checkCostPerVersion(h *history, r *result) {
-	requests := map[versionKey][]entry{}
-	for _, e := range h.byEvent["request"] {
-		if key := (versionKey{e.Feed, e.Version}); e.Version != 0 && !isPrivate(e.Feed) {
-			requests[key] = append(requests[key], e)
-		}
-	}
 	maxCount := 0
-	for _, entries := range requests {
-		r.checkCondition(len(entries) <= maxRequestsPerVersion, "%d requests: %v", len(entries), entries)
-		maxCount = max(maxCount, len(entries))
+	for key, entries := range h.requests {
+		if !isPrivate(key.feed) {
+			r.checkCondition(len(entries) <= maxRequestsPerVersion, "%d requests for %v: %v", len(entries), key, entries)
+			maxCount = max(maxCount, len(entries))
+		}
 	}
 	r.note = fmt.Sprintf("at most %d", maxCount)
 }
 
-// checkRequestOwner requires that a client requests only feeds that it watches, so never for Get, and no public feed if it is receive-only.
-// checkBatchParameters covers batched sources.
+// checkRequestOwner requires that a client requests only feeds that it watches, so never for Get, and no public feed if it is
+// receive-only. A batch may also name other feeds of a source that the client watches.
 func checkRequestOwner(h *history, r *result) {
 	for _, e := range h.byEvent["request"] {
-		if getSource(e.Feed).batchLayout != "" {
-			continue
-		}
 		c := h.clients[e.Client]
-		r.checkCondition(c != nil && slices.Contains(c.start.Feeds, e.Feed) && (!c.start.IsReceiveOnly || isPrivate(e.Feed)), "the client must not send %v", e)
+		isWatched := c != nil && slices.ContainsFunc(c.start.Feeds, func(feed string) bool {
+			return feed == e.Feed || getSource(feed).batchLayout != "" && path.Dir(feed) == path.Dir(e.Feed)
+		})
+		r.checkCondition(isWatched && (!c.start.IsReceiveOnly || isPrivate(e.Feed)), "the client must not send %v", e)
 	}
 }
 

@@ -59,15 +59,13 @@ func checkHolderKind(h *history, r *result) {
 
 // checkRetrieval requires that Get returns the version in time if the caller and one holder on its side ran for that long.
 // A caller that had not joined is excused only by an outage of the tracker, because IsJoined is the product's own claim.
-func checkRetrieval(h *history, r *result) { checkRetrievalWithin(h, r, getRetrievalLimit) }
-
-func checkRetrievalWithin(h *history, r *result, getLimit func(h *history, time float64) float64) {
+func checkRetrieval(h *history, r *result) {
 	results := indexGetResults(h)
 	var stoppedCount, holderlessCount, unjoinedCount int
 	var durations []float64
 	for _, get := range h.byEvent["get"] {
 		answer, isAnswered := results[get.GetID]
-		deadline := get.Time + getLimit(h, get.Time)
+		deadline := get.Time + getRetrievalLimit(h, get.Time)
 		if answer.Status == "ok" && (answer.Time <= deadline || answer.Version != get.Version) {
 			r.checkCondition(answer.Version == get.Version, "%v answers %v", answer, get)
 			durations = append(durations, answer.Time-get.Time)
@@ -136,15 +134,8 @@ func checkNoLoss(h *history, r *result) {
 	}
 }
 
-func isNearTrackerOutage(h *history, time float64) (isNear bool) {
-	for _, e := range h.byEvent["fault"] {
-		if e.Reason == faultTrackerStop && e.Time <= time {
-			isNear = true
-		} else if e.Reason == faultTrackerRestart && e.Time+trackerBackoffMs < time {
-			isNear = false
-		}
-	}
-	return isNear
+func isNearTrackerOutage(h *history, time float64) bool {
+	return slices.ContainsFunc(h.listTrackerOutages(), func(outage interval) bool { return outage.overlaps(time-trackerBackoffMs, time) })
 }
 
 // measureRepair returns the longest time for which a saved version had one or two live holders, and whether it lost them all.

@@ -12,7 +12,7 @@ func checkDelivery(h *history, r *result, published entry, faulty int) (duration
 	watchers := slices.DeleteFunc(h.listClients(), func(c *clientHistory) bool {
 		return c.start.Client == faulty || !slices.Contains(c.start.Feeds, published.Feed) || !c.isRunning(published.Time-freshnessMs, deadline)
 	})
-	if !slices.ContainsFunc(watchers, func(c *clientHistory) bool { return !c.start.IsReceiveOnly && c.start.RequestCap == nil }) {
+	if !slices.ContainsFunc(watchers, func(c *clientHistory) bool { return c.isPayer(published.Feed) }) {
 		return nil
 	}
 	for _, c := range watchers {
@@ -47,12 +47,7 @@ func checkRefusedClient(h *history, r *result) {
 		if refused.Reason != reasonClientRefused || isPrivate(refused.Feed) || isEpochFeed(refused.Feed) {
 			continue
 		}
-		var latest entry
-		for _, published := range h.byEvent["publish"] {
-			if published.Feed == refused.Feed && published.Time <= refused.Time+eventDelayMs {
-				latest = published
-			}
-		}
+		latest := h.findPublication(refused.Feed, refused.Time+eventDelayMs)
 		if !strings.Contains(refused.Feed, "-none/") {
 			durations = append(durations, checkDelivery(h, r, latest, refused.Client)...)
 		}

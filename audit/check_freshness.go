@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -13,28 +14,25 @@ const recoveryMs = 25000
 var staleReasons = []string{"unconfirmed", "expired", "tracker_unreachable", "isolated", "provider_throttled", "provider_failed"}
 
 // checkLiveTime requires that getLiveTime of each live state is at most freshnessMs after the next version's publication.
+// Its note counts the violations by source, so that a known failure of one does not hide another.
 func checkLiveTime(h *history, r *result, getLiveTime func(entry) float64) {
-	var excesses []float64
+	excesses := map[string][]float64{}
+	maxExcess := math.Inf(-1)
 	for _, e := range h.byEvent["state"] {
-		next, exists := h.publications[versionKey{e.Feed, getNextUpdate(e)}]
+		next, exists := h.publications[versionKey{e.Feed, e.Version + 1}]
 		if e.Status == "live" && exists && getLiveTime(e) != 0 {
 			excess := getLiveTime(e) - next.Time - freshnessMs
 			r.checkCondition(excess <= 0, "%.0f ms late: %v; the next version was published at %.0f", excess, e, next.Time)
-			excesses = append(excesses, excess)
+			maxExcess = max(maxExcess, excess)
+			if key := getSource(e.Feed).key; excess > 0 {
+				excesses[key] = append(excesses[key], excess)
+			}
 		}
 	}
-	if len(excesses) > 0 {
-		r.note = fmt.Sprintf("smallest margin %.0f ms", -slices.Max(excesses))
+	r.note = fmt.Sprintf("smallest margin %.0f ms", -maxExcess)
+	for _, key := range slices.Sorted(maps.Keys(excesses)) {
+		r.note += fmt.Sprintf("; %s: %d by up to %.0f ms", key, len(excesses[key]), slices.Max(excesses[key]))
 	}
-}
-
-// getNextUpdate returns the publication from which the freshness limit of a state counts. An oracle publishes every second
-// and is sampled at any time within one, so its next sample is due before the publication that is returned.
-func getNextUpdate(state entry) uint64 {
-	if getSource(state.Feed).isOracle {
-		return state.Version + oracleSampleSeconds + 1
-	}
-	return state.Version + 1
 }
 
 func checkStaleMark(h *history, r *result) {
@@ -54,6 +52,12 @@ func checkStaleReason(h *history, r *result) {
 	}
 }
 
+// hasSpentRequests reports whether the last version before a quiet feed's pause had all of its maxRequestsPerVersion.
+// A further request could return that version again, so the cost promise forbids it for the rest of the run.
+func hasSpentRequests(h *history, feed string) bool {
+	return isQuietFeed(feed) && len(h.requests[versionKey{feed, h.findPublication(feed, quietStartMs).Version}]) >= maxRequestsPerVersion
+}
+
 // checkRecovery fails a mesh that keeps the freshness promise by staying stale. Its note has the latency of the whole run.
 func checkRecovery(h *history, r *result) {
 	for _, start := range h.byEvent["start"] {
@@ -62,8 +66,7 @@ func checkRecovery(h *history, r *result) {
 			continue
 		}
 		for _, feed := range start.Feeds {
-			// Responses that are cached for over 5 s may never prove freshness. checkProgress covers those feeds.
-			if getSource(feed).maxAgeMs > freshnessMs || isQuietFeed(feed) {
+			if hasSpentRequests(h, feed) {
 				continue
 			}
 			states := c.states[feed]

@@ -34,6 +34,32 @@ func checkVersionOrder(h *history, r *result) {
 	}
 }
 
+// checkLostStorage is checkVersionOrder for a peer that restarts with an empty or old state directory. Its first value must not be
+// older than one that it had shown before, unless no other running client had that version, so that nobody could know of it.
+func checkLostStorage(h *history, r *result) {
+	directories, clients := map[int]string{}, h.listClients()
+	for _, c := range clients {
+		previousDirectory, isRestart := directories[c.start.Peer]
+		directories[c.start.Peer] = c.start.Directory
+		if c.start.Peer == 0 || !isRestart || previousDirectory == c.start.Directory {
+			continue
+		}
+		for _, feed := range c.start.Feeds {
+			var ownVersion, meshVersion uint64
+			for _, other := range clients {
+				if version := other.findLastState(feed, c.start.Time).Version; other.start.Peer == c.start.Peer {
+					ownVersion = max(ownVersion, version)
+				} else if other.isRunning(c.start.Time, c.start.Time) && !isPrivate(feed) {
+					meshVersion = max(meshVersion, version)
+				}
+			}
+			if first, exists := c.findState(feed, 1); exists {
+				r.checkCondition(first.Version >= min(ownVersion, meshVersion), "%v follows version %d; the client started at %.0f", first, ownVersion, c.start.Time)
+			}
+		}
+	}
+}
+
 // checkVersionRule requires that a reorg or epoch feed shows the provider's version, that a versionless feed shows a time between
 // publication and display, and that only an epoch feed's number decreases. checkVersionOrder covers the order of their contents.
 func checkVersionRule(h *history, r *result) {
@@ -84,27 +110,6 @@ func isRenumbered(h *history, feed string, number uint64) bool {
 	return h.publications[versionKey{feed, number}].ProviderVersion < h.publications[versionKey{feed, number - 1}].ProviderVersion
 }
 
-// checkWrongVersion requires that each watcher follows a lowered numbering. No time is promised, so the limit is recoveryMs.
-// A watcher is exempt if it stops in that time, and all are during a partition, when cost may keep a feed stale.
-func checkWrongVersion(h *history, r *result) {
-	var durations []float64
-	for _, published := range h.byEvent["publish"] {
-		if !isEpochFeed(published.Feed) || !isRenumbered(h, published.Feed, published.Version) || h.hasPartition(published.Time, published.Time+recoveryMs) {
-			continue
-		}
-		for _, c := range h.listClients() {
-			if slices.Contains(c.start.Feeds, published.Feed) && c.isRunning(published.Time, published.Time+recoveryMs) {
-				first, exists := c.findState(published.Feed, published.Version)
-				r.checkCondition(exists && first.Time <= published.Time+recoveryMs, "client %d follows %v with %v", c.start.Client, published, first)
-				if exists {
-					durations = append(durations, first.Time-published.Time)
-				}
-			}
-		}
-	}
-	r.note = formatPercentiles(durations)
-}
-
 // checkDeclaration requires that a source without scope or trust is refused as bad input, with a message that names the key.
 func checkDeclaration(h *history, r *result) {
 	for _, e := range h.byEvent["incomplete_start"] {
@@ -146,7 +151,7 @@ func checkScope(h *history, r *result) {
 		}
 	}
 	for _, e := range h.byEvent["held"] {
-		namespace := getNamespace(h.clients[e.Client].start.Feeds[0])
-		r.checkCondition(!isPrivate(e.Feed) && getNamespace(e.Feed) == namespace, "a client of %s holds a private, foreign or unknown feed: %v", namespace, e)
+		namespace := getMeshNamespace(getNamespace(h.clients[e.Client].start.Feeds[0]))
+		r.checkCondition(!isPrivate(e.Feed) && getMeshNamespace(getNamespace(e.Feed)) == namespace, "a client of %s holds a private, foreign or unknown feed: %v", namespace, e)
 	}
 }

@@ -35,12 +35,10 @@ func checkProof(h *history, r *result) {
 }
 
 // checkProgress requires that every subscription ends with a recent version, live or not.
-func checkProgress(h *history, r *result) { checkLastVersions(h, r, false) }
-
-func checkLastVersions(h *history, r *result, isQuiet bool) {
+func checkProgress(h *history, r *result) {
 	for _, c := range h.listClients() {
 		for _, feed := range c.start.Feeds {
-			if c.isRunning(h.endTime-progressMs, h.endTime) && isQuietFeed(feed) == isQuiet {
+			if c.isRunning(h.endTime-progressMs, h.endTime) && !hasSpentRequests(h, feed) {
 				last := c.findLastState(feed, h.endTime)
 				published := h.publications[versionKey{feed, last.Version}]
 				r.checkCondition(published.Time >= h.endTime-progressMs, "client %d, %s: ends with a version from %.0f: %v", c.start.Client, feed, published.Time, last)
@@ -100,8 +98,8 @@ func checkBatchBill(h *history, r *result) {
 	}
 }
 
-// checkBatchParameters requires that a batch has at most batchLimit distinct, allowed values, and comes from a client that may
-// pay and watches the source. A value that is not allowed may be requested only alone, by its watcher.
+// checkBatchParameters requires that a batch has at most batchLimit distinct, allowed values.
+// A value that is not allowed may be requested only alone, by its watcher.
 func checkBatchParameters(h *history, r *result) {
 	disallowedCount := 0
 	for _, items := range h.listPaidRequests() {
@@ -109,13 +107,12 @@ func checkBatchParameters(h *history, r *result) {
 			continue
 		}
 		c, feeds := h.clients[items[0].Client], map[string]bool{}
-		isValid := c != nil && !c.start.IsReceiveOnly && len(items) <= batchLimit &&
-			slices.ContainsFunc(c.start.Feeds, func(feed string) bool { return path.Dir(feed) == path.Dir(items[0].Feed) })
+		isValid := len(items) <= batchLimit
 		for _, e := range items {
 			feeds[e.Feed] = true
 			if !slices.Contains(allowedNames, path.Base(e.Feed)) {
 				disallowedCount++
-				isValid = isValid && len(items) == 1 && slices.Contains(c.start.Feeds, e.Feed)
+				isValid = isValid && len(items) == 1 && c != nil && slices.Contains(c.start.Feeds, e.Feed)
 			}
 		}
 		r.checkCondition(isValid && len(feeds) == len(items), "the client must not send %v", items)

@@ -16,6 +16,7 @@ const (
 	slowFeed        = "production/slow-2s/1"
 	oracleFeed      = "production/oracle/1"
 	quietFeed       = "production/slow-2s/2"
+	cachedFeed      = "production/cached-12s/1"
 	batchFeedPrefix = "production/batch-items/"
 	// lastPublishTime is that of version 20 in buildValidRecord.
 	lastPublishTime = 40000
@@ -108,7 +109,7 @@ func removeEntry(e *entry) { e.Event = "removed" }
 
 func listFailedChecks(entries []entry) []string {
 	var names []string
-	for _, r := range checkRecord(entries) {
+	for _, r := range checkHistory(buildHistory(entries)) {
 		if len(r.violations) > 0 {
 			names = append(names, r.name)
 		}
@@ -190,8 +191,35 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	}
 	addItemFault := addEntries(entry{Time: 10000, Event: "fault", Reason: faultBadItem, Feed: batchFeedPrefix + "1"})
 	addSlowRequests := func(count int) edit {
-		return addEntries(append(slices.Repeat([]entry{{Time: 9000, Event: "request", Client: 10, Feed: slowFeed}}, count),
-			entry{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{slowFeed}}, entry{Time: 10000, Event: "kill", Client: 10})...)
+		entries := []entry{{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{slowFeed}}, {Time: 10000, Event: "kill", Client: 10}}
+		for index := range count {
+			entries = append(entries, entry{Time: 9000, Event: "request", Client: 10, Feed: slowFeed, Version: uint64(index + 1)})
+		}
+		return addEntries(entries...)
+	}
+	// addUpdate keeps 29 requests within the average.
+	addUpdate := addEntries(entry{Time: 49000, Event: "publish", Feed: publicFeed, Version: 21})
+	addStaleWatcher := func(feed string, requestCount int) edit {
+		return addEntries(append(slices.Repeat([]entry{{Time: 30010, Event: "request", Client: 10, Feed: feed, Version: 1}}, requestCount),
+			entry{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{feed}}, entry{Time: 30000, Event: "publish", Feed: feed, Version: 1},
+			entry{Time: 30100, Event: "state", Client: 10, Feed: feed, Version: 1, Status: "stale", Reason: "expired"})...)
+	}
+	cutMinority := addEntries(entry{Time: 1500, Event: "partition", Sides: []int{minoritySide}}, entry{Time: 10000, Event: "partition"})
+	moveToMinority := changeEntries("start", 9, 0, func(e *entry) { e.Side = minoritySide })
+	stopDelivery := func(lastMissedVersion uint64) edit {
+		return changeEntries("state", 2, 2, func(e *entry) {
+			if e.Version <= lastMissedVersion {
+				removeEntry(e)
+			}
+		})
+	}
+	// Client 3 had shown version 10.
+	restartWithoutStorage := func(version uint64) edit {
+		return func(entries []entry) []entry {
+			return append(changeEntries("start", 3, 0, func(e *entry) { e.Peer = 3 })(entries),
+				entry{Time: 41000, Event: "start", Client: 5, Peer: 3, Directory: "d", Feeds: []string{publicFeed}},
+				entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: version, Hash: strconv.FormatUint(version, 10)})
+		}
 	}
 	cases := []struct {
 		name, expectedCheck string
@@ -231,9 +259,11 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"always stale", "recovery", []edit{changeEntries("state", 2, 0, func(e *entry) { e.Status, e.Reason = "stale", "expired" })}},
 		// Version 1 has no counted watcher, so there are 19 updates and 21 requests, one of them throttled.
 		{"28 requests", "", []edit{repeatRequest(0, 7)}},
-		{"29 requests", "cost_per_update", []edit{repeatRequest(0, 8)}},
+		{"29 requests", "cost_per_update", []edit{repeatRequest(0, 7), repeatRequest(19, 1)}},
 		{"8 requests for a version", "", []edit{repeatRequest(20, 7)}},
-		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8), addEntries(entry{Time: 49000, Event: "publish", Feed: publicFeed, Version: 21})}},
+		{"9 requests for a version", "cost_per_version", []edit{repeatRequest(20, 8), addUpdate}},
+		{"8 failed requests after a version's first", "cost_per_version", []edit{addUpdate,
+			addEntries(slices.Repeat([]entry{{Time: 41000, Event: "request", Client: 1, Feed: publicFeed, Status: "503"}}, 8)...)}},
 		{"request at Retry-After", "", []edit{addEntries(entry{Time: 44100, Event: "request", Client: 7, Feed: reorgFeed})}},
 		{"request before Retry-After", "retry_after", []edit{addEntries(entry{Time: 44099, Event: "request", Client: 7, Feed: reorgFeed})}},
 		{"request without a mesh", "unreachable", []edit{addEntries(entry{Time: 48000, Event: "request", Client: 6, Feed: reorgFeed})}},
@@ -286,7 +316,7 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"batches with a disallowed value", "batch_parameters", []edit{addBatches("2", disallowedName)}},
 		{"batches with a repeated value", "batch_parameters", []edit{addBatches("1", "2", "2")}},
 		{"batches over the limit", "batch_parameters", []edit{addBatches(allowedNames[:batchLimit+1]...)}},
-		{"batches by a client without the source", "batch_parameters", []edit{addBatches("1", "2"), changeEntries("request", 9, 0, func(e *entry) { e.Client = 2 })}},
+		{"batches by a client without the source", "request_owner", []edit{addBatches("1", "2"), changeEntries("request", 9, 0, func(e *entry) { e.Client = 2 })}},
 		{"9 batches with one version", "cost_per_version", []edit{addBatches("1", "2"), changeEntries("request", 9, 2, func(e *entry) { e.Version = 2 })}},
 		{"bad item that fails its feed", "", []edit{addBatches("1", "2"), addItemFault, addItemState("1", "error")}},
 		{"bad item without an error", "batch_item", []edit{addBatches("1", "2"), addItemFault}},
@@ -294,6 +324,22 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"bad item that stops another feed", "batch_item", []edit{addBatches("1", "2"), addItemFault, addItemState("1", "error"), changeEntries("state", 9, 4, removeEntry)}},
 		{"8 requests for a new feed", "", []edit{addBatches("1", "2"), addSlowRequests(8)}},
 		{"9 requests for a new feed beside cheap batches", "cost_per_source", []edit{addBatches("1", "2"), addSlowRequests(9)}},
+		{"batches by a receive-only client", "request_owner", []edit{addBatches("1", "2"), changeEntries("start", 9, 0, func(e *entry) { e.IsReceiveOnly = true })}},
+		{"oracle lease of 5 s from the next publication", "", []edit{addOracleLease(47000)}},
+		{"oracle lease of over 5 s", "lease", []edit{addOracleLease(47001)}},
+		{"cached feed that is never live", "recovery", []edit{addStaleWatcher(cachedFeed, 1)}},
+		{"quiet feed that is stale with a request left", "recovery", []edit{addBatches("1", "2"), addStaleWatcher(quietFeed, 7)}},
+		{"quiet feed that is stale after 8 requests", "", []edit{addBatches("1", "2"), addStaleWatcher(quietFeed, 8)}},
+		{"reset not followed while another side is cut off", "wrong_version", []edit{addReset(), cutMinority}},
+		{"reset followed 25 s after a partition", "", []edit{addReset(entry{Time: 35000, Epoch: 1, Version: 2, Hash: "c"}), cutMinority, moveToMinority}},
+		{"reset followed later after a partition", "wrong_version", []edit{addReset(entry{Time: 35001, Epoch: 1, Version: 2, Hash: "c"}), cutMinority, moveToMinority}},
+		{"no delivery for 24 s", "", []edit{stopDelivery(13)}},
+		{"no delivery for 26 s", "survival", []edit{stopDelivery(14)}},
+		{"no delivery for 26 s while the tracker is down", "survival", []edit{stopDelivery(14), stopTracker}},
+		{"no delivery for 26 s after a provider's failure", "", []edit{stopDelivery(14), addRequest(5100, 1, "503")}},
+		{"no delivery for 26 s around a provider's stall", "", []edit{stopDelivery(14), addEntries(entry{Time: 4000, Event: "fault", Reason: faultProviderStall})}},
+		{"older version after a peer lost its state directory", "lost_storage", []edit{restartWithoutStorage(9)}},
+		{"same version after a peer lost its state directory", "", []edit{restartWithoutStorage(10)}},
 		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
 	}
 	failedChecks := map[string]bool{}
@@ -353,38 +399,4 @@ func addOracleLease(liveUntil float64) edit {
 		entries = append(entries, entry{Time: float64(40000 + 1000*number), Event: "publish", Feed: oracleFeed, Version: number, ProviderVersion: number * 1e6})
 	}
 	return addEntries(entries...)
-}
-
-func TestSampledLeaseEndsWithinTheNextSample(t *testing.T) {
-	if actual := listFailedChecks(addOracleLease(49001)(buildValidRecord())); !slices.Equal(actual, []string{"lease"}) {
-		t.Errorf("failed checks = %v, expected lease", actual)
-	}
-}
-
-func TestEachCaveatFailsOnlyItsStrictCheck(t *testing.T) {
-	editsByCheck := map[string][]edit{
-		"strict_order": {changeEntries("start", 3, 0, func(e *entry) { e.Peer = 3 }), addEntries(
-			entry{Time: 41000, Event: "start", Client: 5, Peer: 3, Directory: "d", Feeds: []string{publicFeed}},
-			entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: 9, Hash: "9"})},
-		"strict_retrieval": {addEntries(entry{Time: 20000, Event: "partition"}), changeEntries("get_result", 2, 0, func(e *entry) { e.Time = 35001 })},
-		"strict_sampled":   {addOracleLease(49000)},
-		"strict_per_version": {addBatches("1", "2"),
-			addEntries(slices.Repeat([]entry{{Time: 41000, Event: "request", Client: 1, Feed: publicFeed, Status: "503"}}, 8)...)},
-		"strict_progress": {addEntries(entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{quietFeed}})},
-	}
-	for _, check := range strictChecks {
-		entries := buildValidRecord()
-		for _, applyEdit := range editsByCheck[check.name] {
-			entries = applyEdit(entries)
-		}
-		actual := listFailedChecks(entries)
-		for _, r := range checkStrictReadings(buildHistory(entries)) {
-			if len(r.violations) > 0 {
-				actual = append(actual, r.name)
-			}
-		}
-		if !slices.Equal(actual, []string{check.name}) {
-			t.Errorf("failed checks = %v, expected %s", actual, check.name)
-		}
-	}
 }

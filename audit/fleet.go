@@ -75,7 +75,7 @@ func (f *fleet) startProcess(p *process) error {
 	name := fmt.Sprintf("client-%d", p.number)
 	p.directory, p.peer = cmp.Or(p.directory, name), cmp.Or(p.peer, p.number)
 	config := clientConfig{
-		Namespace: p.namespace, Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
+		Namespace: getMeshNamespace(p.namespace), Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
 		BindAddress: getSideAddress(p.side), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly, MaxRequestsPerMinute: p.requestCap,
 	}
 	for _, s := range listSources() {
@@ -83,7 +83,11 @@ func (f *fleet) startProcess(p *process) error {
 		if p.isCLI && !slices.ContainsFunc(p.feeds, func(watched *feed) bool { return watched.key == s.key }) {
 			continue
 		}
-		config.Sources = append(config.Sources, s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey))
+		document := s.buildDocument(fmt.Sprintf("%s/%d/%s", f.providerURL, p.number, p.namespace), f.publicKey)
+		if p.namespace == fixtureNamespace {
+			delete(document, "endpointGroup")
+		}
+		config.Sources = append(config.Sources, document)
 	}
 	start := entry{Event: "start", Client: p.number, Peer: p.peer, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
 	for _, watched := range p.feeds {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -15,6 +16,8 @@ type history struct {
 	clients      map[int]*clientHistory
 	// holders has the first held entry of each client for a version.
 	holders map[versionKey][]entry
+	// requests has the request entries by the version that they returned, or that was current if they failed.
+	requests map[versionKey][]entry
 }
 
 type clientHistory struct {
@@ -27,7 +30,10 @@ type clientHistory struct {
 
 func buildHistory(entries []entry) *history {
 	sortEntries(entries)
-	h := &history{byEvent: map[string][]entry{}, publications: map[versionKey]entry{}, clients: map[int]*clientHistory{}, holders: map[versionKey][]entry{}}
+	h := &history{
+		byEvent: map[string][]entry{}, publications: map[versionKey]entry{}, clients: map[int]*clientHistory{},
+		holders: map[versionKey][]entry{}, requests: map[versionKey][]entry{},
+	}
 	// A peer names a feed in an event only if it watches it.
 	feedPaths := map[string]string{}
 	publicationNumbers := map[[2]string]uint64{}
@@ -62,6 +68,9 @@ func buildHistory(entries []entry) *history {
 			h.endTime = e.Time
 		case "publish":
 			h.publications[key] = e
+		case "request":
+			key.version = cmp.Or(e.Version, h.findPublication(e.Feed, e.Time).Version)
+			h.requests[key] = append(h.requests[key], e)
 		case "start":
 			h.clients[e.Client] = &clientHistory{start: e, stopTime: math.Inf(1), states: map[string][]entry{}}
 		case "kill", "exit":
@@ -81,27 +90,53 @@ func buildHistory(entries []entry) *history {
 	return h
 }
 
-// isSeparated reports whether a partition was between the two clients at some time in [from, to].
-func (h *history) isSeparated(a, b *clientHistory, from, to float64) bool {
-	partitions := h.byEvent["partition"]
-	for index, e := range partitions {
-		isActive := e.Time <= to && (index+1 == len(partitions) || partitions[index+1].Time >= from)
-		if isActive && a.start.Side != b.start.Side && (slices.Contains(e.Sides, a.start.Side) || slices.Contains(e.Sides, b.start.Side)) {
-			return true
+// findPublication returns the last publication of feed until time, or a zero entry.
+func (h *history) findPublication(feed string, time float64) entry {
+	for _, e := range slices.Backward(h.byEvent["publish"]) {
+		if e.Time <= time && e.Feed == feed {
+			return e
 		}
 	}
-	return false
+	return entry{}
 }
 
-// hasPartition reports whether any side was cut off at some time in [from, to].
-func (h *history) hasPartition(from, to float64) bool {
+// interval is a range of record time. Its end is infinite if it lasts until the end of the run.
+type interval struct{ from, to float64 }
+
+func (i interval) overlaps(from, to float64) bool { return i.from <= to && from <= i.to }
+
+// listCuts returns the intervals in which side was cut off from all others.
+func (h *history) listCuts(side int) (cuts []interval) {
 	partitions := h.byEvent["partition"]
 	for index, e := range partitions {
-		if len(e.Sides) > 0 && e.Time <= to && (index+1 == len(partitions) || partitions[index+1].Time >= from) {
-			return true
+		if slices.Contains(e.Sides, side) {
+			cut := interval{e.Time, math.Inf(1)}
+			if index+1 < len(partitions) {
+				cut.to = partitions[index+1].Time
+			}
+			cuts = append(cuts, cut)
 		}
 	}
-	return false
+	return cuts
+}
+
+// listTrackerOutages returns the intervals from each stop of the tracker until its restart.
+func (h *history) listTrackerOutages() (outages []interval) {
+	for _, e := range h.byEvent["fault"] {
+		switch e.Reason {
+		case faultTrackerStop:
+			outages = append(outages, interval{e.Time, math.Inf(1)})
+		case faultTrackerRestart:
+			outages[len(outages)-1].to = e.Time
+		}
+	}
+	return outages
+}
+
+// isSeparated reports whether a partition was between the two clients at some time in [from, to].
+func (h *history) isSeparated(a, b *clientHistory, from, to float64) bool {
+	return a.start.Side != b.start.Side &&
+		slices.ContainsFunc(slices.Concat(h.listCuts(a.start.Side), h.listCuts(b.start.Side)), func(cut interval) bool { return cut.overlaps(from, to) })
 }
 
 // listPaidRequests returns the entries of each HTTP request, in time order.
@@ -139,6 +174,11 @@ func (h *history) listClients() []*clientHistory {
 func (c *clientHistory) isRunning(from, to float64) bool {
 	return c.start.Time <= from && to <= c.stopTime &&
 		!slices.ContainsFunc(c.pauses, func(pause [2]float64) bool { return pause[0] < to && from < pause[1] })
+}
+
+// isPayer reports whether the client watches feed, and may pay for it without a cap.
+func (c *clientHistory) isPayer(feed string) bool {
+	return slices.Contains(c.start.Feeds, feed) && !c.start.IsReceiveOnly && c.start.RequestCap == nil
 }
 
 // findState returns the client's first state of feed that has at least minVersion.

@@ -66,10 +66,8 @@ func runAudit(options runOptions, recordPath string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	violationCount := printResults(checkRecord(entries))
 	h := buildHistory(entries)
-	fmt.Println("\nWithout the limits in docs/promises.md (no effect on the exit status):")
-	printResults(checkStrictReadings(h))
+	violationCount := printResults(checkHistory(h))
 	fmt.Println()
 	printSourceTable(h)
 	return violationCount, nil

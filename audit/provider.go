@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ type provider struct {
 	hasOwnDate bool
 	limiter    *rate.Limiter
 	isFailing  atomic.Bool
+	// stallEndMs is the record time until which ServeHTTP delays every request.
+	stallEndMs atomic.Int64
 	// onResponse runs when a successful response has been sent.
 	onResponse func(client int, feedPath string)
 	// clientStatuses maps a client's number to the HTTP status with which all of its requests fail.
@@ -99,12 +102,26 @@ func signEnvelope(key ed25519.PrivateKey, response envelope, feedName string) []
 	return ed25519.Sign(key, append(append(statement, hash[:]...), feedName...))
 }
 
+// baseURLHeader repeats the base URL of the sender's configuration.
+const baseURLHeader = "Audit-Base-Url"
+
+// readClient returns the sender's number, or 0 if the URL is not from its own configuration, which fails checkRequestOwner.
+func readClient(request *http.Request) int {
+	baseURL := request.Header.Get(baseURLHeader)
+	client, err := strconv.Atoi(request.PathValue("client"))
+	if err != nil || !strings.HasPrefix("http://"+request.Host+request.URL.Path, baseURL+"/") {
+		return 0
+	}
+	return client
+}
+
 // ServeHTTP answers /{client}/{feed...}. Of the responses of signed sources, 2% lag and 1% have content that does not match the signature.
 func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	time.Sleep(time.Until(p.recorder.start.Add(time.Duration(p.stallEndMs.Load()) * time.Millisecond)))
 	p.mutex.Lock()
 	draw, delay := p.random.Float64(), time.Duration(5+p.random.IntN(35))*time.Millisecond
 	p.mutex.Unlock()
-	client, _ := strconv.Atoi(request.PathValue("client")) // The checker reports a request by client 0.
+	client := readClient(request)
 	e := entry{Time: p.recorder.getTime(), Event: "request", Client: client, Feed: request.PathValue("feed")}
 	f, status := p.catalog.byPath[e.Feed], http.StatusOK
 	var body []byte

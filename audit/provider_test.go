@@ -90,3 +90,14 @@ func TestEveryProofFaultIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestURLOfAnotherConfigurationNamesNoClient(t *testing.T) {
+	for baseURL, expected := range map[string]int{"http://provider.test/12/production": 12, "http://provider.test/1/production": 0, "": 0} {
+		request := httptest.NewRequest(http.MethodGet, "http://provider.test/12/production/signed-2s/0", nil)
+		request.SetPathValue("client", "12")
+		request.Header.Set(baseURLHeader, baseURL)
+		if actual := readClient(request); actual != expected {
+			t.Errorf("readClient with base URL %q = %d, expected %d", baseURL, actual, expected)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (p *provider) serveUnreliable(s source, writer http.ResponseWriter, request
 	p.mutex.Lock()
 	random := rand.New(rand.NewPCG(p.random.Uint64(), 0))
 	p.mutex.Unlock()
-	client, _ := strconv.Atoi(request.PathValue("client")) // The checker reports a request by client 0.
+	client := readClient(request)
 	common := entry{Time: p.recorder.getTime(), Event: "request", Client: client, RequestID: p.requestCount.Add(1)}
 	ageMs := s.getCacheAge(client, int64(common.Time))
 	dataTime := int64(common.Time) - ageMs

@@ -68,6 +68,10 @@ func (r *run) scheduleSplitFaults() {
 		r.scheduleFault(partition.start, fmt.Sprintf("cut off sides %v for %.0f s", partition.sides, partition.length), func() { r.setPartition(partition.sides) })
 		r.scheduleAction(partition.start+partition.length, func() { r.setPartition(nil) })
 	}
+	// The second partition starts while the tracker is down, so no side can learn of the others there.
+	r.scheduleFault(300, faultTrackerStop, r.stopTracker)
+	r.scheduleFault(345, faultTrackerRestart, r.startTracker)
+	r.scheduleFault(445, faultProviderStall, func() { r.provider.stallEndMs.Store(445000 + providerStallMs) })
 	// These restarts happen on both sides of a partition, so each newcomer has to take its own side's share.
 	r.scheduleFault(130, "restart 10%", func() {
 		for _, p := range r.selectShare(0.1) {

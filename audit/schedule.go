@@ -17,6 +17,8 @@ const (
 	retryAfterMs          = 2000
 	faultTrackerStop      = "tracker stops"
 	faultTrackerRestart   = "tracker restarts"
+	faultProviderStall    = "provider stalls"
+	providerStallMs       = 20000
 	faultRootPause        = "pause a feed's root"
 	reasonClientRefused   = "client refused"
 	reasonSweep           = "sweep"
@@ -62,6 +64,7 @@ func (r *run) scheduleClients() {
 		r.scheduleAction(10*r.random.Float64(), func() { r.startClient(p) })
 	}
 	r.scheduleAction(1, func() { r.startClient(profile{namespace: loneNamespace, feeds: r.catalog.lone}) })
+	r.scheduleAction(2, func() { r.startClient(profile{namespace: fixtureNamespace, feeds: r.catalog.fixture}) })
 }
 
 // scheduleGets requests random saved versions. Every fourth is one of the 10 most recent.

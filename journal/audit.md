@@ -736,3 +736,49 @@ The load average was 60 to 130 on 32 cores. It was 102 at the start of the last 
 - **In unreliable 204 a feed in a batch with a bad item took 5,195 ms** to reach one watcher. No late timer coincided with it.
 - **Strict readings.** In unreliable 204 a version went backward once across a restart with an empty or old state directory, marked stale. At b14810c, 79 oracle readings were live up to 980 ms too long
   if each publication counts, and 2 of 23 subscriptions had not resumed 200 s after their feed's pause.
+
+## Review of the audit's own exemptions
+
+The commit that added `unreliable` (ec62400) also relaxed checks and edited test cases. A model that had not read the implementation reviewed them against the promises, not against the limits in the docs.
+
+| change in ec62400 | verdict | now |
+| --- | --- | --- |
+| `wrong_version` exempts every watcher near a partition | **Too wide.** Cost can stop a side that is cut off, but not the largest side, and nothing required the others to follow afterwards | the largest side has 25 s; a cut-off watcher has 25 s from the partition's end |
+| `recovery` skips sources that are cached for over 5 s | **Unfounded.** The only one has a period of 12 s and publish times. A version is at most about 9 s old on arrival, so a valid lease has 8 s left | restored |
+| `recovery` and `progress` skip feeds that have paused | **Too wide.** Only the limit of 8 can keep such a feed stale for 175 s | exempt only if the version before the pause had 8 requests |
+| `request_owner` skips batched requests | **Justified.** The promise is about sources, and `batch_parameters` required a watcher of the source that may pay | the same rule, moved into `request_owner` |
+| `stale_mark` and `lease` count from an oracle's next sample | **Weaker than the promise,** by 2 s. The promise counts from publication, sampling is an oracle's only mode, and a shorter lease costs no request | restored. The note counts violations by source |
+| `cost_per_update` counts a batch once, and one update per sample of an oracle | **Justified.** A batch is one paid request, the sample count is the smaller one, and `cost_per_source` keeps batches from hiding other sources | unchanged |
+| the restart cases display at 8,100 ms instead of 8,000 | **As strict.** The request is at 8,010 ms, so `proof` would fail too. The limits of `restore` are untouched | unchanged |
+| "9 requests for a version" adds an update instead of removing a request | **As strict.** Both only keep the average under 1.5 | unchanged |
+| "staging feed held" names an unsigned feed | **As strict.** `scope` does not read the source, and `proof` would fail too | unchanged |
+
+Five "strict" counts had no effect on the exit status. They are gone:
+
+| count | now |
+| --- | --- |
+| `strict_sampled` | it was a copy of `lease`, which now covers it. `stale_mark` and `lease` are not copies: one checks readings, the other the claim in `LiveUntil` |
+| `strict_per_version`, `strict_progress` | part of `cost_per_version` and `progress` |
+| `strict_order` | the check `lost_storage`. It exempts a version that no other running client had shown, because no design could know of that one |
+| `strict_retrieval` | removed: nothing promises 10 s near a partition, and the note of `retrieval` has the longest time |
+
+These promises had no check, and have one now. All limits were fixed before the first run, and the stall was added after the one below.
+
+| promise | addition |
+| --- | --- |
+| the mesh survives crashed winners and a departure of 30%; joined peers work without the tracker | `survival`. Before, a mesh could stop for minutes, marked stale, if it was live in the last 25 s |
+| the cost limits hold however the mesh splits | the second partition of `split` starts during a tracker outage |
+| the promises hold with a slow provider | the provider of `split` stalls for 20 s |
+| peers that would get different answers do not share a feed | a client at another endpoint, in the same mesh |
+| a peer requests URLs from its own configuration | a header with the configured base URL, which the provider compares with the URL |
+
+The README lists what is still not checked. The main gaps are retention for the full 10 minutes, power loss, traffic between peers, modified clients and the browser.
+
+### A run without enough CPU
+
+The new checks were first tried on `unreliable` 203, with the product at b14810c, confined to 2 cores of a host with a load average of up to 250. Timers were up to 1.3 s late in clients, and the audit's own process,
+which is the provider, once stopped for 19.8 s. The missed deadlines of that run say nothing about the product. Three failures do, because a lack of CPU does not excuse them:
+
+- **Older content replaced newer on a reorg feed.** Two clients fetched version 147 one second apart, on either side of a reorg. Client 78 showed its own newer content, then the other's older content as live for 70 ms, then its own again.
+- **A feed stopped for the last 195 s after the provider's stall.** The provider answered 7 waiting requests for `staging/unsigned-2s/0` at once, all with one version. None of its 4 watchers sent another, although the feed publishes every 2 s. They showed stale.
+- **An oracle's lease ends up to 1.8 s too late** when it is counted from the next publication: 6,826 leases and 1,318 readings.
