@@ -37,7 +37,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	w.PutPeers(reached)
 	putDescriptor(&w, f.descriptor)
 	m.payload = w.Bytes
-	isCopied := isRetry || (f.isCopiedToReplicas(len(m.record)) && (len(reached) == 0 || len(m.record) <= maxBodyBytes))
+	isCopied := isRetry || f.isCopiedToReplicas(len(m.record), reached)
 	replicas, _ := p.listRecipients(f)
 	first := *m
 	// A group has few hot feeds, whose new versions go twice and ahead of the queue.
@@ -52,9 +52,9 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 }
 
 // isCopiedToReplicas reports whether a fetcher sends a record of size bytes to the replicas too.
-// Copies of large content would delay each other in the uplink, which only a large tree makes up for.
-func (f *feed) isCopiedToReplicas(size int) bool {
-	return (size <= maxBodyBytes || f.countWatchers() >= popularWeight) && !f.descriptor.IsBatched()
+// Copies of large content would delay each other in the uplink, which only a large tree without tops makes up for.
+func (f *feed) isCopiedToReplicas(size int, reachedTops []PeerID) bool {
+	return (size <= maxBodyBytes || (f.countWatchers() >= popularWeight && len(reachedTops) == 0)) && !f.descriptor.IsBatched()
 }
 
 // getPublishedNotice converts a notice from the fetcher's clock, whose reading is also in m.stamp.

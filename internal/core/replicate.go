@@ -113,7 +113,7 @@ func (p *Peer) replicate(f *feed) {
 	latest := h.history.Get(store.GetID(h.getLatest()))
 	p.reviewSpares(f)
 	// In the literal order every watcher waits for the save, which is worth a second copy.
-	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(latest.Record.Encoded))
+	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(latest.Record.Encoded), f.root.reachedTops)
 	for _, r := range f.listReplicas() {
 		if r.sent == latest.Record || store.Contains(r.stored, store.GetID(latest.Record)) {
 			continue
@@ -187,6 +187,8 @@ func (p *Peer) handleStore(l *link, r *wire.Reader) {
 		if !p.storeRecord(f, received, p.now-min(age, p.options.Config.Retention)) || age >= savedReportWindow {
 			p.acknowledgeStored(f)
 		}
+		// This replica's subtree waits for the content.
+		p.adoptPendingResult(f)
 		p.scheduleFeed(f)
 	}
 }

@@ -135,3 +135,27 @@ func TestLeafMembersDoNotDependOnTheRootToHearEachOther(t *testing.T) {
 		t.Errorf("15 versions took %d requests, expected at most 17", len(n.requestTimes))
 	}
 }
+
+func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
+	t.Parallel()
+	n, descriptor, _ := newLeafNetwork(t, 60, 2000)
+	id := descriptor.ComputeID("test")
+	n.run(40 * time.Second)
+	n.loss = 0
+	root := n.listRoots(id)[0].peer.feeds.get(id)
+	replicas := n.listTabsWithFeed(id, func(f *feed) bool { return f.root == nil && f.holding != nil && f.holdingUntil != 0 })
+	if len(root.root.reachedTops) == 0 || len(replicas) != replicaCount {
+		t.Fatalf("the fetcher reached %d tops and %d tabs are replicas, expected at least 1 and %d", len(root.root.reachedTops), len(replicas), replicaCount)
+	}
+	for range 5 {
+		for previous := root.record; root.record == previous; {
+			n.run(time.Millisecond)
+		}
+		n.run(testLatency * 3 / 2)
+		for _, tab := range replicas {
+			if stored := tab.peer.feeds.get(id).holding.getLatest(); stored.Compare(root.record) != 0 {
+				t.Fatalf("replica %d holds version %d, expected %d", tab.index, stored.Version, root.record.Version)
+			}
+		}
+	}
+}
