@@ -127,7 +127,7 @@ func putDescriptor(w *wire.Writer, descriptor *Descriptor) {
 
 // scheduleFeed recomputes the earliest of f's timers. It follows every change to one.
 func (p *Peer) scheduleFeed(f *feed) {
-	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never))
+	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never))
 	if f.membership != nil {
 		deadline = min(deadline, f.membership.actAt)
 	}
@@ -163,6 +163,9 @@ func (p *Peer) runFeedTimers() {
 		if f.reviewAt != 0 && p.now >= f.reviewAt {
 			f.reviewAt = 0
 			p.reviewFeed(f)
+		}
+		if f.probeAt != 0 && p.now >= f.probeAt {
+			p.probeQuietParent(f)
 		}
 		if f.repairAt != 0 && p.now >= f.repairAt {
 			p.repairFeed(f)

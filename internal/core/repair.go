@@ -9,7 +9,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 )
 
-// A parent is tested only when an update is overdue: first by a ping, which a
+// A subtree pings a quiet parent shortly before an update is due, so that it has replaced a crashed one by then.
+// Any parent is tested when an update is overdue: first by a ping, which a
 // dead parent does not acknowledge, then by a repeated subscription and a backup
 // parent, which gets around one that withholds.
 const (
@@ -18,6 +19,11 @@ const (
 	minBackupDelay   = 900 * time.Millisecond
 	// minOutlierDelay is the floor of the delivery delay from which an update teaches nothing about the next.
 	minOutlierDelay = 3 * time.Second
+
+	// minProbedSilence is the product of a subtree's watchers and its parent's silence from which a ping is worth its bytes.
+	minProbedSilence = 20 * time.Second
+	// While departureSilentCount links are silent, crashes are so frequent that a single watcher pings too.
+	departureSilentCount = 2
 
 	// transferCopyCount copies may be ahead in the uplinks on the way.
 	transferCopyCount = 4
@@ -63,7 +69,7 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 			f.deliveryDelay += (delay - f.deliveryDelay) / 8
 		}
 	}
-	f.repairCount, f.repairAt = 0, 0
+	f.repairCount, f.repairAt, f.probeAt = 0, 0, 0
 	if f.parent == nil {
 		return
 	}
@@ -73,6 +79,24 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 	}
 	dueAt = min(dueAt, max(f.notice.leaseAt, p.now)+2*maxRepairInterval)
 	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + p.getOverdueMargin()
+	if probeAt := dueAt + f.deliveryDelay - p.getBackupDelay(); probeAt > p.now {
+		f.probeAt = probeAt
+	}
+}
+
+// probeQuietParent pings f's parent if a crash since its last packet would delay enough watchers.
+func (p *Peer) probeQuietParent(f *feed) {
+	if f.probeAt = 0; f.parent == nil || p.isDirect(f) {
+		return
+	}
+	silence, silentCount := p.now-f.parent.GetHeardTime(), 0
+	for _, l := range p.links.all {
+		silentCount += compareBools(l.IsSilent(), false)
+	}
+	isWorthProbe := silence >= minProbedSilence/time.Duration(max(f.sumWeights(), 1)) || silentCount >= departureSilentCount
+	if silence > p.getBackupDelay() && isWorthProbe && p.transport.TakeRepairTokens(0, transport.UrgencyLow) {
+		p.probeLink(f.parent)
+	}
 }
 
 // getRepairStagger returns how much longer a subtree waits for its backup, the smaller its part of the tree is.

@@ -37,6 +37,7 @@ type subscription struct {
 	reportedFlags childFlags
 	repairCount   uint8
 	repairAt      Time
+	probeAt       Time // When the parent may be probed ahead of the next update, or zero.
 	starvedAt     Time // When the parent last failed to deliver.
 	acceptedAt    Time // When the last update was new.
 	reviewAt      Time

@@ -159,3 +159,32 @@ func TestReplicaGetsFragmentedContentOneHopAfterTheRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
+	t.Parallel()
+	n, _, watchers := newLeafNetwork(t, 100, 300)
+	descriptor := newTestDescriptor("blocks")
+	descriptor.Contract.Period = 30 * time.Second
+	var id FeedID
+	for _, tab := range watchers {
+		id = tab.subscribe(descriptor, SubscribeOptions{})
+		n.run(20 * time.Millisecond)
+	}
+	period := descriptor.Contract.Period
+	n.run(3*period - n.now%period + 2*time.Second)
+	n.loss = 0
+	var orphans []*testTab
+	for _, parent := range n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop && f.membership == nil }) {
+		parent.isStopped = true
+		orphans = append(orphans, n.listTabsWithFeed(id, func(f *feed) bool { return f.isPlaced() && f.parent.peer == parent.peer.id })...)
+	}
+	if len(orphans) < 10 {
+		t.Fatalf("%d tabs have lost their parent, expected at least 10", len(orphans))
+	}
+	n.run(period - 2*time.Second + 900*time.Millisecond)
+	for _, tab := range omitStopped(orphans) {
+		if version := tab.values[id].Record.Version; version != n.getVersion(descriptor) {
+			t.Errorf("tab %d shows version %d 900 ms after a publication, expected %d", tab.index, version, n.getVersion(descriptor))
+		}
+	}
+}
