@@ -72,6 +72,9 @@ type link struct {
 	pinnedUntil Time
 	// usedUntil keeps a link between a placed child and its parent.
 	usedUntil Time
+	// subscriptionCount is the number of placed subscriptions in both directions, and requeryAt when the neighbor is next asked for more.
+	subscriptionCount int
+	requeryAt         Time
 	// isForSlot marks a link that was dialed for a tree.
 	isForSlot bool
 	// distrustedUntil is set when the neighbor sent an invalid record.

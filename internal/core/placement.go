@@ -12,9 +12,16 @@ import (
 
 // A subscription first follows the overlay, which needs no new link. In the background
 // the watcher then takes an early slot at a neighbor, or searches the tree for one and links to it.
+// Later it moves to a neighbor with an early slot if that closes a link, because each link costs keepalives and a browser's CPU time.
 const (
 	// reuseSlack is how much later than the frontier, in percent, a slot may be if it needs no new link.
-	reuseSlack = 12
+	reuseSlack = 28
+	// minOfferGain is how much earlier, in percent, a second offer must be to replace the one just taken.
+	minOfferGain = 12
+	// A neighbor is asked again for slots after requeryFactor times the link's age, within these bounds.
+	requeryFactor      = 3
+	minRequeryInterval = 10 * time.Second
+	maxRequeryInterval = 5 * time.Minute
 	// lateSlack is how much later than the frontier a subtree must be to search again, and minGain what it must gain.
 	lateSlack = 35
 	minGain   = 15
@@ -277,7 +284,7 @@ func (p *Peer) place(f *feed, l *link, slot time.Duration, parentDepth uint8, is
 	}
 	f.placed, f.placedSlot, f.lateSince, f.searchingUntil = l, slot, 0, 0
 	f.placedDepth = (parentDepth + 1) * uint8(compareBools(!isTop, false))
-	l.usedUntil = p.now + idleLinkTimeout
+	l.noteSubscription(p.now)
 	if l == f.parent {
 		p.sendSubscribe(f, l)
 	}
@@ -297,13 +304,36 @@ func (p *Peer) greetNeighbor(l *link) {
 	p.querySlots(l, feeds)
 }
 
-func (p *Peer) querySlots(l *link, feeds []*feed) {
-	if len(feeds) == 0 || !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
+// hasExclusiveLink reports whether the link to f's placed parent would close without f.
+func (p *Peer) hasExclusiveLink(f *feed) bool {
+	l := f.parent
+	return f.isPlaced() && !f.isTop && l.subscriptionCount == 1 && p.now >= l.pinnedUntil && !l.isKeptForOverlay()
+}
+
+// isKeptForOverlay reports whether l is an attachment or in the routing table.
+func (l *link) isKeptForOverlay() bool { return l.declaredRole != roleLeaf && !l.isSpare }
+
+// querySlots asks l for slots in the unplaced feeds and, at growing intervals, in those whose own link it could replace.
+func (p *Peer) querySlots(l *link, unplaced []*feed) {
+	if !l.isUsable() || l.via != nil || l.isMobile || l.isAvoided(p.now) || (p.role != roleLeaf && !p.hasFewLeaves() && l.declaredRole != roleLeaf) {
+		return
+	}
+	feeds := slices.Clip(unplaced)
+	if p.now >= l.requeryAt {
+		l.requeryAt = p.now + p.addJitter(min(max(requeryFactor*(p.now-l.readyAt), minRequeryInterval), maxRequeryInterval))
+		for _, entry := range p.feeds.entries {
+			if f := entry.feed; f.parent != l && p.hasExclusiveLink(f) {
+				feeds = append(feeds, f)
+			}
+		}
+	}
+	if len(feeds) == 0 {
 		return
 	}
 	w := newWriter()
-	// A peer that has no link to spare takes any slot.
+	// An unplaced feed takes any slot if the peer has no link to spare.
 	w.PutFlags(!p.hasLinkCapacity(p.getParentReserve()))
+	w.PutByte(byte(min(len(unplaced), maxQueriedFeeds)))
 	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
 		w.PutUint64(uint64(f.id))
 	}
@@ -319,8 +349,11 @@ func (p *Peer) handleSlotOffer(l *link, r *wire.Reader) {
 		}
 		if slot >= tree.NoSlot {
 			f.entry = l
-		} else if isBetter := p.needsParent(f) || (f.placed != nil && slot < addPercent(f.placedSlot, -reuseSlack) && p.now-f.parentSince < searchTimeout); isBetter &&
-			(!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
+			continue
+		}
+		isEarlier := f.placed != nil && slot < addPercent(f.placedSlot, -minOfferGain) && p.now-f.parentSince < searchTimeout
+		savesLink := p.hasExclusiveLink(f) && (l.subscriptionCount > 0 || l.isKeptForOverlay())
+		if (p.needsParent(f) || isEarlier || savesLink) && (!f.node.HasPlacedChild() || (depth < f.depth && slot <= f.node.GetArrival())) {
 			p.place(f, l, slot, depth, false)
 		}
 	}

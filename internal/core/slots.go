@@ -156,19 +156,21 @@ func (p *Peer) buildReport(f *feed) tree.Report {
 }
 
 // handleSlotQuery offers a neighbor the slots that are early enough to spare it a new link. tree.NoSlot offers an entry.
+// The query lists the feeds without a placed parent first, and only those need an entry.
 func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 	var takesAnySlot, hasSlot bool
 	var w wire.Writer
-	for r.GetFlags(&takesAnySlot); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; {
+	r.GetFlags(&takesAnySlot)
+	for unplacedCount := int(r.GetByte()); len(r.Bytes) > 0 && len(w.Bytes) < maxQueriedFeeds*11; unplacedCount-- {
 		f := p.feeds.getPublic(FeedID(r.GetUint64()))
 		if r.HasFailed || f == nil || f.parent == l || f.placed == l {
 			continue
 		}
 		slot := p.computeSlot(f, 1, true)
 		switch {
-		case slot < tree.NoSlot && (takesAnySlot || slot <= addPercent(f.frontier, reuseSlack)):
+		case slot < tree.NoSlot && ((takesAnySlot && unplacedCount > 0) || slot <= addPercent(f.frontier, reuseSlack)):
 			slot, hasSlot = slot-p.getCosts(f).Penalty, true
-		case f.isPlaced() && p.mayServeChildren() && p.drawFraction()*p.estimateWatchedFraction(f) < entryFraction:
+		case unplacedCount > 0 && f.isPlaced() && p.mayServeChildren() && p.drawFraction()*p.estimateWatchedFraction(f) < entryFraction:
 			slot = tree.NoSlot
 		default:
 			continue
@@ -190,16 +192,24 @@ func (p *Peer) isDataLink(l *link) bool {
 	return p.now < l.usedUntil || (l.isForSlot && !l.isOfferer && (p.role == roleLeaf || l.declaredRole == roleLeaf))
 }
 
+// noteSubscription counts one placed subscription on l, which keeps it open.
+func (l *link) noteSubscription(now Time) {
+	l.usedUntil, l.subscriptionCount = now+idleLinkTimeout, l.subscriptionCount+1
+}
+
 // releaseIdleLinks marks the links that the trees use, and closes those between two leaves that they do not.
 func (p *Peer) releaseIdleLinks() {
+	for _, l := range p.links.all {
+		l.subscriptionCount = 0
+	}
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
 		if f.placed != nil {
-			f.placed.usedUntil = p.now + idleLinkTimeout
+			f.placed.noteSubscription(p.now)
 		}
 		for _, c := range f.node.ListChildren() {
 			if c.IsPlaced {
-				c.Link.usedUntil = p.now + idleLinkTimeout
+				c.Link.noteSubscription(p.now)
 			}
 		}
 	}

@@ -188,3 +188,22 @@ func TestSubtreesReplaceACrashedParentBeforeTheNextUpdate(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedsWithTheSameWatchersComeToShareLinks(t *testing.T) {
+	t.Parallel()
+	n, first, watchers := newLeafNetwork(t, 100, 300)
+	descriptors := []*Descriptor{first}
+	for _, name := range []string{"btc", "sol", "ada", "dot", "xrp"} {
+		descriptors = append(descriptors, newTestDescriptor(name))
+		for _, index := range n.random.Perm(len(watchers)) {
+			watchers[index].subscribe(descriptors[len(descriptors)-1], SubscribeOptions{})
+		}
+	}
+	n.run(80 * time.Second)
+	for _, descriptor := range descriptors {
+		n.requireLive(watchers, descriptor)
+	}
+	if ratio := float64(n.countDataLinks()) / float64(2*len(descriptors)*len(watchers)); ratio > 0.85 {
+		t.Errorf("a subscription takes %.2f links, expected at most 0.85", ratio)
+	}
+}
