@@ -104,6 +104,8 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	p.noteObservation(f, o)
 	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isAlone && !sent.isOvertaken {
 		p.sendVersion(f, n, isNew, false)
+		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
+		p.transport.Flush()
 	}
 	if !own.isAlone {
 		body, announcement := encodeResult(&sent, &e.shortlist, p.now), f.encodeRecord(e.record, false)

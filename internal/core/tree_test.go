@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -205,5 +206,27 @@ func TestFeedsWithTheSameWatchersComeToShareLinks(t *testing.T) {
 	}
 	if ratio := float64(n.countDataLinks()) / float64(2*len(descriptors)*len(watchers)); ratio > 0.85 {
 		t.Errorf("a subscription takes %.2f links, expected at most 0.85", ratio)
+	}
+}
+
+func TestFetcherSendsFragmentedContentBeforeItsResult(t *testing.T) {
+	t.Parallel()
+	n, descriptor, _ := newLeafNetwork(t, 60, 2000)
+	id := descriptor.ComputeID("test")
+	n.run(40 * time.Second)
+	firstKinds := map[uint64]messageType{}
+	n.onPacket = func(from, _ *testTab, packet []byte) {
+		if f := from.peer.feeds.get(id); f != nil && f.membership != nil && f.membership.outbox == nil && f.election.record.Compare(f.record) > 0 && f.election.record.HasContent {
+			firstKinds[f.election.record.Version] = cmp.Or(firstKinds[f.election.record.Version], messageType(packet[0]))
+		}
+	}
+	n.run(5 * descriptor.Contract.Period)
+	if len(firstKinds) < 4 {
+		t.Fatalf("the fetchers of %d versions sent a packet before they displayed it, expected at least 4", len(firstKinds))
+	}
+	for version, kind := range firstKinds {
+		if kind != wire.MsgFragment {
+			t.Errorf("the first packet after the response for version %d has type %d, expected a fragment", version, kind)
+		}
 	}
 }
