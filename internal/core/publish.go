@@ -92,6 +92,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	}
 	if !p.isLiteral() || received.Compare(f.record) <= 0 {
 		n.callLevel = p.computeCallLevel(f)
+		p.sampleFirstHop(f, m, received)
 		p.acceptAnnouncement(f, received, n, OriginPeer)
 	}
 	if received.HasContent {
@@ -109,6 +110,7 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 	}
 	if received := p.verifyRecord(f, m.record, m.origin.Peer); received != nil {
 		if f.isTop {
+			p.sampleFirstHop(f, m, received)
 			p.markDirect(f, n)
 		}
 		p.sampleUpdateClock(f, received, n.checkedAt)
@@ -116,9 +118,17 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 	}
 }
 
+// sampleFirstHop takes in how much later than a fetcher's first copy of a new version this peer's has arrived.
+func (p *Peer) sampleFirstHop(f *feed, m *routed, received *Record) {
+	if received.HasContent && received.Compare(f.record) > 0 {
+		firstCopyTime := p.transport.GetTypicalRoundTrip()/2 + p.transport.EstimateSlowStart(len(received.Encoded)) + p.getCopyTime(f)
+		f.node.AddArrivalSample(p.now - m.getUnbiasedStamp() - firstCopyTime)
+	}
+}
+
 func (p *Peer) markDirect(f *feed, n notice) {
 	f.depth, f.directUntil = 0, max(n.dueAt, p.now)+FreshnessBound
-	f.node.SetArrival(0)
+	f.node.InitArrival()
 	p.scheduleReview(f, p.now+reportDelay)
 }
 

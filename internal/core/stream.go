@@ -27,7 +27,8 @@ func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
 		if len(r.Bytes) > 0 && f.root != nil {
 			f.root.reachedTops = r.GetPeers(maxListedTops)
 		}
-		p.startStream(f, from, a, m.record, n, p.now+p.transport.EstimateSlowStart(a.GetSizeLimit()))
+		f.node.InitArrival()
+		p.startStream(f, from, a, m.record, n, p.now+p.transport.EstimateSlowStart(a.GetSizeLimit())-f.node.GetArrival())
 	}
 }
 

@@ -102,7 +102,7 @@ func (p *Peer) reviewFeed(f *feed) {
 	}
 	if f.root != nil {
 		f.depth = 0
-		f.node.SetArrival(0)
+		f.node.InitArrival()
 		f.frontier, f.popularity = f.node.ComputeFrontier(p.computeSlot(f, 1, false)), uint8(bits.Len32(f.sumWeights()))
 	}
 	if f.backup != nil && p.now < f.backupUntil {

@@ -230,3 +230,24 @@ func TestFetcherSendsFragmentedContentBeforeItsResult(t *testing.T) {
 		}
 	}
 }
+
+func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
+	t.Parallel()
+	const extraDelay = 150 * time.Millisecond
+	n, descriptor, _ := newLeafNetwork(t, 100, 300)
+	id := descriptor.ComputeID("test")
+	n.run(40 * time.Second)
+	tops := n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop && f.membership == nil })
+	if len(tops) < 2 {
+		t.Fatalf("%d tops are not members, expected at least 2", len(tops))
+	}
+	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil }) {
+		tab.sendDelay = extraDelay
+	}
+	n.run(8 * descriptor.Contract.Period)
+	for _, tab := range tops {
+		if arrival := tab.peer.feeds.get(id).node.GetArrival(); arrival < extraDelay/3 {
+			t.Errorf("top %d reports an arrival of %v, expected at least %v", tab.index, arrival, extraDelay/3)
+		}
+	}
+}

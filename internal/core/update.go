@@ -80,7 +80,7 @@ func encodeWithContent(proof, record *Record) []byte {
 
 // hop is the part of an update that describes the tree.
 type hop struct {
-	// originAt is when the holders had the update. For a copy sent later, it is now less the sender's usual arrival time.
+	// originAt is when the fetcher's first copy arrived. For a copy sent later, it is now less the sender's usual arrival time.
 	originAt Time
 	frontier time.Duration
 	// popularity is the number of bits in the feed's watcher count.

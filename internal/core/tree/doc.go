@@ -1,6 +1,6 @@
 // Package tree places a feed's watchers in a wide tree, each at the earliest free slot.
 //
-// A slot is the time, counted from when the holders have an update, at which a
+// A slot is the time, counted from when the first copy from the fetcher arrives, at which a
 // new child of some peer would get it. Each peer reports its subtree's size, mean
 // arrival time and earliest slot to its parent. A search follows those reports.
 //

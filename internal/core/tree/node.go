@@ -230,6 +230,13 @@ func (n *Node[L]) SetArrival(arrival time.Duration) {
 	n.AddArrivalSample(arrival)
 }
 
+// InitArrival assumes the earliest arrival time, unless one is known.
+func (n *Node[L]) InitArrival() {
+	if !n.hasArrival {
+		n.SetArrival(0)
+	}
+}
+
 // ClearArrival forgets the measurements.
 func (n *Node[L]) ClearArrival() { n.hasArrival = false }
 
