@@ -126,8 +126,10 @@ func (p *Peer) sampleFirstHop(f *feed, m *routed, received *Record) {
 	}
 }
 
+func (p *Peer) getNextUpdateDeadline(n notice) Time { return max(n.dueAt, p.now) + FreshnessBound }
+
 func (p *Peer) markDirect(f *feed, n notice) {
-	f.depth, f.directUntil = 0, max(n.dueAt, p.now)+FreshnessBound
+	f.depth, f.directUntil = 0, p.getNextUpdateDeadline(n)
 	f.node.InitArrival()
 	p.scheduleReview(f, p.now+reportDelay)
 }
@@ -145,6 +147,8 @@ func (p *Peer) announceRound(f *feed, origin Origin) {
 
 // acceptAnnouncement is acceptUpdate for a record whose content may be in the store.
 func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin Origin) {
+	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
+	isDirect := f.root != nil || announced.HasContent || !f.isLarge()
 	if content := f.findContent(announced); !announced.HasContent && content.Compare(f.record) > 0 {
 		if announced = p.verifyRecord(f, encodeWithContent(announced, content), p.id); announced == nil {
 			return
@@ -152,10 +156,9 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 	}
 	if origin == OriginPeer {
 		p.sampleUpdateClock(f, announced, n.checkedAt)
-	}
-	if origin == OriginPeer {
-		p.markDirect(f, n)
-		f.holdingUntil = f.directUntil
+		if f.holdingUntil = p.getNextUpdateDeadline(n); isDirect {
+			p.markDirect(f, n)
+		}
 	}
 	// A fetcher's own subtree gets the update early, which says nothing about its slots.
 	p.acceptUpdate(f, announced, n, nil, origin, p.now-f.node.GetArrival())
