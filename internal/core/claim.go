@@ -391,7 +391,10 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	isWoken := e.plan.WasWoken() && reply.round.answeredAt < e.answeredAt+p.getStep()
 	// Only a later answer postpones a request that is due, or repeated replies would do so without limit.
 	isDue := p.now >= e.getDueTime() && reply.round.answeredAt < e.answeredAt+p.getStep()/2
-	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && !isDue && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
+	// A peer that has missed earlier failures takes the last one for its fetcher's own. The reply corrects that once.
+	hasMissedFailures := e.failure == StatusLive && e.failures != (election.FailureLog{}) && reply.round.failure != StatusLive &&
+		reply.round.answeredAt > e.answeredAt-p.getStep()/2
+	if order > 0 || !e.hasRound() || (order == 0 && !isWoken && (!isDue || hasMissedFailures) && reply.round.getDueTime() > e.getDueTime()+p.getStep()/2) {
 		p.startRound(f, reply.round)
 	}
 	if content := reply.round.record; order >= 0 && f.root != nil {
