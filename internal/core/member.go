@@ -222,16 +222,9 @@ func (p *Peer) runAttempt(f *feed) Time {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+FreshnessBound))
 	}
-	isSecond := p.isSecondFetcher(f)
-	if isSecond {
-		attemptAt = min(attemptAt, max(timing.StartAt, own.notBefore))
-	}
 	isLate := own.attemptAt == attemptAt && p.now-attemptAt > timing.Step
 	own.attemptAt = attemptAt
 	rankedAt := e.shortlist.GetEarliestAttemptTime(p.id, timing.Step)
-	if isSecond {
-		rankedAt -= timing.Step
-	}
 	gateway, probeAt := p.getUnheardGateway(own, timing), attemptAt-timing.Step*3/4
 	switch cooldownEnd := p.getCooldownEnd(f); {
 	case p.now < attemptAt && p.now < e.blockedUntil:

@@ -603,8 +603,3 @@ func (l *Ledger) decodeEntries(r *wire.Reader, stamp wire.Time) {
 		}
 	}
 }
-
-// HasSurplus reports whether the balance covers requestCount requests without any allowance.
-func (l *Ledger) HasSurplus(now wire.Time, requestCount int) bool {
-	return l.window.usedCount > 0 && l.getBalance(now) >= cost(requestCount)*requestCost
-}
