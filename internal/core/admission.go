@@ -45,6 +45,20 @@ func (p *Peer) needsDeferral() bool {
 	return p.isMeshGrowing() || (p.now < p.roles.backlogUntil && float64(p.roles.waitingCount) > growthLag*p.estimatePeerCount())
 }
 
+// isNeighborhoodGrowing is isMeshGrowing for a router that may be too new to have joining neighbors of its own.
+func (p *Peer) isNeighborhoodGrowing() bool {
+	return p.isMeshGrowing() || (p.now-p.roles.changedAt < establishedAge && p.doRoutersNeedDeferral())
+}
+
+// doRoutersNeedDeferral reports whether at least half of the neighboring routers do.
+func (p *Peer) doRoutersNeedDeferral() bool {
+	deferringCount, routers := 0, p.table.ListRouters()
+	for _, r := range routers {
+		deferringCount += compareBools(r.Link.needsDeferral, false)
+	}
+	return 2*deferringCount >= len(routers)
+}
+
 // reviewDeferral holds back a newcomer's subscriptions while its routers let many others build tables. Congested
 // routers build slowly and leave gaps, in which a feed gets several shortlists and is paid for several times.
 func (p *Peer) reviewDeferral() {
@@ -56,14 +70,7 @@ func (p *Peer) reviewDeferral() {
 			}
 		}
 	}
-	if !p.join.isDeferring {
-		return
-	}
-	deferringCount, routers := 0, p.table.ListRouters()
-	for _, r := range routers {
-		deferringCount += compareBools(r.Link.needsDeferral, false)
-	}
-	if 2*deferringCount < len(routers) || p.now-p.join.joinedAt > maxDeferral {
+	if p.join.isDeferring && (!p.doRoutersNeedDeferral() || p.now-p.join.joinedAt > maxDeferral) {
 		p.join.isDeferring, p.table.hasChanged = false, true
 	}
 }

@@ -64,7 +64,8 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 	}
 	selected := &batchRequest{source: source.id, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
-		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit, UnseenCount: p.countUnseenRequests(group),
+		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit,
+		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
@@ -99,6 +100,12 @@ func (p *Peer) countUnseenRequests(group *feed) int {
 	}
 	aheadCount := slices.IndexFunc(e.shortlist.ListMembers(), func(m election.Member) bool { return m.Peer == p.id })
 	return max(aheadCount-int((p.now-own.attemptAt)/(silenceSteps*p.getStep())), 0)
+}
+
+// isRoundIrregular is batch.Request.IsIrregular for this member's next request.
+func (p *Peer) isRoundIrregular(group *feed) bool {
+	e := group.election
+	return !group.membership.isAlone && (!e.shortlist.IsFirst(p.id) || group.lacksTable() || e.isUnconfirmed() || p.now > e.getDueTime()+p.getStep())
 }
 
 // listTags returns nil if b is.

@@ -213,6 +213,9 @@ func (p *Peer) register(f *feed, m *routed) bool {
 		if !f.isConfirmedMember() {
 			p.removeFailedMembers(f)
 		}
+		if m.mode == routeToKey && m.excluded == 0 && !p.mayListFirst(f) && !p.faults.IsOverspending {
+			return false
+		}
 		// An excluded watcher is better than none, once calls have found no other.
 		isExcluded := e.shortlist.IsExcluded(m.origin.Peer, p.now) && (e.unansweredCallCount < 2 || e.shortlist.CountAvailable(p.now) > 0)
 		isFull := e.shortlist.CountAvailable(p.now) >= election.ShortlistSize
@@ -343,6 +346,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership
 	e.repliedAt = p.now
+	e.noteHolderReply(&reply, m.stamp)
 	if len(reply.holders) > 0 && reply.holders[0] == m.origin.Peer {
 		p.setHolderView(f, reply.holderView)
 	}
@@ -375,6 +379,9 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	}
 	e.shortlist.MergeReply(reply.members, p.id, f.isConfirmedMember(), p.now)
 	if reply.confirmedID != 0 {
+		if own := f.membership; own != nil && own.outbox != nil && own.outbox.id == reply.confirmedID && own.outbox.round.record.Compare(e.record) == 0 {
+			e.ledger.Merge(&reply.ledger, p.now)
+		}
 		return
 	}
 	if order >= 0 {

@@ -63,11 +63,12 @@ type enrollment struct {
 func (p *Peer) runEnrollment(f *feed) Time {
 	own := &f.root.enrollment
 	own.unwatchedAt = 0
-	if own.enrollAt == 0 && f.notice.group.level == 0 && f.holding != nil && p.isCurrentHolder(f.holding) {
-		// The feed has a group, whose level the next watchers to subscribe will tell.
+	isNew := p.isNewRoot(f)
+	if own.enrollAt == 0 && f.notice.group.level == 0 && (isNew || (f.holding != nil && p.isCurrentHolder(f.holding))) {
+		// The next watchers to subscribe will tell the level. An enrollment without it gives the feed a second group.
 		own.enrollAt = p.now + p.getBackupDelay()
 	}
-	if p.now >= own.enrollAt && own.level == 0 && own.enrollCount > 0 && !p.isConfirmedRoot(f) {
+	if p.now >= own.enrollAt && own.level == 0 && (own.enrollCount > 0 || isNew) && !p.isConfirmedRoot(f) {
 		// The group's answers may be going to a closer router, which has the feed in another group.
 		own.enrollAt = p.now + p.getBackupDelay()
 	}
@@ -81,6 +82,11 @@ func (p *Peer) runEnrollment(f *feed) Time {
 		p.enroll(f, f.record, &f.notice)
 	}
 	return own.enrollAt
+}
+
+// isNewRoot reports whether the peer became f's root as a new router or among new routers, so that another one may have been, or still is.
+func (p *Peer) isNewRoot(f *feed) bool {
+	return len(p.table.ListRouters()) > 0 && (f.root.startedAt-p.roles.changedAt < establishedAge || p.isMeshGrowing())
 }
 
 func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) FeedID {

@@ -217,7 +217,8 @@ func (p *Peer) runAttempt(f *feed) Time {
 		return p.now + tickInterval
 	}
 	timing := p.getTiming(f)
-	attemptAt := max(e.shortlist.GetAttemptTime(p.id, timing), own.notBefore)
+	turnAt := e.shortlist.GetAttemptTime(p.id, timing)
+	attemptAt := max(turnAt, own.notBefore)
 	if !own.isAlone && !e.shortlist.IsRanked(p.id) && f.status == StatusLive && f.notice.dueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+FreshnessBound))
@@ -246,6 +247,10 @@ func (p *Peer) runAttempt(f *feed) Time {
 			f.volunteerAt = cooldownEnd
 		}
 		return p.now + time.Millisecond
+	case p.needsConfirmation(f):
+		// The wait is not a late timer.
+		own.attemptAt = 0
+		return p.awaitConfirmation(f)
 	case isLate && !own.wasLate && !own.isAlone:
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.now+timing.Step
@@ -272,7 +277,8 @@ func (p *Peer) runAttempt(f *feed) Time {
 			return p.now + max(timing.Step/2, gatherDelay)
 		}
 	}
-	if own.intentAt == 0 && !own.isAlone && (e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))) {
+	isNearLimit := e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))
+	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, turnAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})

@@ -102,6 +102,9 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	}
 	sent.ledger = e.ledger
 	p.noteObservation(f, o)
+	if !o.isHeartbeat {
+		e.unconfirmed = ownRequest{o.requestID, o.id}
+	}
 	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isAlone && !sent.isOvertaken {
 		p.sendVersion(f, n, isNew, false)
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
@@ -237,7 +240,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 	case current.Compare(e.record) < 0:
 		p.sendRound(f, m.origin, roundReply{hasState: true}, false)
 	case current == nil || f.holding.getLatest().Compare(current) >= 0:
-		p.sendRound(f, m.origin, roundReply{confirmedID: received.id, hasState: e.hasUnlistedMember(received.members)}, false)
+		p.sendRound(f, m.origin, roundReply{confirmedID: received.id, hasState: e.hasUnlistedMember(received.members) || e.ledger.HasRequestBesides(&received.ledger)}, false)
 	case hasContent:
 		p.holdRecord(f, f.findContent(current), m.origin)
 		p.sendRound(f, m.origin, roundReply{confirmedID: received.id}, false)

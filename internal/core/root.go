@@ -66,6 +66,15 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 	return p.getShare() > 0 && (isAlone || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
+// mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
+// Each of those would start a shortlist, whose updates would call for more volunteers.
+func (p *Peer) mayListFirst(f *feed) bool {
+	if f.root != nil && p.isConfirmedRoot(f) {
+		return true
+	}
+	return f.election.shortlist.CountAvailable(p.now) > 0 && !p.isNeighborhoodGrowing()
+}
+
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
@@ -84,7 +93,9 @@ func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
 		// This router has only just met a larger overlay, and so may the few neighbors that answered its probes.
 		return true
 	}
-	return p.isMeshGrowing() && (isDialingCloser || p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
+	// The neighbors of a new router are new too, and lookups end at the gaps that they share.
+	isNew := p.now-p.roles.changedAt < establishedAge
+	return p.isNeighborhoodGrowing() && (isNew || isDialingCloser || p.lacksRouteTo(key) || overlay.GetBucket(uint64(p.id)^key) < overlay.GetBucket(p.table.GetNearDistance()) || len(routers) < 2*overlay.NearCount)
 }
 
 // handleRootProbe counts the answer to a lookup of the feed that avoided this peer, and left over firstHop, which may be nil.

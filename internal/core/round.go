@@ -52,6 +52,9 @@ type electionState struct {
 	// askedAt is when this peer last sent something that holders reply to, and repliedAt when one did.
 	askedAt, repliedAt Time
 	activeAt, actAt    Time
+	// holderStateAt is when a holder last sent its ledger.
+	holderStateAt Time
+	unconfirmed   ownRequest
 }
 
 type recentIDs [8]uint32

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -355,7 +356,11 @@ func (p *Peer) reviewClaim() {
 	if p.role != roleRouter || !j.tracker.IsConnected() || j.tracker.GetCountTime() < max(j.tracker.GetConnectTime(), p.now-2*joinInterval) || p.share.sample.isComplete {
 		return
 	}
-	census := share.Census{ConnectedAt: j.tracker.GetConnectTime(), MemberCount: j.tracker.GetMemberCount(), CountedAt: j.tracker.GetCountTime(), Size: p.getComponentSize()}
+	census := share.Census{ConnectedAt: j.tracker.GetConnectTime(), MemberCount: j.tracker.GetMemberCount(), CountedAt: j.tracker.GetCountTime(), Size: p.getComponentSize(), MinContenderCount: 1}
+	if census.Size >= bootstrap.PeerCount && p.countWaitingTabs() > minBacklogCount {
+		// The waiting tabs send offers to every member, so a component that they can reach has grown as this one has.
+		census.MinContenderCount = bootstrap.PeerCount
+	}
 	if p.share.account.ReviewClaim(p.now, census, uint32(p.random.Uint64())) {
 		p.spreadShare()
 	}

@@ -134,6 +134,8 @@ func (p *Peer) isRefutedBy(f *feed, holder PeerID) bool {
 func (p *Peer) confirmRegistration(f *feed) {
 	own := f.membership
 	own.isConfirmed, own.confirmedAt, own.actAt = true, p.now, p.now
+	// The holders' replies may be several steps old, and the members ahead may have been confirmed only now.
+	f.election.shortlist.RestartSteps(p.id, p.now)
 	p.broadcastClaim(f, claim{kind: claimJoin})
 	p.prepareToFetch(f)
 }

@@ -70,7 +70,7 @@ type State struct {
 	hasPaused bool
 	// wasSplit means that the mesh has been split since the known version was found.
 	wasSplit bool
-	// hasHistory means that the group has seen a version replaced since the feed was enrolled.
+	// hasHistory means that the group has seen a version replaced since the feed was enrolled, and since another group last requested it.
 	hasHistory bool
 }
 

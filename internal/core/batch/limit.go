@@ -11,8 +11,8 @@ import (
 // SplitShare is the share below which the rest of the mesh may have over two requests of each version.
 const SplitShare = 0.75
 
-// repeatLimit is the count from which a group does not request a version only for its content. While a feed moves,
-// two or three groups do that at once, and a version that has had all its requests stops the feed for 10 minutes.
+// repeatLimit is the count from which a group that may not be a feed's only one waits for the next version. While a feed moves,
+// two or three groups request it at once, and a version that has had all its requests stops the feed for 10 minutes.
 const repeatLimit = schedule.MaxRequestsPerVersion / 2
 
 // Count is the number of requests that may have returned a feed's version, up to the one that was answered at At.
@@ -37,6 +37,7 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 		// This group may have been requesting the version at the same time.
 		id := uint32(displayed.Version)<<16 | uint32(otherLevel)<<8 | uint32(count.RequestCount)
 		i.Ledger.Settle(id, count.At, schedule.Answer{Kind: schedule.AnswerSame})
+		i.hasHistory = false
 	}
 	if (i.answeredAt < count.At-mergeWindow && i.inherited.At < count.At) || i.CountRequests(count.At) < count.RequestCount {
 		i.inherited = count
@@ -101,7 +102,7 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 	switch {
 	case overdueAt == wire.Never:
 		return 0
-	case (i.Contract.Timing != record.TimingNone || i.answerCount == 0) && i.CountRequests(i.answeredAt) >= repeatLimit:
+	case (i.Contract.Timing != record.TimingNone || i.answerCount == 0 || !i.hasHistory) && i.CountRequests(i.answeredAt) >= repeatLimit:
 		return overdueAt
 	case i.Contract.Timing != record.TimingNone:
 		return 0

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
@@ -172,5 +173,37 @@ func TestRejectedFeedIsRequestedAlthoughOthersAreAlwaysDue(t *testing.T) {
 		if selected := m.table.Select(&Request{SentAt: m.now, ArrivesAt: m.now, Share: 1, Limit: 2}); !slices.Equal(selected, []*Item{expected}) {
 			t.Errorf("rejected feed overdue by %v: the selection is not only feed %s", overdueTime, expected.Parameter)
 		}
+	}
+}
+
+func TestMembersOfAnIrregularRoundLeaveARequestForTheNextVersion(t *testing.T) {
+	for delay := time.Duration(0); delay < 10*time.Second; delay += time.Second / 2 {
+		m, item := newBlindModel(blindContract.MaxInterval)
+		m.run(delay, nil)
+		at := max(item.dueAt, m.now)
+		if slices.Contains(m.table.Select(&Request{SentAt: at, ArrivesAt: at, Share: 1, Limit: 100, IsIrregular: true}), item) && at < item.Plan.GetOverdueTime()-TimeTolerance {
+			m.now = at
+			for range election.ShortlistSize {
+				m.duplicate(item)
+			}
+		}
+		if m.run(20*time.Second, nil); item.known.Version == observedVersion {
+			t.Errorf("five requests after %v: the version is still %d, expected the next", delay, observedVersion)
+		}
+	}
+}
+
+func TestRequestOfAnotherGroupEndsTheEarlyPolls(t *testing.T) {
+	m, item := newBlindModel(blindContract.MaxInterval)
+	// The other group polls as often, and its count arrives 2 s late.
+	for count := uint8(1); count <= 3; count++ {
+		m.run(2*time.Second, nil)
+		item.Inherit(item.known, Count{count, m.now - 2*time.Second}, TopLevel+1)
+	}
+	if m.run(2*time.Second, nil); item.CountRequests(m.now) > 6 {
+		t.Errorf("the version has %d requests before it is replaced, expected at most 6", item.CountRequests(m.now))
+	}
+	if m.run(10*time.Second, nil); item.known.Version == observedVersion {
+		t.Errorf("the version is still %d, expected the next", observedVersion)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -88,6 +90,8 @@ type Request struct {
 	Limit             int
 	// UnseenCount is the number of requests that other members may be making without this member hearing of them.
 	UnseenCount int
+	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
+	IsIrregular bool
 }
 
 // mayName reports whether the feed is ready, and its version has a request to spare or is due to be replaced.
@@ -96,6 +100,9 @@ func (i *Item) mayName(r *Request) bool {
 	at, overdueAt := r.ArrivesAt+TimeTolerance, i.Plan.GetOverdueTime()
 	switch {
 	case !i.isActive() || max(i.readyAt, i.getReserveEnd(r.Share)) > at || i.getLimitEnd(r.Share) > r.SentAt:
+		return false
+	case r.IsIrregular && at < overdueAt && overdueAt != wire.Never && i.CountRequests(r.SentAt)+election.ShortlistSize >= schedule.MaxRequestsPerVersion:
+		// One request must be left for the time when the version is replaced, or the feed stops for 10 minutes.
 		return false
 	case i.Plan.GetDueTime() <= at && (r.UnseenCount == 0 || overdueAt <= at || overdueAt == wire.Never || i.hasFailed):
 		return r.UnseenCount == 0 || i.countRemainingRequests(r.SentAt, r.Share) > r.UnseenCount

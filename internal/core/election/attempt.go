@@ -84,6 +84,23 @@ func (s *Shortlist) GetAttemptTime(peer wire.PeerID, timing Timing) wire.Time {
 	return max(startAt, changedAt+timing.Step) + time.Duration(aheadCount)*timing.Step
 }
 
+// RestartSteps counts the steps of the members ahead of peer from now.
+func (s *Shortlist) RestartSteps(peer wire.PeerID, now wire.Time) {
+	if index := s.find(peer); index > 0 {
+		s.members[index].movedAt = now
+	}
+}
+
+// CountSilentAhead returns the number of members before peer that have announced no request in this round.
+func (s *Shortlist) CountSilentAhead(peer wire.PeerID) (count int) {
+	for _, m := range s.members[:max(s.find(peer), 0)] {
+		if m.state != attemptAnnounced {
+			count++
+		}
+	}
+	return count
+}
+
 // Announce notes that peer has a request open whose result is expected by deadline.
 // The members before it have missed their attempts if their time has passed by this peer's own clock.
 func (s *Shortlist) Announce(peer, self wire.PeerID, deadline, now wire.Time, timing Timing) {

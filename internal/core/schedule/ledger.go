@@ -430,6 +430,11 @@ func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldT
 // HasRequest reports whether request id is listed.
 func (l *Ledger) HasRequest(id uint32) bool { return l.findEntry(id) != nil }
 
+// HasRequestBesides reports whether l lists a request that other does not.
+func (l *Ledger) HasRequestBesides(other *Ledger) bool {
+	return slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind != AnswerFailed && !other.HasRequest(e.id) })
+}
+
 // HasRepeatedRequest reports whether a request has followed the one that found the current version.
 func (l *Ledger) HasRepeatedRequest() bool { return l.recentCount > 0 }
 

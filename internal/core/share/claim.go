@@ -168,6 +168,8 @@ type Census struct {
 	CountedAt   wire.Time
 	// Size is as for Advertise.
 	Size float64
+	// MinContenderCount is the least number of members that a component with a share has on the tracker.
+	MinContenderCount int
 }
 
 // ReviewClaim starts, aborts or completes an attempt, and reports whether the
@@ -187,7 +189,7 @@ func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (has
 	}
 	watchedSince := max(c.labelAt, census.ConnectedAt)
 	// A new mesh may be all that the tracker counts. Otherwise all its members are assumed to send offers.
-	isSearched := census.MemberCount == 1 || (s.IsNewMesh && census.Size >= float64(census.MemberCount)) || c.evidence*census.Size >= minEvidence
+	isSearched := census.MemberCount == 1 || (s.IsNewMesh && census.Size >= float64(census.MemberCount)) || c.evidence*census.Size*float64(census.MinContenderCount) >= minEvidence
 	isAborted, claimedLevel := c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh), math.Exp(-s.RecentDeficit)
 	// Only an attempt under a new id can cancel the recent losses. An id that stays keeps the ranks of components stable.
 	needsNewID := claimedLevel <= minClaimedLevel || (claimedLevel < fullLevel && (isAborted || s.Deficit-s.RecentDeficit < Tolerance))

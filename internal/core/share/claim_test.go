@@ -36,7 +36,7 @@ func runTracker(seed uint64, duration time.Duration, sleeperCount int, component
 			countedAt = now
 		}
 		for index, c := range components {
-			if c.ReviewClaim(now, Census{testStart, memberCount, countedAt, c.size}, random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
+			if c.ReviewClaim(now, Census{testStart, memberCount, countedAt, c.size, 1}, random.Uint32()) && c.GetState().GetShare() == 1 && claimedAfter == 0 {
 				claimedAfter = elapsed
 			}
 			if !isAnnouncing {
@@ -130,7 +130,7 @@ func TestLossAbortsAnAttemptAndRenamesTheComponent(t *testing.T) {
 	previous, now := c.GetState().Label, testStart+claimTime+time.Second
 	c.RecordLoss(now, &Loss{LinkCount: 9, LostCount: 5})
 	for _, at := range []wire.Time{now, now + averagingTime} {
-		c.ReviewClaim(at, Census{testStart, 1, at, c.size}, 77)
+		c.ReviewClaim(at, Census{testStart, 1, at, c.size, 1}, 77)
 	}
 	if state := c.GetState(); state.GetShare() > 0.26 || state.Component == previous.Component || !state.isAfter(previous) {
 		t.Errorf("got %+v after %+v, expected a share of 0.25 and a later label with another component", state, previous)
@@ -143,7 +143,7 @@ func TestLossThatIsRestoredDoesNotAbortAnAttempt(t *testing.T) {
 	now, loss := testStart+claimTime, &Loss{LinkCount: 9, LostCount: 1}
 	c.RecordLoss(now, loss)
 	c.RestoreLink(loss)
-	if c.ReviewClaim(now+averagingTime, Census{testStart, 1, now, c.size}, 77); c.GetState().GetShare() != 1 {
+	if c.ReviewClaim(now+averagingTime, Census{testStart, 1, now, c.size, 1}, 77); c.GetState().GetShare() != 1 {
 		t.Errorf("got %+v, expected a share of 1", c.GetState())
 	}
 }
@@ -156,14 +156,14 @@ func TestClaimCancelsOnlyTheLossesThatAreOlderThanTheID(t *testing.T) {
 	}{"older": {-time.Second, 1}, "later": {time.Second, 0.7}} {
 		// The claimant is on the tracker. The neighbor hears of the id only after it has recorded its own part of the loss.
 		claimant, neighbor, drawnAt := newComponent(0.5, 10), newComponent(0.5, 10), testStart+averagingTime
-		claimant.ReviewClaim(drawnAt, Census{testStart, 1, drawnAt, 10}, 77)
+		claimant.ReviewClaim(drawnAt, Census{testStart, 1, drawnAt, 10, 1}, 77)
 		now := drawnAt + 2*time.Second
 		for _, c := range []testComponent{claimant, neighbor} {
 			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 3, RouterCount: math.Inf(1), SampleTime: now - drawnAt - test.startTime})
 		}
 		neighbor.Merge(now, claimant.GetState(), 10)
 		now = drawnAt + claimTime
-		claimant.ReviewClaim(now, Census{testStart, 1, now, 10}, 78)
+		claimant.ReviewClaim(now, Census{testStart, 1, now, 10, 1}, 78)
 		neighbor.Merge(now, claimant.GetState(), 10)
 		for _, c := range []testComponent{claimant, neighbor} {
 			if level := c.GetLevel(now); math.Abs(level-test.expected) > 1e-9 {
@@ -184,7 +184,7 @@ func TestSidesThatSplitDuringAnAttemptKeepSharesOfAtMostOne(t *testing.T) {
 				}
 				c.NoteOffers(1, 2)
 				c.Observe(now, sides[1-index].Advertise(c.size), c.size)
-				if c.ReviewClaim(now, Census{testStart, 2, now, c.size}, uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
+				if c.ReviewClaim(now, Census{testStart, 2, now, c.size, 1}, uint32(elapsed/time.Second)*2+uint32(index)+10); elapsed < splitTime {
 					sides[1-index].Merge(now, c.GetState(), c.size)
 				}
 			}
@@ -203,8 +203,22 @@ func TestSteadyLossDoesNotKeepTheShareFromReturning(t *testing.T) {
 		if elapsed%(5*time.Second) == 0 {
 			c.RecordLoss(now, &Loss{LinkCount: 10, LostCount: 1, RouterCount: math.Inf(1), SampleTime: time.Second})
 		}
-		if c.ReviewClaim(now, Census{testStart, 1, now, c.size}, uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
+		if c.ReviewClaim(now, Census{testStart, 1, now, c.size, 1}, uint32(elapsed/time.Second)+10); c.GetLevel(now) < 0.4 {
 			t.Fatalf("the level is %v after %v of losing 2%% a second, expected at least 0.4", c.GetLevel(now), elapsed)
+		}
+	}
+}
+
+func TestClaimAmongWaitingTabsNeedsOffersOnlyForTheSmallestContender(t *testing.T) {
+	const memberCount, size = 1500, 30
+	for minContenderCount, isExpected := range map[int]bool{1: false, 24: true} {
+		c := newComponent(0, size)
+		for now := testStart; now < testStart+10*time.Second; now += 5 * time.Second / 2 {
+			c.ReviewClaim(now, Census{testStart, memberCount, now, size, minContenderCount}, 77)
+			c.NoteOffers(10, memberCount)
+		}
+		if hasClaimed := c.GetState().GetShare() == 1; hasClaimed != isExpected {
+			t.Errorf("MinContenderCount %d: hasClaimed is %v after 10 s, expected %v", minContenderCount, hasClaimed, isExpected)
 		}
 	}
 }

@@ -1,0 +1,63 @@
+package core
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// A ledger lacks the requests whose announcements are late. So a member leaves room in the version's limit for each
+// request that another member may have made unheard, until a holder's reply shows what the others have announced.
+
+// ownRequest names this peer's last request until a holder is known to count it.
+type ownRequest struct{ requestID, observationID uint32 }
+
+// isUnconfirmed reports whether no holder is known to count this peer's last request, which still counts in its own ledger.
+func (e *electionState) isUnconfirmed() bool {
+	return e.unconfirmed.requestID != 0 && e.ledger.HasRequest(e.unconfirmed.requestID)
+}
+
+// noteHolderReply takes in what reply, sent at stamp, shows of the holder's ledger.
+func (e *electionState) noteHolderReply(reply *roundReply, stamp Time) {
+	if own := e.unconfirmed; (reply.confirmedID != 0 && reply.confirmedID == own.observationID) || reply.ledger.HasRequest(own.requestID) {
+		e.unconfirmed = ownRequest{}
+	}
+	if reply.hasState {
+		e.holderStateAt = max(e.holderStateAt, stamp)
+	}
+}
+
+// countRemainingRequests returns what the ledger and the share leave of the limit of f's version.
+func (p *Peer) countRemainingRequests(f *feed) int {
+	return f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, p.getElectionShare(f))
+}
+
+// needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
+// Each of the other members may then be doing the same.
+func (p *Peer) needsConfirmation(f *feed) bool {
+	if !f.election.isUnconfirmed() || f.membership.isAlone || f.isGroup() {
+		return false
+	}
+	memberCount := min(max(int(f.countWatchers()), len(f.election.shortlist.ListMembers())), election.ShortlistSize)
+	ownCount := schedule.MaxRequestsPerVersion - f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, 1)
+	return (memberCount-1)*(ownCount+1) >= p.countRemainingRequests(f)
+}
+
+// awaitConfirmation reads the holders once the confirmation is late, and returns when to do so again.
+func (p *Peer) awaitConfirmation(f *feed) Time {
+	e, step := f.election, p.getStep()
+	if p.now >= e.askedAt+step {
+		var excluded PeerID
+		if f.membership.hasRead = !f.membership.hasRead; !f.membership.hasRead && len(e.holders) > 1 {
+			excluded = e.holders[0]
+		}
+		p.askHolders(f, claimRead, excluded)
+	}
+	return e.askedAt + step
+}
+
+// mayFollowUnseenRequests reports whether the silent members ahead of this one can have used the rest of the version's limit.
+// attemptAt is this member's time by the ranking.
+func (p *Peer) mayFollowUnseenRequests(f *feed, attemptAt Time) bool {
+	e := f.election
+	return !f.isGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.shortlist.CountSilentAhead(p.id) >= max(p.countRemainingRequests(f), 1)
+}

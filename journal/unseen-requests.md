@@ -1,0 +1,61 @@
+# Requests that a member cannot have heard of
+
+All figures are simulated, one run each. At 150,000 tabs, `cold-start` bought a version 10 times and `watchlists` stopped feeds for 10 minutes. We had blamed competing roots without a trace.
+We then printed every request with its sender's shortlist, and every call with its root's age and distance. There were four causes, and our guess was only the third.
+
+`cold-start.yaml --seed 9303 --duration 60s`; each row adds to the one above:
+
+| change | most requests for a version | peak requests a second | on time, 50 to 60 s |
+| --- | --- | --- | --- |
+| b14810c (75 s) | 9 | 3,884 | 0.795 |
+| unseen requests, and a claim at 10 s in place of 45 s | **34** | 765 | 0.948 |
+| only a confirmed root starts a shortlist | 6 | 622 | 0.980 |
+| a new router in a growing neighborhood is not confirmed | 5 | 586 | 0.990 |
+
+## Late announcements
+
+At b14810c the mesh had no share until 45 s. Then 2,000 feeds started in one second, and the members' messages took several steps. Each feed had one root and one shortlist. But each member dropped the
+others as silent, ranked itself first, and spent the whole limit: one version had 11 requests from five tabs. The documented assumption, that members hear each other within a step, was the whole proof.
+
+| option | verdict |
+| --- | --- |
+| count every silent member as a request | not built: the first member has nobody ahead, and it made four of the 11 |
+| wait for a holder's permission before each request | not built: that is a coordinator, and a round trip in every fallback |
+| divide the limit among the members until a holder confirms the last request (chosen) | costs nothing in a normal round, because the confirmation comes one round trip after the result |
+
+The confirmation now carries the holder's ledger if that has more requests. New members also fired at the moment of their confirmation, because their steps had run out while the replies were queued.
+With 1 to 8 s added to every watcher's packets, 3 of 32 small runs had 9 to 12 requests for a version before, and none has over 8 now.
+
+## The claim needed to find one member among 30,000
+
+A claim needs enough offers to have reached any single member of the tracker. The crowd grew faster than the mesh, so that took until the crowd was gone. But the crowd's own offers make any reachable
+component grow, so a component of 24 tabs now looks only for others of that size. A lone share holder that nobody can link to is then missed until the crowd has left.
+
+## Shortlists multiplied
+
+The early share exposed the worse fault. A root had to be confirmed before it called for volunteers, but updates carry calls too, and any router at which a registration ended would list the volunteer.
+In a mesh that doubles every 2 s, many routes end at a gap. Each such volunteer became a shortlist of one, whose vacancies called for more: about 30 shortlists for one feed within 15 s.
+With the subscriptions' deferral cut to 7 s, every false root that was still confirmed had routed for under 8 s, and nearly all had the least table that the rule accepted. That is the last row above.
+It is a bound on how long tables take to fill, not a proof that a root is unique.
+
+## Batches
+
+`watchlists.yaml --seed 9311`, 150,000 tabs, warmup and 10 to 20 s. A stopped feed had 8 counted requests before its version was due to be replaced, so none was left to find the next.
+
+| change | requests that were a version's eighth | feeds stopped |
+| --- | --- | --- |
+| a new router waits for the feed's level before it enrolls | 43 by 90 s | 1 or 2 |
+| it also confirms that it is the root | 55 | 3 |
+| a member of an irregular round names no version that has had three | 2 | 1 |
+
+The first two removed over 95% of the enrollments without a level, and did not help: the requests came from two or three members of one group at once. The last stopped feed had five requests from its group and three
+from a former one, so a request of another group now ends the early polls.
+
+## Not kept
+
+| attempt | result |
+| --- | --- |
+| defer subscriptions for 7 s, or not at all, in place of 20 s (before the last row) | 17 and at least 20 requests for a version; 66.4% on time over the minute, against 67.0% |
+| count a quarter of the waiting tabs per router, because the estimate of the routers is 4 to 9 times low in growth | 18,000 routers in place of 25,000, but 66.4% on time against 67.9% |
+| a neighborhood counts as growing for 2 s in place of 4 s | 68.2% on time, and 7 requests |
+| that, half of the waiting tabs, and 0.7 promotions a second in place of 0.45 | 67.8% on time |
