@@ -122,10 +122,13 @@ func (t *Transport) pumpBulk() {
 	})
 }
 
-// sendFragmentOf sends one fragment of a transfer that isSelected accepts, if a link allows, and reports whether it did.
-func (t *Transport) sendFragmentOf(isSelected func(*bulkTransfer) bool) bool {
+// sendFragmentOf sends one fragment of an interactive message or, if isUpdate, of an update, and reports whether a link allowed that.
+func (t *Transport) sendFragmentOf(isUpdate bool) bool {
 	for index, b := range t.bulk {
-		if isSelected(b) && t.sendFragment(b) {
+		if b.class == ClassBackground || (!isUpdate && b.class != ClassInteractive) {
+			break // The transfers are in order of priority.
+		}
+		if (!isUpdate || b.feed != 0) && t.sendFragment(b) {
 			if b.nextIndex == b.countFragments() {
 				t.bulk = slices.Delete(t.bulk, index, index+1)
 			}

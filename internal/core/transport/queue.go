@@ -137,10 +137,10 @@ func (t *Transport) Flush() {
 	for hasSent := true; hasSent && t.HasRoom(); {
 		if hasSent = t.sendBundle(&t.control); hasSent && len(t.control) > 0 {
 			// A backlog of control messages leaves pumpBulk no room.
-			t.sendFragmentOf(func(b *bulkTransfer) bool { return b.feed != 0 })
+			t.sendFragmentOf(true)
 		}
 		hasSent = t.sendBundle(&t.updates) || hasSent
-		hasSent = t.sendFragmentOf(func(b *bulkTransfer) bool { return b.class == ClassInteractive }) || hasSent
+		hasSent = t.sendFragmentOf(false) || hasSent
 	}
 	t.pumpBulk()
 }
