@@ -252,7 +252,7 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 			e.group.table.AddRequest(c.requestID, c.tags, announcedAt-c.elapsed, c.share)
 		}
 		if fetcher != p.id {
-			p.steps.AddSample(p.now-announcedAt, p.getLinkRoundTrip())
+			p.steps.AddSample(p.now-announcedAt, p.transport.GetTypicalRoundTrip())
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (p *Peer) buildPlanInput(f *feed, result *FetchResult, current *Record, rea
 
 // getFreshGap returns how far into a lease a request can be made if its result is to reach all watchers before the end.
 func (p *Peer) getFreshGap(f *feed) time.Duration {
-	return max(FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.getLinkRoundTrip(), minFreshGap)
+	return max(FreshnessBound-deliveryMargin-f.election.responseTime-deliveryRoundTrips*p.transport.GetTypicalRoundTrip(), minFreshGap)
 }
 
 // getVerdict returns what an observation means for a round whose record is previous, which may be later than its fetcher's.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -61,7 +62,7 @@ type Peer struct {
 	fetcher            fetcherState
 	uplinkLoad         float64
 	uplinkLoadAt       Time
-	steps              stepState
+	steps              election.StepEstimator
 	caps               requestCaps
 	gets               []*pendingGet
 	getAt              Time          // When retryGets is due.

@@ -165,29 +165,4 @@ func (f *feed) findContent(announced *Record) *Record {
 	return nil
 }
 
-// stepState holds the measurements from which the time between attempts follows.
-type stepState struct {
-	election.StepEstimator
-	linkRoundTrip time.Duration
-	measuredAt    Time
-}
-
-// getLinkRoundTrip returns the median round trip of the peer's links, as of the last second.
-func (p *Peer) getLinkRoundTrip() time.Duration {
-	s := &p.steps
-	if p.now-s.measuredAt >= tickInterval {
-		var buffer [64]time.Duration
-		roundTrips := buffer[:0]
-		for _, l := range p.links.all {
-			if l.isUsable() {
-				roundTrips = append(roundTrips, l.GetRoundTrip())
-			}
-		}
-		if slices.Sort(roundTrips); len(roundTrips) > 0 {
-			s.linkRoundTrip, s.measuredAt = roundTrips[len(roundTrips)/2], p.now
-		}
-	}
-	return s.linkRoundTrip
-}
-
-func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.getLinkRoundTrip()) }
+func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.transport.GetTypicalRoundTrip()) }
