@@ -133,3 +133,23 @@ func TestRoutedStampIsEarlyByItsUncertaintyFromADistantPeer(t *testing.T) {
 		t.Errorf("the stamp is off by %v and the unbiased one by %v, expected at most 0 and about 0", m.stamp-sentAt, m.getUnbiasedStamp()-sentAt)
 	}
 }
+
+func TestPartitionThatTheLinksOutlastHealsWithoutTheTracker(t *testing.T) {
+	for _, duration := range []time.Duration{26 * time.Second, 28 * time.Second, 30 * time.Second} {
+		n := newTestNetwork(t, 20)
+		descriptor := newTestDescriptor("eth")
+		id := n.subscribeAll(descriptor)
+		n.run(10 * time.Second)
+		for _, tab := range n.tabs {
+			tab.isOnTracker = false
+		}
+		n.isTrackerDown, n.isCut = true, func(from, to *testTab) bool { return from.index%4 != to.index%4 }
+		n.run(duration)
+		n.isCut = nil
+		n.run(20 * time.Second)
+		if roots := n.listRoots(id); len(roots) != 1 {
+			t.Errorf("the feed has %d roots after a partition of %v, expected 1", len(roots), duration)
+		}
+		n.requireLive(n.tabs, descriptor)
+	}
+}

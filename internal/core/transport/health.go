@@ -14,8 +14,11 @@ import (
 const (
 	// schedulingAllowance is how long a working neighbor may be busy with something else.
 	schedulingAllowance = 400 * time.Millisecond
-	// LinkTimeout is the least silence after which a link is closed.
-	LinkTimeout = 25 * time.Second
+	// consentTimeout is the silence after which ICE fails a connection (RFC 7675).
+	consentTimeout = 30 * time.Second
+	// LinkTimeout is the least silence after which a link is closed. A link that the driver has kept is probed first,
+	// because it may be the last one across a partition, and only the tracker could replace it.
+	LinkTimeout = consentTimeout + maxProbeInterval + time.Second
 	// maxSelfSuspicion bounds the delay that a peer attributes to itself. At this value it blames no link before the link times out.
 	maxSelfSuspicion = LinkTimeout / 2
 	// maxProbeInterval ends the exponential backoff of the probes of a silent link.

@@ -31,9 +31,9 @@ func TestSilentLinkIsAbandonedWithinRoundTripsAndClosedLate(t *testing.T) {
 		if delay := n.measureUnresponsiveDelay(end); delay < test.minDelay || delay > test.maxDelay {
 			t.Errorf("latency %v: unresponsive after %v, expected %v to %v", test.latency, delay, test.minDelay, test.maxDelay)
 		}
-		n.run(30 * time.Second)
-		if times := end.eventTimes[EventTimedOut]; len(times) != 1 || times[0]-cutAt < 20*time.Second {
-			t.Errorf("latency %v: cut at %v and timed out at %v, expected once and at least 20s later", test.latency, cutAt, times)
+		n.run(40 * time.Second)
+		if times := end.eventTimes[EventTimedOut]; len(times) != 1 || times[0]-cutAt < 34*time.Second {
+			t.Errorf("latency %v: cut at %v and timed out at %v, expected once and at least 34s later", test.latency, cutAt, times)
 		}
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/sim"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
 )
+
+// minClosingPartitionTime is the duration from which a partition, alone or with those that overlap it, may outlast the links that it cuts.
+const minClosingPartitionTime = 25 * time.Second
 
 // componentSample has the connected components of the link graph at one time.
 type componentSample struct {
@@ -97,7 +99,7 @@ func (h *componentHistory) isCutBy(partition *workload.Event, caller, holder int
 	}
 	hasDifferentSides := partition.GetSide(caller%h.slotCount) != partition.GetSide(holder%h.slotCount)
 	hadOnlyCrossingPaths := samples[start-1].isConnected(caller, holder) && samples[start].isApart(caller, holder)
-	hasClosedLinks := partition.End-partition.Start >= transport.LinkTimeout && h.isTrackerDown(partition.End)
+	hasClosedLinks := partition.End-partition.Start >= minClosingPartitionTime && h.isTrackerDown(partition.End)
 	return (hasDifferentSides || hadOnlyCrossingPaths) && (partition.IsActive(samples[len(samples)-1].at) || hasClosedLinks)
 }
 
