@@ -53,7 +53,9 @@ type joinState struct {
 
 func (p *Peer) runJoin() {
 	j := &p.join
-	if j.joinedAt != 0 && len(p.table.ListRouters()) == 0 && (p.table.uplink == nil || p.role == roleRouter) && !p.hasRouterLink() && !p.mayStayAlone() {
+	if len(p.table.ListRouters()) > 0 || (p.table.uplink != nil && p.role != roleRouter) {
+		p.markJoined()
+	} else if j.joinedAt != 0 && !p.hasRouterLink() && !p.mayStayAlone() {
 		p.restartJoin()
 	}
 	if isFallback := p.options.HasDirectFallback && j.joinedAt == 0 && p.now-max(j.isolatedAt, p.startedAt) > fallbackDelay; isFallback != j.isFallback {
@@ -178,17 +180,11 @@ func (p *Peer) hasRouterLink() bool {
 	return slices.ContainsFunc(p.links.all, func(l *link) bool { return l.state == linkReady && l.role == roleRouter })
 }
 
-// restartJoin makes the peer a newcomer again.
+// restartJoin makes the peer a newcomer again. It keeps its links: a neighbor may get a router back while the tracker is down.
 func (p *Peer) restartJoin() {
 	j := &p.join
 	wasJoined := j.joinedAt != 0
 	j.joinedAt, j.isolatedAt, j.attempts, j.announceAt = 0, p.now, bootstrap.Attempts{}, 0
-	for _, l := range slices.Clone(p.links.all) {
-		// A newcomer would send the same offers again.
-		if !l.isFromTracker || !l.isOfferer || l.state >= linkOpen {
-			p.closeLink(l)
-		}
-	}
 	p.forgetShare()
 	p.table.unreachable = nil
 	p.setRole(roleLeaf)

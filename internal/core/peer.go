@@ -211,6 +211,7 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.recoverShareFromPause(gap)
 	if gap >= transport.LinkTimeout {
 		// The neighbors have closed their links.
+		p.closeAllLinks()
 		p.restartJoin()
 	} else if gap >= longPause && p.role == roleRouter {
 		// Routers with so few links would confirm each other as the roots of most feeds.

@@ -206,3 +206,25 @@ func TestStepOfTheWallClockKeepsTheLinksDuringATrackerOutage(t *testing.T) {
 	n.run(10 * time.Second)
 	n.requireLive(n.tabs, descriptor)
 }
+
+func TestLeafKeepsItsPausedRoutersDuringATrackerOutage(t *testing.T) {
+	// The leaf reviews its links once a second, so the pauses end at several points of that second.
+	for duration := 12 * time.Second; duration < 13*time.Second; duration += 100 * time.Millisecond {
+		n := newTestNetwork(t, 12)
+		leaf := n.addTab(Options{IsMobile: true})
+		n.run(20 * time.Second)
+		for _, tab := range n.tabs {
+			tab.isOnTracker = false
+		}
+		n.isTrackerDown = true
+		var routers []*testTab
+		for _, r := range leaf.peer.table.ListRouters() {
+			routers = append(routers, n.findTab(r.Peer))
+			leaf.call(func(Time) { leaf.peer.probeLink(r.Link) })
+		}
+		n.pauseTabs(duration, routers...)
+		if n.run(10 * time.Second); !leaf.peer.GetStats().IsJoined {
+			t.Errorf("the leaf is not joined 10 s after its routers' pause of %v", duration)
+		}
+	}
+}
