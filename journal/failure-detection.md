@@ -76,3 +76,18 @@ are acknowledged before its retransmissions, so the average dips in each burst. 
 
 In `field.yaml` (300 tabs, simulated) a phone with 500 kbps was a member of 48 shortlists, and its control queue stayed about 4 s long. Subscriptions timed out in it, and four of its feeds were stale for up to 42 s.
 Subscriptions now go first, with the overlay's messages: the longest latency of that run fell from 57 to 10 s. The phone's uplink is still full.
+
+## Links that the mesh closed itself
+
+All simulated. 16 of the split schedules 1 to 200 failed, 12 of them on a `Get`. For each late call we listed the seconds in which the link graph connected the caller to a holder.
+In 7 of the 10 such schedules that we traced, a partition of 26 to 29 s ended during a tracker outage. The sides were connected for up to 4 s, and then the 25 s timeout closed the last links, which had not been probed again yet.
+We had expected broken routes. One invariant covers this and two other failures: **a peer closes no link that may still work unless it is spare or replaced,** because only the tracker can open another.
+
+| what closed the links | change | gain by itself |
+| --- | --- | --- |
+| the timeout of 25 s, under ICE's own 30 s | 35 s: ICE's limit and one more probe. Real drivers fail a dead link sooner, so the timeout is only a backstop | 16 to 3 of those 200 schedules |
+| a step of the wall clock ([resume.md](resume.md#a-step-of-the-wall-clock)) | the links are tested | fault seed 11 |
+| a new start at the tracker. A leaf's two routers resumed from a pause, and said that they were not routers yet | the peer keeps its links, and is joined again when one has a router | fault seed 246: the leaf stayed isolated for 25 s after the pause, and now for 3 s. The same in 2 of 10 runs of a core test, and now in none |
+
+The gain of the first row needs a driver that keeps a link for 30 s, as the model does. Browsers fail some after 15 s.
+An offer through the tracker still replaces a silent link before the new one works, which thins the links across a partition. It caused no failure that we traced.
