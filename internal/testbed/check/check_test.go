@@ -173,6 +173,34 @@ func TestProbeOfAStoppedTabFailsOnlyAfterItsTimeLimit(t *testing.T) {
 	}
 }
 
+func TestReloadedHolderCountsOnceItIsConnected(t *testing.T) {
+	newReload := func(seconds float64, tab, previous int) Event {
+		return editEvent(newEvent(seconds, KindOpen, tab, 0), func(e *Event) { e.IsReload, e.PreviousTab = true, previous })
+	}
+	connect := func(seconds float64, tab int) []Event {
+		return []Event{newEvent(seconds, KindSubscribe, tab, 0), newEvent(seconds, KindDisplay, tab, 1)}
+	}
+	failedProbe := []Event{
+		editEvent(newEvent(2, KindSaved, 7, 1), func(e *Event) { e.Holders = []int{7, 8, 9} }),
+		newEvent(3, KindClose, 7, 0), newEvent(3, KindClose, 8, 0), newEvent(3, KindClose, 9, 0),
+		editEvent(newEvent(30, KindRetrieve, 1, 1), func(e *Event) { e.Elapsed = 10 * time.Second }),
+	}
+	for name, test := range map[string]struct {
+		events   []Event
+		expected int64
+	}{
+		"connected":           {append(connect(6, 17), newReload(5, 17, 7)), 1},
+		"reloaded twice":      {append(connect(9, 27), newReload(5, 17, 7), newEvent(6, KindClose, 17, 0), newReload(7, 27, 17)), 1},
+		"connected too late":  {append(connect(21, 17), newReload(5, 17, 7)), 0},
+		"closed in the probe": {append(connect(6, 17), newReload(5, 17, 7), newEvent(25, KindClose, 17, 0)), 0},
+		"without the storage": {append(connect(6, 17), newEvent(5, KindOpen, 17, 0)), 0},
+	} {
+		if report, _ := runEvents(60, slices.Concat(failedProbe, test.events)...); report.Violations.SavedUnretrievable != test.expected {
+			t.Errorf("%s: saved_unretrievable is %d, expected %d", name, report.Violations.SavedUnretrievable, test.expected)
+		}
+	}
+}
+
 func TestSkippedProbesCountOnlyAfterWarmup(t *testing.T) {
 	report, _ := runEvents(60, newEvent(2, KindSkippedProbe, 1, 1), newEvent(3, KindMeasureStart, 0, 0), newEvent(4, KindSkippedProbe, 1, 1))
 	if report.SkippedProbes != 1 || report.RetrievalProbes != 0 || !report.PromisesHeld {

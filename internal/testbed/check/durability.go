@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
 // Time limits of a retrieval probe.
@@ -34,6 +36,21 @@ type life struct {
 	sides       []sideChange
 	probes      []probe
 	reportsHeld bool
+	// successor is the reload that has this tab's storage, or nil.
+	successor *life
+	// connectedAt is the first live value of a reload, or never. Only Observer.Observe sets it.
+	connectedAt int64
+}
+
+// findStorageOwner returns the last of l and its successors that was connected at now.
+func (l *life) findStorageOwner(now int64) *life {
+	owner := l
+	for next := l.successor; next != nil; next = next.successor {
+		if next.connectedAt <= now {
+			owner = next
+		}
+	}
+	return owner
 }
 
 func (l *life) isRunning(span interval) bool {
@@ -72,9 +89,21 @@ func (o *Observer) SetSeparation(isSeparated func(a, b int, from, until time.Dur
 
 func (d *durability) getLife(tab int) *life {
 	if d.lives[tab] == nil {
-		d.lives[tab] = &life{endedAt: never}
+		d.lives[tab] = &life{endedAt: never, connectedAt: never}
 	}
 	return d.lives[tab]
+}
+
+// observeReload makes a reload a holder of its predecessors' versions from its first live value on,
+// whether or not it reports them as held. So a version that a restart lost is a violation.
+func (d *durability) observeReload(now int64, event *Event) {
+	switch {
+	case event.Kind == KindOpen && event.IsReload && d.lives[event.Tab] == nil && event.PreviousTab != event.Tab:
+		d.getLife(event.PreviousTab).successor = d.getLife(event.Tab)
+	case (event.Kind == KindDisplay || event.Kind == KindStatus) && event.Status == core.StatusLive:
+		l := d.getLife(event.Tab)
+		l.connectedAt = min(l.connectedAt, now)
+	}
 }
 
 // IsSaved reports whether a KindSaved event has named the version.
@@ -238,7 +267,7 @@ func (o *Observer) findProbeConditions(now int64, proberTab int, p probe) *Probe
 		if isSeparated != nil && isSeparated(proberTab, tab, time.Duration(span.from)*time.Microsecond, time.Duration(span.until)*time.Microsecond) {
 			continue
 		}
-		holder := o.durability.getLife(tab)
+		holder := o.durability.getLife(tab).findStorageOwner(span.from)
 		// Sides change only at partitionTimes, and a partition may start and end within the span.
 		isApart := func(at int64) bool {
 			return at >= span.from && at <= span.until && holder.getSide(at) != prober.getSide(at)
@@ -260,14 +289,14 @@ func (o *Observer) countProbe(now int64, tab int, p probe, isOK bool, conditions
 			d.failedProbeCount++
 		}
 	}
-	if conditions.HasLiveHolder && (!isOK || elapsed > conditions.TimeLimitMicroseconds) {
+	if conditions.IsViolated(isOK, time.Duration(elapsed)*time.Microsecond) {
 		var running []int
 		for _, holder := range o.ListHolders(p.feed, p.version) {
-			if d.getLife(holder).isRunning(interval{p.startedAt, now}) {
+			if d.getLife(holder).findStorageOwner(p.startedAt).isRunning(interval{p.startedAt, now}) {
 				running = append(running, holder)
 			}
 		}
 		o.violations[savedUnretrievable].add(Sample{TimeMicroseconds: p.startedAt, Tab: tab, Feed: p.feed, Version: p.version},
-			"ok=%t after %d ms; running holders %v", isOK, elapsed/1000, running)
+			"ok=%t after %d ms; running or reloaded holders %v", isOK, elapsed/1000, running)
 	}
 }

@@ -114,6 +114,11 @@ type ProbeConditions struct {
 	HasLiveHolder bool `json:"has_live_holder"`
 }
 
+// IsViolated reports whether a probe with this result counts in saved_unretrievable.
+func (c *ProbeConditions) IsViolated(isOK bool, elapsed time.Duration) bool {
+	return c.HasLiveHolder && (!isOK || elapsed.Microseconds() > c.TimeLimitMicroseconds)
+}
+
 // Times inside the package are microseconds.
 const (
 	second         = int64(time.Second / time.Microsecond)

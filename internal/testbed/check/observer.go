@@ -70,6 +70,7 @@ func (o *Observer) Observe(event *Event) {
 	if event.Kind == KindOpen && event.IsReload && o.tabs[event.PreviousTab] != nil {
 		o.tabs[event.Tab] = o.tabs[event.PreviousTab].cloneStorage()
 	}
+	o.durability.observeReload(o.lastTime, event)
 	if event.Kind.IsLocal() {
 		o.sequentialShard.Observe(o.getTab(event), event)
 	}

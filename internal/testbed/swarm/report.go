@@ -156,7 +156,7 @@ func (c *collector) summarizeHosts() *Report {
 
 // addRetrieval counts a KindRetrieve event that the observer has processed, if it is a violation.
 func (r *Report) addRetrieval(e *check.Event, measureStart time.Duration) {
-	if e.Probe.HasLiveHolder && (!e.IsOK || e.Elapsed.Microseconds() > e.Probe.TimeLimitMicroseconds) {
+	if e.Probe.IsViolated(e.IsOK, e.Elapsed) {
 		index := int(max(e.Time-e.Elapsed-measureStart, 0) / sampleInterval)
 		r.UnretrievableTimeline[min(index, len(r.UnretrievableTimeline)-1)]++
 	}
