@@ -190,8 +190,7 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, er
 
 func (h host) Preconnect(id core.FeedID) {
 	if w := h.watches[id]; w != nil && w.feed.Fetch == nil {
-		address := w.feed.BuildRequest(core.FetchRequest{}).URL
-		h.workers.Go(func() { h.transport.preconnect(h.ctx, address) })
+		h.transport.preconnect(w.feed.BuildRequest(core.FetchRequest{}).URL)
 	}
 }
 

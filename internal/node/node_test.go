@@ -214,28 +214,43 @@ func TestStateDirectoryRefusesWhatItCannotRead(t *testing.T) {
 	}
 }
 
-func TestPreconnectOpensTheConnectionOfTheNextRequest(t *testing.T) {
-	var connectionCount, requestCount atomic.Int64
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requestCount.Add(1) }))
-	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			connectionCount.Add(1)
+func TestRequestsFindAnOpenConnectionAfterPreconnect(t *testing.T) {
+	for _, isHTTP2 := range []bool{false, true} {
+		var connectionCount, requestCount atomic.Int64
+		// Each response stays open, as a long poll does.
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			requestCount.Add(1)
+			_ = http.NewResponseController(writer).Flush()
+			<-request.Context().Done()
+		}))
+		server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+			if state == http.StateNew {
+				connectionCount.Add(1)
+			}
 		}
-	}
-	server.Start()
-	defer server.Close()
-	transport := newWarmTransport()
-	defer transport.close()
-	transport.preconnect(t.Context(), server.URL+"/a")
-	transport.preconnect(t.Context(), server.URL+"/b")
-	meshtest.WaitUntil(t, "the connection is open", func() bool { return connectionCount.Load() == 1 })
-	response, err := transport.client.Get(server.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	response.Body.Close()
-	if connectionCount.Load() != 1 || requestCount.Load() != 1 {
-		t.Errorf("got %d connections and %d requests, expected 1 of each", connectionCount.Load(), requestCount.Load())
+		server.EnableHTTP2 = isHTTP2
+		server.StartTLS()
+		transport := newWarmTransport()
+		transport.pool.TLSClientConfig = server.Client().Transport.(*http.Transport).TLSClientConfig
+		transport.preconnect(server.URL + "/a")
+		transport.preconnect(server.URL + "/b")
+		for index := range int64(4) {
+			transport.dials.Wait()
+			expected := index + 1
+			if isHTTP2 {
+				expected = 1
+			}
+			if connectionCount.Load() != expected || requestCount.Load() != index {
+				t.Errorf("with HTTP/2 %t got %d connections and %d requests, expected %d and %d", isHTTP2, connectionCount.Load(), requestCount.Load(), expected, index)
+			}
+			response, err := transport.client.Get(server.URL)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+		}
+		transport.close()
+		t.Cleanup(server.Close)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,6 +16,8 @@ const (
 	preconnectTimeout = 10 * time.Second
 	warmIdleTimeout   = 50 * time.Second
 	maxRedirectCount  = 3
+	// maxWarmConnectionCount is per origin. Further requests open their own connections.
+	maxWarmConnectionCount = 16
 )
 
 // warmTransport is an HTTP transport that can open a connection ahead of its
@@ -22,10 +25,20 @@ const (
 type warmTransport struct {
 	client *http.Client
 	pool   *http.Transport
+	// ctx ends at close, which waits for dials.
+	ctx    context.Context
+	cancel context.CancelFunc
+	dials  sync.WaitGroup
 
 	mutex sync.Mutex
-	// connections has at most one entry per origin. A nil value is being dialed.
-	connections map[string]*warmConnection
+	// origins has those that preconnect has named.
+	origins map[string]*warmOrigin
+}
+
+type warmOrigin struct {
+	scheme, address string
+	connections     []*warmConnection
+	isDialing       bool
 }
 
 type warmConnection struct {
@@ -34,11 +47,12 @@ type warmConnection struct {
 }
 
 func newWarmTransport() *warmTransport {
-	t := &warmTransport{connections: map[string]*warmConnection{}, pool: &http.Transport{
-		Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, IdleConnTimeout: warmIdleTimeout, MaxIdleConnsPerHost: 16,
+	t := &warmTransport{origins: map[string]*warmOrigin{}, pool: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, IdleConnTimeout: warmIdleTimeout, MaxIdleConnsPerHost: maxWarmConnectionCount,
 		// A request that is canceled leaves an HTTP/2 connection open, so only a ping detects a dead one.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 5 * time.Second},
 	}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.client = &http.Client{Transport: t, CheckRedirect: CheckRedirect}
 	return t
 }
@@ -56,41 +70,63 @@ func CheckRedirect(request *http.Request, previous []*http.Request) error {
 
 func getOrigin(address *url.URL) string { return address.Scheme + "://" + address.Host }
 
+// RoundTrip uses a warm connection if one is free. HTTP/1.1 carries one request at a time, so it then opens a spare for the next.
 func (t *warmTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	t.mutex.Lock()
-	connection := t.connections[getOrigin(request.URL)]
+	var connection *warmConnection
+	if origin := t.origins[getOrigin(request.URL)]; origin != nil {
+		if index := slices.IndexFunc(origin.connections, func(c *warmConnection) bool { return c.Reserve() == nil }); index >= 0 {
+			connection = origin.connections[index]
+			connection.idleTimer.Reset(warmIdleTimeout)
+		}
+		t.ensureFreeConnection(origin)
+	}
 	t.mutex.Unlock()
-	if connection == nil || connection.Reserve() != nil {
+	if connection == nil {
 		return t.pool.RoundTrip(request)
 	}
-	connection.idleTimer.Reset(warmIdleTimeout)
 	return connection.RoundTrip(request)
 }
 
-// preconnect ignores errors: the request that follows reports them.
-func (t *warmTransport) preconnect(ctx context.Context, address string) {
+// preconnect does not block, and ignores errors: the request that follows reports them.
+func (t *warmTransport) preconnect(address string) {
 	parsed, err := url.Parse(address)
 	if err != nil {
 		return
 	}
-	origin := getOrigin(parsed)
-	t.mutex.Lock()
-	existing, isKnown := t.connections[origin]
-	if isKnown && (existing == nil || existing.Err() == nil) {
-		t.mutex.Unlock()
-		return
-	}
-	t.connections[origin] = nil
-	t.mutex.Unlock()
-
-	ctx, cancel := context.WithTimeout(ctx, preconnectTimeout)
-	defer cancel()
-	port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
-	opened, err := t.pool.NewClientConn(ctx, parsed.Scheme, net.JoinHostPort(parsed.Hostname(), port))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err != nil {
-		delete(t.connections, origin)
+	origin := t.origins[getOrigin(parsed)]
+	if origin == nil {
+		port := cmp.Or(parsed.Port(), map[string]string{"http": "80", "https": "443"}[parsed.Scheme])
+		origin = &warmOrigin{scheme: parsed.Scheme, address: net.JoinHostPort(parsed.Hostname(), port)}
+		t.origins[getOrigin(parsed)] = origin
+	}
+	if free := t.ensureFreeConnection(origin); free != nil {
+		free.idleTimer.Reset(warmIdleTimeout)
+	}
+}
+
+// ensureFreeConnection returns a connection with room for a request, or starts to open one and returns nil. The caller holds mutex.
+func (t *warmTransport) ensureFreeConnection(origin *warmOrigin) *warmConnection {
+	origin.connections = slices.DeleteFunc(origin.connections, func(c *warmConnection) bool { return c.Err() != nil })
+	if index := slices.IndexFunc(origin.connections, func(c *warmConnection) bool { return c.Available() > 0 }); index >= 0 {
+		return origin.connections[index]
+	}
+	if !origin.isDialing && len(origin.connections) < maxWarmConnectionCount && t.ctx.Err() == nil {
+		origin.isDialing = true
+		t.dials.Go(func() { t.openConnection(origin) })
+	}
+	return nil
+}
+
+func (t *warmTransport) openConnection(origin *warmOrigin) {
+	ctx, cancel := context.WithTimeout(t.ctx, preconnectTimeout)
+	defer cancel()
+	opened, err := t.pool.NewClientConn(ctx, origin.scheme, origin.address)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if origin.isDialing = false; err != nil {
 		return
 	}
 	connection := &warmConnection{ClientConn: opened}
@@ -103,16 +139,21 @@ func (t *warmTransport) preconnect(ctx context.Context, address string) {
 			opened.Close()
 		}
 	})
-	t.connections[origin] = connection
+	origin.connections = append(origin.connections, connection)
 }
 
-// close must not run concurrently with preconnect.
 func (t *warmTransport) close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.dials.Wait()
 	t.pool.CloseIdleConnections()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, connection := range t.connections {
-		connection.idleTimer.Stop()
-		connection.Close()
+	for _, origin := range t.origins {
+		for _, connection := range origin.connections {
+			connection.idleTimer.Stop()
+			connection.Close()
+		}
 	}
 }
