@@ -26,7 +26,7 @@ func BenchmarkLatencyTail(b *testing.B) {
 		}{
 			{"default", func(*pion.SettingEngine) {}},
 			{"timer", func(settings *pion.SettingEngine) { settings.SetSCTPRTOMax(maxRetransmissionTimeout) }},
-			{"window", func(settings *pion.SettingEngine) { settings.SetSCTPMinCwnd(maxBufferedBytes) }},
+			{"window", func(settings *pion.SettingEngine) { settings.SetSCTPMinCwnd(minCongestionWindowBytes) }},
 			{"shipped", tuneSCTP},
 		} {
 			b.Run(traffic.name+"/"+variant.name, func(b *testing.B) {

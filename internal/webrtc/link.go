@@ -96,9 +96,10 @@ func (l *Link) run(ctx context.Context, network *Network, offer []byte) error {
 func (l *Link) establish(ctx context.Context, candidates *gatherer, connection *pion.PeerConnection, offer []byte) error {
 	// With MaxRetransmits 0, pion abandons a packet as it sends it, and then answers
 	// acknowledgements with FORWARD-TSN packets that double a busy link's upload.
+	// With 1 it does so after each retransmission.
 	// The limit is local to the sender; see journal/pion-latency-tail.md.
 	channel, err := connection.CreateDataChannel("", &pion.DataChannelInit{
-		Negotiated: new(true), ID: new(uint16(0)), Ordered: new(false), MaxRetransmits: new(uint16(1)),
+		Negotiated: new(true), ID: new(uint16(0)), Ordered: new(false), MaxRetransmits: new(uint16(2)),
 	})
 	if err != nil {
 		return err

@@ -123,12 +123,16 @@ func TestTwoPeersCanDialEachOtherAtOnce(t *testing.T) {
 	}
 }
 
-func TestPacketsLeaveWithoutAcknowledgementsUpToTheBufferLimit(t *testing.T) {
+func TestPacketsLeaveWithoutAcknowledgementsUpToTheMinimumWindow(t *testing.T) {
 	answering, isMuted := startMutableNetwork(t, tuneSCTP)
 	first, second := connect(t, startNetwork(t, tuneSCTP, nil), answering)
 	isMuted.Store(true)
 	packet := make([]byte, 1024)
-	for range maxBufferedBytes / len(packet) {
+	first.Send(packet)
+	// The retransmission timeout shrinks pion's default window to one packet.
+	time.Sleep(maxRetransmissionTimeout * 3 / 2)
+	receive(t, second.packets, "the first packet")
+	for range minCongestionWindowBytes/len(packet) - 1 {
 		first.Send(packet)
 		receive(t, second.packets, "a packet beyond the default congestion window")
 	}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pion/dtls/v3"
 	"github.com/pion/ice/v4"
 	"github.com/pion/interceptor"
 	"github.com/pion/logging"
@@ -23,6 +24,8 @@ const (
 	// maxBufferedBytes bounds the queued and unacknowledged bytes of one link.
 	// Send drops what exceeds it, as a full router queue would.
 	maxBufferedBytes = 128 << 10
+	// minCongestionWindowBytes is SCTP's initial window, for which the core's pacing is designed.
+	minCongestionWindowBytes = 4380
 	// maxRetransmissionTimeout limits the backoff of SCTP's timer, which also expires abandoned packets.
 	maxRetransmissionTimeout = time.Second
 )
@@ -62,11 +65,11 @@ type Network struct {
 // NewNetwork returns a network, or an error if an ICE server or the bind address is invalid.
 func NewNetwork(options Options) (*Network, error) { return newNetwork(options, tuneSCTP) }
 
-// tuneSCTP makes a packet leave at once. With pion's defaults one loss shrinks the
-// congestion window to a single packet; see journal/pion-latency-tail.md. The
-// protocol paces its own sending.
+// tuneSCTP makes a sparse packet leave at once. With pion's defaults one loss shrinks the
+// congestion window to a single packet; see journal/pion-latency-tail.md. A larger
+// minimum lets one link's burst delay all others in the uplink; see journal/cluster.md.
 func tuneSCTP(settings *pion.SettingEngine) {
-	settings.SetSCTPMinCwnd(maxBufferedBytes)
+	settings.SetSCTPMinCwnd(minCongestionWindowBytes)
 	settings.SetSCTPRTOMax(maxRetransmissionTimeout)
 }
 
@@ -88,6 +91,8 @@ func newNetwork(options Options, tune func(*pion.SettingEngine)) (*Network, erro
 	settings.SetSTUNGatherTimeout(maxGatherTimeout)
 	// ICE has verified the remote address, so DTLS needs no round trip for its cookie.
 	settings.SetDTLSInsecureSkipHelloVerify(true)
+	// ChaCha20 has no explicit nonce, which saves 8 bytes per packet. WebRTC requires every peer to support the second suite.
+	settings.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
 	settings.DetachDataChannels()
 	tune(&settings)
 
