@@ -11,6 +11,7 @@ import type * as Library from '../js/src/index.ts';
 import { createPage, launchChromium } from './harness/browser.ts';
 import { REPOSITORY_ROOT } from './harness/commands.ts';
 import { serveDirectories } from './harness/http.ts';
+import { drawByRank } from './harness/popularity.ts';
 import { createTemporaryDirectory } from './harness/scope.ts';
 
 const USAGE = 'usage: cluster-tabs --provider HOST:PORT --trace FILE --until SECONDS [--from 30] [--tabs 4] [--feeds 20] [--dist DIRECTORY]';
@@ -124,8 +125,7 @@ async function measureEpoch(): Promise<number> {
 
 /** Draws feeds with probabilities inverse to their ranks, and declares them as mockprovider.DeclareFeed does. */
 function drawSources({ feeds, public_key: publicKey }: Catalog): Source[] {
-  const drawn = feeds.map((feed) => ({ feed, order: -Math.log(Math.random()) * feed.rank })).sort((a, b) => a.order - b.order);
-  return drawn.slice(0, feedCount).map(({ feed }) => ({
+  return drawByRank(feeds, feedCount, ({ rank }) => rank).map((feed) => ({
     key: feed.group,
     feed: feed.name,
     provider: 'mock',

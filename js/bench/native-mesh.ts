@@ -4,6 +4,7 @@ import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { CLI_PATH, REPOSITORY_ROOT } from '../../e2e/harness/commands.ts';
+import { drawByRank } from '../../e2e/harness/popularity.ts';
 import { startProcess, type ManagedProcess } from '../../e2e/harness/process.ts';
 import { createTemporaryDirectory, type Scope } from '../../e2e/harness/scope.ts';
 
@@ -114,10 +115,8 @@ export class MeshForLeaf extends NativeMesh {
     return this.drawSources(TAB_FEED_COUNT);
   }
 
-  /** Draws `count` feeds with probabilities inverse to their ranks. */
   private drawSources(count: number): object[] {
-    const drawn = this.sources.map((source, index) => ({ source, order: -Math.log(Math.random()) * (index + 1) })).sort((a, b) => a.order - b.order);
-    return drawn.slice(0, count).map(({ source }) => source);
+    return drawByRank(this.sources, count, (_, index) => index + 1);
   }
 
   protected startPeer(index: number): ManagedProcess {

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/clocksync"
 )
 
 // A time request is a UDP datagram of 8 bytes to the provider's port. The reply repeats them, followed
@@ -57,9 +59,10 @@ func measureStart(ctx context.Context, server netip.AddrPort) (start time.Time, 
 	}
 	defer func() { _ = socket.Close() }()
 	reply, startedAt := make([]byte, timeReplyBytes), time.Now()
-	for sampleCount := 0; sampleCount < clockSampleCount; time.Sleep(clockSampleInterval) {
+	var estimator clocksync.Estimator
+	for ; estimator.SampleCount < clockSampleCount; time.Sleep(clockSampleInterval) {
 		if ctx.Err() != nil {
-			return start, 0, fmt.Errorf("got %d of %d time replies from the first host at UDP address %v: %w", sampleCount, clockSampleCount, server, ctx.Err())
+			return start, 0, fmt.Errorf("got %d of %d time replies from the first host at UDP address %v: %w", estimator.SampleCount, clockSampleCount, server, ctx.Err())
 		}
 		// Errors mean that the server does not listen yet.
 		_ = socket.SetDeadline(time.Now().Add(timeReplyTimeout))
@@ -67,12 +70,8 @@ func measureStart(ctx context.Context, server netip.AddrPort) (start time.Time, 
 		if size, _ := socket.Read(reply); size != timeReplyBytes {
 			continue
 		}
-		now := time.Now()
-		roundTrip := now.Sub(startedAt) - time.Duration(binary.BigEndian.Uint64(reply))
-		if sampleCount++; sampleCount == 1 || roundTrip < bestRoundTrip {
-			remoteTime := time.Duration(binary.BigEndian.Uint64(reply[timeRequestBytes:])) * time.Microsecond
-			start, bestRoundTrip = now.Add(-remoteTime-roundTrip/2), roundTrip
-		}
+		remoteTime := time.Duration(binary.BigEndian.Uint64(reply[timeRequestBytes:])) * time.Microsecond
+		estimator.AddSample(time.Duration(binary.BigEndian.Uint64(reply)), time.Since(startedAt), remoteTime)
 	}
-	return start, bestRoundTrip, nil
+	return startedAt.Add(-estimator.Offset), estimator.RoundTrip, nil
 }
