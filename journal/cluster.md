@@ -107,3 +107,63 @@ The 300 kbps is the loopback interface's counter, which includes the provider's 
 Prices p99 differs by over 20%, and most during faults: for displayed versions on one host it was 1,149 against 894 ms before the first
 event, and 2,248 against 1,029 ms around the pause. I first suspected that each of six hosts has its own crash limit (13 closes
 against 9), but one host, with 9, was worse. The core sends the same in both (114 and 111 kbps), so the extra upload is the transport's.
+
+## The gap to the simulator
+
+`real-webrtc.yaml --tabs 48 --duration 200s`, real WebRTC, seed 1, each run alone on a virtual machine of 6 or 7 cores, with the core of 5ba599b.
+A copy of pion/sctp counted chunks by type. Each row has two or three runs.
+
+| variant | prices p99, ms | upload, kbps | uplink queue p99, ms |
+| --- | --- | --- | --- |
+| simulated | 841 | 204 | 144 |
+| simulated with 99 B per packet, 110 B per acknowledgement and 115 B/s of keepalives | 827 | 239 | 175 |
+| before | 1,331, 1,441 | 259, 260 | 892, 1,021 |
+| state in memory | 1,665, 1,680 | 267, 274 | 1,278, 1,412 |
+| no burst limit in pion's tail-loss recovery | 1,861, 1,890 | 267, 288 | 770, 1,297 |
+| uplinks of 1.3 Mbps | 1,164, 1,290 | 252, 253 | 723, 899 |
+| A: ChaCha20 and `MaxRetransmits` 2 (four runs) | 1,125 to 1,219 | 231 to 238 | 528 to 637 |
+| A, retransmissions cut to one byte | 1,152, 1,326 | 215, 228 | 458, 568 |
+| A, retransmission timeout of 5 s | 1,254, 1,517 | 227, 239 | 452, 572 |
+| B: A with a minimum window of 4.4 KB instead of 128 KiB (five runs) | 1,089 to 1,234 | 215 to 231 | 131 to 174 |
+| B, provider connections cost nothing (simulated: 846) | 864, 876, 1,095 | 221 to 238 | 155 to 179 |
+| **B with a spare provider connection** (chosen) | 1,090, 1,106, 1,488 | 224 to 231 | 138 to 208 |
+
+I suspected, in this order, pion's burst limit, `fsync`, the larger headers and spurious retransmissions. None explains the queue.
+
+- **The queue came from our minimum congestion window.** The core's pacing is designed for a link that sends 4,380 B in its first round trip. With 128 KiB, bursts went into the uplink at once and delayed every other link.
+- **The upload is pion's.** A packet had 97 B of headers against the model's 78. ChaCha20 saves 8. With `MaxRetransmits` 1 each retransmission abandoned its chunk, which drew 10 FORWARD-TSN packets
+  a second and as many acknowledgements; with 2 it is 1.2. ICE keepalives take 25 kbps, and pion cannot send them less often than every 2 s.
+- **About 300 ms at p99 remain at this size,** and mostly go when connections cost nothing. The model has HTTP/2, and the mock provider HTTP/1.1, where a long poll holds the warm connection. So the driver now keeps a spare.
+  With it 6 of 1,303 requests of a 16-tab run waited for a handshake, but **the table shows no gain beyond noise**, so that is not the whole cause. The model was not changed.
+- **The smaller window has a price.** A burst of 16 KB on one link has a p97 of 404 ms instead of 132. And in 4 of 58 runs, against 0 of the 18 with the large window (whose worst was 21 s, on a balance), a `chain_state` update took from 21 s (until the run ended) to 131 s,
+  with the feed marked stale. Both traced cases were feed 1505, whose only watcher had just reloaded and is the router closest to it. Dumps of a milder case, of 18 s, show that tab withdraw its registration, then
+  take, lose and retake the root, and make no call for 7 s as an unconfirmed root. I suspect that its control messages wait behind the history that it is sent. It was not fixed; 15 simulated variants and the runs below do not show it.
+
+## 1,000 processes, 20 browsers and two power losses
+
+`real-webrtc.yaml --duration 480s`, real WebRTC across machines, with the driver changes of ba42105 and b71ffcb. Times count from the start of warmup. At 402 s half of the hosts lost power, and at 490 s all but host 0 and the browsers',
+which is 94% of the tabs. A power loss drops what was not synced, and the hosts restarted about 10 s later. `check` now counts a reloaded tab as the holder that it was, from its first live value on.
+[docs/performance.md](../docs/performance.md#real-machines) has the second run until 400 s.
+
+| | first run | second run |
+| --- | --- | --- |
+| core | 4286211 | 0fc7ad4 |
+| hosts and their cores: peers; browsers | 24, 169; 2, 12 | 36, 288; 4, 32 |
+| until 400 s: prices p50 / p99, ms; upload, kbps | 511 / 1,531; 166 | see the docs |
+| the same, simulated, seeds 1 to 3 | 437 to 458 / 1,246 to 1,372; 142 to 146 | see the docs |
+| probes of versions whose holders had all lost power: succeeded, failed | 1,225, 0 | 1,333, 0 |
+| `saved_unretrievable` | **3**: answered after 10.0, 10.9 and 13.4 s | **2**: after 11.0 and 12.5 s |
+| `unmarked_stale` | **11** | 0 |
+| other violations; most requests per version | 0; 6 | 0; 6 |
+| failed probes, all of versions whose holders had left for good | 6 | 7 |
+| stale time under 2% again, after the first and the second loss | 38 s, 60 s | 38 s, 60 s |
+
+- All five late probes began 14 to 18 s after the second loss, while the mesh was forming again. **The limit of 10 s is missed there.**
+- After each loss, mean upload reached 660 to 800 kbps for 30 s, of which the core sent half.
+- In the first run the hosts ran out of CPU during the repairs, which is why I repeated it on more cores. Nine late stale marks, by up to 380 ms, were in browsers, on hosts that were 1 to 6% idle. Two, by 15 and 22 ms, were in peers
+  that marked a value 280 ms after most of its other watchers, on hosts whose timers ran up to 242 ms late.
+- `chain_state` has a p99 of 2,297 ms against 1,596 to 1,752 simulated, **39% more**. Its 200 feeds are due at once and its contents span packets. The excess is after the fetch (p99 about 1,950 ms against 1,060 to 1,363), and at 48 tabs
+  it was there with either window. Its cause was not found.
+- The hosts' clocks were up to 87 ms off, and drifted by up to 10 ms in a run, on the four hosts that I examined.
+
+The machines for this section and the previous one cost 137 core-hours.

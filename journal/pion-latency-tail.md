@@ -68,3 +68,8 @@ explained everything, was wrong: pion also limits each pass of its write loop to
 has no setting for it. A copy of pion/sctp with that limit disabled gave p99 83 to 86, p99.9 88 to 91 and max 91 to 100 ms over three
 runs, which confirms the cause. I did not ship the copy: a `replace` directive does not reach programs that import this
 module, and the limit never delays the first packet of a burst.
+
+## Later changes
+
+The minimum window is now 4,380 B and `MaxRetransmits` is 2; [cluster.md](cluster.md#the-gap-to-the-simulator) has the reasons. In one run of the benchmark p97 was 82 to 83 ms for single
+messages, as before, and 404 ms for bursts.
