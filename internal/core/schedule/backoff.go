@@ -125,16 +125,16 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 	affordableCount := int((ledger.getBalance(failure.At) + MaxRequestsPerVersion*requestCost) / computeCost(failure.Share))
 	delay = max(min(delay, limit), min(elapsed/8, maxRejectionDelay), spreadRequests(elapsed, costWindow, max(affordableCount, 2*MaxRequestsPerVersion)))
 	delay = time.Duration(float64(delay) * (0.7 + 0.6*failure.Random))
-	p.retryAt = failure.At
+	p.retryAt, p.dueAt = failure.At, failure.At+delay
 	if failure.RetryAfter > 0 {
-		p.retryAt += min(failure.RetryAfter, MaxRetryAfter) + clockMargin + time.Duration(failure.Random*float64(time.Second))
+		p.ObserveRetryAfter(failure.At+time.Duration(failure.Random*float64(time.Second)), failure.RetryAfter)
 	}
-	if p.dueAt, p.failureCount = max(failure.At+delay, p.retryAt), min(p.failureCount+1, 100); failure.IsRejected {
+	if p.failureCount = min(p.failureCount+1, 100); failure.IsRejected {
 		p.retryAt = p.dueAt
 	}
 }
 
-// ObserveRetryAfter applies the Retry-After of a request that overlapped the one for which the feed has backed off.
+// ObserveRetryAfter allows no request until retryAfter has passed since servedAt. It never shortens a wait.
 func (p *Plan) ObserveRetryAfter(servedAt wire.Time, retryAfter time.Duration) {
 	p.retryAt = max(p.retryAt, servedAt+min(retryAfter, MaxRetryAfter)+clockMargin)
 	p.dueAt = max(p.dueAt, p.retryAt)

@@ -63,3 +63,38 @@ func TestRequestCountsTowardTheVersionThatItReturned(t *testing.T) {
 		}
 	}
 }
+
+// newIndebtedLedger returns a ledger that has just found a version at foundAt, and has spent its surplus in a split.
+func newIndebtedLedger(foundAt wire.Time) *Ledger {
+	var ledger Ledger
+	for index := range 40 {
+		id, at := uint32(100+index), foundAt-time.Duration(39-index)*3*time.Second
+		ledger.AddRequest(id, at, 0.25)
+		ledger.Settle(id, at, Answer{Kind: AnswerNew, UpdateCount: 1, PublishedAfter: at})
+	}
+	return &ledger
+}
+
+func TestFeedInDebtRepeatsARequestAfterASplitPromptly(t *testing.T) {
+	const foundAt = time.Hour
+	contract := &record.Contract{Timing: record.TimingDeclared, Period: 3 * time.Second}
+	for name, test := range map[string]struct {
+		answers  []Answer
+		expected time.Duration
+	}{
+		"a held version":         {[]Answer{{Kind: AnswerSame, Tag: 1}}, 0},
+		"two held versions":      {[]Answer{{Kind: AnswerSame, Tag: 1}, {Kind: AnswerSame, Tag: 2}}, 0},
+		"three held versions":    {[]Answer{{Kind: AnswerSame, Tag: 1}, {Kind: AnswerSame, Tag: 2}, {Kind: AnswerSame, Tag: 3}}, 18 * time.Second},
+		"a request without news": {[]Answer{{Kind: AnswerFailed}}, 4500 * time.Millisecond},
+		"the known version":      {[]Answer{{Kind: AnswerSame}}, 32 * time.Second},
+	} {
+		// The split allows no request for 70 s.
+		ledger, now := newIndebtedLedger(foundAt), foundAt+70*time.Second
+		for index, answer := range test.answers {
+			ledger.Settle(uint32(index+1), now, answer)
+		}
+		if delay := ledger.GetNextRequestTime(now, contract, 1) - now; (delay - test.expected).Abs() > searchStep {
+			t.Errorf("after %s the next request waits %v, expected %v", name, delay, test.expected)
+		}
+	}
+}

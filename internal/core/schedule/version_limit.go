@@ -1,0 +1,133 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
+const maxDuplicateDelay = 2 * time.Second
+
+func computeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
+
+// expiries holds the times, in order, at which requests stop counting toward the limit of one version.
+type expiries struct {
+	times [maxEntryCount]wire.Time
+	count int
+}
+
+func (e *expiries) add(at wire.Time) {
+	e.times[e.count] = at
+	e.count++
+	slices.Sort(e.times[:e.count])
+}
+
+// raiseTo makes getLimitEnd return, for every limit, the later of e's and other's times.
+func (e *expiries) raiseTo(other expiries) {
+	if other.count > e.count {
+		*e, other = other, *e
+	}
+	for offset := 1; offset <= other.count; offset++ {
+		e.times[e.count-offset] = max(e.times[e.count-offset], other.times[other.count-offset])
+	}
+}
+
+// getLimitEnd returns the time from which fewer than limit requests count.
+func (e *expiries) getLimitEnd(limit int) wire.Time {
+	if e.count < limit {
+		return -wire.Never
+	}
+	return e.times[e.count-limit]
+}
+
+// listExpiries returns the requests that may have returned the current version and those that returned an older one.
+// The next request can also return a held version, so current is that version's list where it has had more requests.
+func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, older expiries) {
+	current, older = l.listVersionExpiries(contract, limit, 0)
+	for index, e := range l.entries[:l.entryCount] {
+		if e.heldTag != 0 && !slices.ContainsFunc(l.entries[:index], func(other entry) bool { return other.heldTag == e.heldTag }) {
+			held, _ := l.listVersionExpiries(contract, limit, e.heldTag)
+			current.raiseTo(held)
+		}
+	}
+	return current, older
+}
+
+// listVersionExpiries is listExpiries for the version with heldTag, or the current version if that is zero.
+// An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
+func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldTag VersionTag) (current, older expiries) {
+	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind == AnswerNew || e.kind == AnswerSame {
+			confirmedAt = max(confirmedAt, e.at)
+		}
+	}
+	for _, e := range l.entries[:l.entryCount] {
+		switch {
+		case e.kind == AnswerFailed:
+		case e.kind == AnswerOlder:
+			older.add(e.at + entryLifetime)
+		case e.kind != unsettled && e.heldTag != heldTag:
+		case e.kind != AnswerNew && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit >= 2 && limit < MaxRequestsPerVersion/2:
+			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
+			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
+			current.add(l.foundAt + min(longest, entryLifetime))
+		case e.kind == unsettled && longest != 0 && confirmedAt <= l.foundAt+longest:
+			current.add(max(e.at, l.foundAt) + min(longest+timeTolerance, entryLifetime))
+		default:
+			current.add(e.at + entryLifetime)
+		}
+	}
+	if older.count > 1 {
+		// A replica that is stuck returns a version that had requests while it was current.
+		for range min(l.previousCount, MaxRequestsPerVersion/2, maxEntryCount-older.count) {
+			older.add(l.foundAt + entryLifetime)
+		}
+	}
+	return current, older
+}
+
+// IsNearVersionLimit reports whether three requests at once would exceed the limit of the current version.
+func (l *Ledger) IsNearVersionLimit(now wire.Time, contract *record.Contract) bool {
+	return l.getQuota(now, contract, 1).remainingCount <= 2
+}
+
+// getVersionLimitEnd returns the time from which fewer than limit requests can have returned any one version.
+func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.Time {
+	if contract.Timing == record.TimingSampled {
+		limit = MaxRequestsPerVersion
+	}
+	current, older := l.listExpiries(contract, limit)
+	unsettledCount := l.CountUnsettled()
+	if unsettledCount > 1 && limit > 2 {
+		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
+		limit--
+	}
+	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit), l.getCapacityEnd())
+	if older.count > 0 && 1+l.previousCount >= limit {
+		// A replica that is one version behind returns the previous one until the current one is replaced.
+		end = max(end, l.foundAt+l.getReplacementTime(contract))
+	}
+	if excess := unsettledCount - MaxRequestsPerVersion/2; excess >= 0 && getLongestInterval(contract) == 0 {
+		// Only an answer can show that the version was replaced, so the remaining requests are spread out.
+		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
+	}
+	return end
+}
+
+// getCapacityEnd returns the time from which addEntry need not remove an answered request that still counts.
+func (l *Ledger) getCapacityEnd() wire.Time {
+	if l.entryCount < maxEntryCount {
+		return -wire.Never
+	}
+	var answered expiries
+	for _, e := range l.entries {
+		if e.kind != unsettled && e.kind != AnswerFailed {
+			answered.add(e.at + entryLifetime)
+		}
+	}
+	return answered.getLimitEnd(maxEntryCount)
+}
