@@ -48,20 +48,28 @@ type Timing struct {
 	Mode                     TimingMode
 	Period, Jitter           time.Duration
 	MinInterval, MaxInterval time.Duration
+	// MaxLag bounds how far a response can be behind the provider's data, for TimingNone. Nil means unknown.
+	MaxLag *time.Duration
 	// AfterParameter is the query parameter that gives a long poll the known version. Default "after".
 	AfterParameter string
 }
 
 // MarshalJSON returns the timing object of a source document.
 func (t Timing) MarshalJSON() ([]byte, error) {
+	var maxLag *float64
+	if t.MaxLag != nil {
+		milliseconds := toMilliseconds(*t.MaxLag)
+		maxLag = &milliseconds
+	}
 	return json.Marshal(struct {
 		Mode           TimingMode `json:"mode,omitempty"`
 		Period         float64    `json:"periodMs"`
 		Jitter         float64    `json:"jitterMs"`
 		MinInterval    float64    `json:"minIntervalMs"`
 		MaxInterval    float64    `json:"maxIntervalMs"`
+		MaxLag         *float64   `json:"maxLagMs,omitempty"`
 		AfterParameter string     `json:"afterParameter,omitempty"`
-	}{t.Mode, toMilliseconds(t.Period), toMilliseconds(t.Jitter), toMilliseconds(t.MinInterval), toMilliseconds(t.MaxInterval), t.AfterParameter})
+	}{t.Mode, toMilliseconds(t.Period), toMilliseconds(t.Jitter), toMilliseconds(t.MinInterval), toMilliseconds(t.MaxInterval), maxLag, t.AfterParameter})
 }
 
 // toMilliseconds keeps a fraction, so that validation refuses a duration that lacks its unit.

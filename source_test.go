@@ -49,3 +49,12 @@ func TestGoSourcesHaveNoDefaultScopeTrustOrUnit(t *testing.T) {
 		}
 	}
 }
+
+func TestTimingDocumentHasMaxLagOnlyIfDeclared(t *testing.T) {
+	for _, maxLag := range []*time.Duration{nil, new(time.Duration)} {
+		document, err := Timing{MaxLag: maxLag}.MarshalJSON()
+		if err != nil || strings.Contains(string(document), `"maxLagMs":0`) != (maxLag != nil) {
+			t.Errorf("MaxLag %v gives %s and the error %v, expected maxLagMs only if it is not nil", maxLag, document, err)
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -237,16 +238,18 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
 		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
 	}
-	foundAt := item.Ledger.GetFoundTime()
+	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
 	item.Ledger.CopyBalance(&group.election.ledger)
 	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
 	item.Evidence = o.evidence
 	item.RetryIfEarly(answer, current, o.verdict)
-	item.Succeed(answer, o.verdict)
+	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
+		whole.verdict = o.verdict
+	}
 	if item.Ledger.GetFoundTime() != foundAt {
-		whole.batch.updateCount++
+		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)
 		if previous.record != nil && schedule.IsPause(&item.Contract, p.now-foundAt, 0) {
-			group.getTable().Wake(foundAt, p.now)
+			group.getTable().Wake(schedule.Pause{StartedAt: foundAt, EndedAt: p.now}, p.now)
 		}
 	}
 	if current == previous.record {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -20,8 +21,6 @@ const (
 	clockSettleTime = 2 * time.Second
 	// timingSampleCount requests give the estimate that times the next one.
 	timingSampleCount = 7
-	// lagAgingPerHop keeps the errors of link offsets from renewing a report of lag that circles the mesh.
-	lagAgingPerHop = time.Second
 )
 
 // providerKey is a hash of Descriptor.Provider. The lowest bit marks the
@@ -58,7 +57,7 @@ type clockReport struct {
 	low    time.Duration
 }
 
-// providerClock is what all feeds of one provider have shown of its clock and its replicas.
+// providerClock is what all feeds of one provider have shown of its clock, its replicas and its pauses.
 type providerClock struct {
 	provider providerKey
 	// bounds ends leases.
@@ -71,8 +70,9 @@ type providerClock struct {
 	// timingSamples are estimates of the offset from recent requests. They never affect a lease.
 	timingSamples []time.Duration
 	sampledAt     Time // When the provider read the last of them.
-	// lagSeenAt is when some feed last met a lagging replica that reports no time, or zero.
-	lagSeenAt Time
+	// pause is the last one that a feed is known to have ended.
+	pause    schedule.Pause
+	replicas lease.Replicas
 }
 
 func (p *Peer) findClock(provider providerKey) *providerClock {
@@ -109,14 +109,17 @@ func (p *Peer) getWallClock() int64 { return p.options.WallClock.Add(p.now - p.s
 
 // sampleUpdateClock takes a sample from a record that another peer fetched, no earlier than checkedAt.
 func (p *Peer) sampleUpdateClock(f *feed, received *Record, checkedAt Time) {
-	if order := received.Compare(f.record); max(received.AsOf, received.PublishedAt) == 0 || order < 0 || (order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf) {
+	order := received.Compare(f.record)
+	isRepeated := order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf
+	if max(received.AsOf, received.PublishedAt) == 0 || order < 0 || (isRepeated && received.AsOf != 0) {
 		return
 	}
 	p.changeClock(f.clock, func(c *providerClock) {
-		if received.AsOf == 0 {
-			c.arrivals.Add(f.id, received.PublishedAt, p.now)
-		} else {
+		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, checkedAt, p.now); {
+		case received.AsOf != 0:
 			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, checkedAt, p.now, p.getWallClock())
+		case !isRepeated:
+			c.arrivals.Add(f.id, received.PublishedAt, p.now)
 		}
 	})
 }
@@ -147,10 +150,6 @@ func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool)
 	return max(sorted[(len(sorted)-compareBools(f.descriptor.Batch.Limit != 0, false))/2], low), true
 }
 
-func (c *providerClock) hasLag(now Time) bool {
-	return c.lagSeenAt != 0 && now-c.lagSeenAt < lease.LagMemory
-}
-
 // addReport replaces source's report, or else the oldest. The median counts, so that one false report changes nothing.
 func (c *providerClock) addReport(report clockReport) {
 	c.reports = slices.DeleteFunc(c.reports, func(other clockReport) bool { return other.source == report.source })
@@ -163,24 +162,28 @@ func (c *providerClock) addReport(report clockReport) {
 	c.bounds.SetReported(lows[len(c.reports)/2])
 }
 
-// encodeClocks writes, for each provider, a time that its clock has passed and the age of its last lag. That time rests
-// on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
+// encodeClocks writes, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
+// That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
 func (p *Peer) encodeClocks(w *wire.Writer) {
 	var entries wire.Writer
 	var count byte
 	for index := len(p.clocks) - 1; index >= 0 && count < maxSharedClockCount; index-- {
 		c := &p.clocks[index]
 		low, isConfirmed := c.bounds.GetSampledLow(p.now)
-		if c.provider.isPrivate() || (!isConfirmed && !c.hasLag(p.now)) {
+		hasReplicas, hasPause := !c.replicas.IsEmpty(p.now), c.pause.IsRecent(p.now)
+		if c.provider.isPrivate() || (!isConfirmed && !hasReplicas && !hasPause) {
 			continue
 		}
 		count++
 		entries.PutUint32(uint32(c.provider))
-		if entries.PutFlags(isConfirmed, c.hasLag(p.now)); isConfirmed {
+		if entries.PutFlags(isConfirmed, hasReplicas, hasPause); isConfirmed {
 			entries.PutUvarint(uint64(max(0, (p.now + low).Milliseconds())))
 		}
-		if c.hasLag(p.now) {
-			entries.PutDuration(p.now - c.lagSeenAt)
+		if hasReplicas {
+			c.replicas.Encode(&entries, p.now)
+		}
+		if hasPause {
+			c.pause.Encode(&entries, p.now)
 		}
 	}
 	w.PutUint32(toStamp(p.now))
@@ -192,20 +195,25 @@ func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 	readAt := p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	for range min(int(r.GetByte()), maxSharedClockCount) {
 		provider := providerKey(r.GetUint32())
-		var hasReading, hasLag bool
+		var hasReading, hasReplicas, hasPause bool
 		var reading uint64
-		var lagSeenAt Time
-		if r.GetFlags(&hasReading, &hasLag); hasReading {
+		var replicas lease.Replicas
+		var pause schedule.Pause
+		if r.GetFlags(&hasReading, &hasReplicas, &hasPause); hasReading {
 			reading = r.GetUvarint()
 		}
-		if hasLag {
-			lagSeenAt = min(readAt-r.GetDuration(), p.now) - lagAgingPerHop
+		if hasReplicas {
+			replicas = lease.DecodeReplicas(r, readAt)
+		}
+		if hasPause {
+			pause = schedule.DecodePause(r, min(readAt, p.now))
 		}
 		if r.HasFailed || provider.isPrivate() || reading > record.MaxUnixMilliseconds {
 			return
 		}
 		p.changeClock(provider, func(c *providerClock) {
-			if c.lagSeenAt = max(c.lagSeenAt, lagSeenAt); hasReading {
+			c.replicas.Merge(replicas, p.now)
+			if p.mergePause(c, pause); hasReading {
 				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt})
 			}
 		})

@@ -131,8 +131,9 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		}
 	case previous != nil && f.floor == nil && next.Epoch != previous.Epoch && p.mayPrecedeDisplayed(f):
 		return false
-	case previous == nil || (order > 0 && next.Version >= previous.Version && !p.isPublishedBeforeFloor(f)):
-	case !isLive && !f.isPublishedAfterDisplayed():
+	case previous == nil || (order > 0 && next.Version >= previous.Version && (f.floor == nil || !p.isPublishedBeforeDisplayed(f))):
+		// Only publish times order a restored record that has the epoch of another mesh, or was fetched outside the mesh.
+	case !isLive && !next.IsPublishedAfter(previous):
 		// A holder's old disk or a replay can have any epoch, but neither a lease nor a later publish time.
 		return false
 	case f.floor != nil && !p.overrulesFloor(f):
@@ -142,16 +143,6 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	}
 	f.displayed, f.displayedAt, f.floor = next, p.now, nil
 	return true
-}
-
-func (f *feed) isPublishedAfterDisplayed() bool {
-	return f.displayed.PublishedAt != 0 && f.record.PublishedAt > f.displayed.PublishedAt
-}
-
-// isPublishedBeforeFloor reports whether f.record is older than a restored record whose publish time is plausible.
-// Their order does not show that if the restored one has the epoch of another mesh, or was fetched outside the mesh.
-func (p *Peer) isPublishedBeforeFloor(f *feed) bool {
-	return f.floor != nil && p.isPublishedBeforeDisplayed(f)
 }
 
 // isPublishedBeforeDisplayed is false if the displayed record's publish time is in the future.
@@ -168,7 +159,7 @@ func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
 	if p.isPublishedBeforeDisplayed(f) {
 		return f.notice.leaseAt <= f.displayedAt+record.WallClockTolerance
 	}
-	return f.record.Version < f.displayed.Version && !f.isPublishedAfterDisplayed() && f.notice.leaseAt <= f.displayedAt+record.ContradictionTime
+	return f.record.Version < f.displayed.Version && !f.record.IsPublishedAfter(f.displayed) && f.notice.leaseAt <= f.displayedAt+record.ContradictionTime
 }
 
 // overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have a later publish
@@ -176,7 +167,7 @@ func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
 func (p *Peer) overrulesFloor(f *feed) bool {
 	contract, s := &f.descriptor.Contract, f.floor
 	switch {
-	case f.notice.leaseAt <= s.restoredAt && !f.isPublishedAfterDisplayed():
+	case f.notice.leaseAt <= s.restoredAt && !f.record.IsPublishedAfter(f.displayed):
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
 	case f.record.Version > f.displayed.Version || f.record.Compare(f.displayed) > 0:

@@ -97,8 +97,8 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 	}
 	if current != nil && current.AsOf != 0 {
 		observed.ClockOffset, observed.HasClock = p.estimateClockOffset(f)
-	} else if current != nil && current.PublishedAt != 0 {
-		observed.Phase = o.evidence.GetPhase()
+	} else if current != nil && (current.PublishedAt != 0 || !o.input.hasAge) {
+		observed.Phase = o.evidence.GetPhase(current)
 	}
 	return observed
 }
@@ -128,7 +128,9 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 		ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
 	case f.isGroup():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
-		ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval)
+		if ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
+			ledger.ExpectConfirmation()
+		}
 	default:
 		p.planRequest(f, ledger, previous, current, o)
 	}

@@ -473,3 +473,38 @@ func TestHeldVersionIsRequestedAtMost8Times(t *testing.T) {
 		})
 	}
 }
+
+// Each split leaves the feed's ledger in debt, and its numbering restarts every 75 s.
+func TestRestartsAreFollowedAfterSplits(t *testing.T) {
+	const period, sequenceLength, shareReturnTime = 3 * time.Second, 25, 30 * time.Second
+	for _, batchLimit := range []int{0, 6} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprint("batch limit ", batchLimit, "/seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				n := newSeededTestNetwork(t, seed, 20)
+				descriptor := &Descriptor{Source: "restarts", Name: "feed", Contract: Contract{Timing: record.TimingDeclared, Period: period}, Batch: record.Batch{Limit: batchLimit}}
+				n.allowsNewEpochs, n.respond = true, func(*Descriptor) FetchResult {
+					count := n.getVersion(descriptor)
+					return FetchResult{Version: count%sequenceLength + 1, Content: fmt.Append(nil, count), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
+				}
+				n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(nil)}} }
+				for _, tab := range n.tabs {
+					tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+				}
+				n.run(2 * time.Minute)
+				for range 2 {
+					n.partition(func(tab *testTab) int { return compareBools(tab.index%10 < 3, false) })
+					n.run(time.Minute)
+					n.isCut = nil
+					n.run(shareReturnTime)
+				}
+				for end := n.now + 3*time.Minute; n.now < end; n.run(time.Second) {
+					shown := n.tabs[0].values[descriptor.ComputeID("test")].Record
+					if age := n.now - time.Duration(shown.PublishedAt-testEpoch)*time.Millisecond; age > recoveryLimit {
+						t.Fatalf("version %d is %v old at %v, expected at most %v", shown.Version, age, n.now, recoveryLimit)
+					}
+				}
+			})
+		}
+	}
+}

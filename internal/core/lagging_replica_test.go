@@ -16,10 +16,12 @@ type replicaCase struct {
 	hasPublishedAt bool
 	// laggingFraction of the answers are 0.5 to 4 s behind.
 	laggingFraction float64
+	// warmup precedes the 10 minutes in which the live fraction is measured.
+	warmup time.Duration
 }
 
 type replicaResult struct {
-	// lateCount versions were live beyond the freshness bound, by at most excess.
+	// lateCount versions had a lease that ended beyond the freshness bound, by at most excess.
 	lateCount    int
 	excess       time.Duration
 	liveFraction float64
@@ -33,7 +35,7 @@ func (c replicaCase) run(t *testing.T, seed uint64) (result replicaResult) {
 		return low + time.Duration(random.Int64N(int64(high-low)+1))
 	}
 	var publishTimes []Time
-	for at := n.now - drawDuration(20*time.Second, 30*time.Second); at < n.now+2*duration; at += c.contract.Period + drawDuration(c.contract.MinInterval, c.contract.MaxInterval) {
+	for at := n.now - drawDuration(20*time.Second, 30*time.Second); at < n.now+c.warmup+2*duration; at += c.contract.Period + drawDuration(c.contract.MinInterval, c.contract.MaxInterval) {
 		publishTimes = append(publishTimes, at+drawDuration(0, c.contract.Jitter))
 	}
 	n.respond = func(*Descriptor) FetchResult {
@@ -54,14 +56,16 @@ func (c replicaCase) run(t *testing.T, seed uint64) (result replicaResult) {
 		}
 	}
 	id, lateVersions := n.subscribeAll(&Descriptor{Source: "replicas", Contract: c.contract}), map[uint64]bool{}
-	for range duration / step {
+	for elapsed := -c.warmup; elapsed < duration; elapsed += step {
 		n.run(step)
 		for _, tab := range n.tabs {
 			if value := tab.values[id]; value.Record != nil && value.Status == StatusLive {
-				if excess := n.now - publishTimes[value.Record.Version] - FreshnessBound; excess > 0 {
+				if excess := max(n.now, tab.origin+tab.peer.GetStaleTime(id)) - publishTimes[value.Record.Version] - FreshnessBound; excess > 0 {
 					result.excess, lateVersions[value.Record.Version] = max(result.excess, excess), true
 				}
-				result.liveFraction += float64(step) / float64(duration) / float64(len(n.tabs))
+				if elapsed >= 0 {
+					result.liveFraction += float64(step) / float64(duration) / float64(len(n.tabs))
+				}
 			}
 		}
 	}
@@ -73,18 +77,20 @@ func TestLeasesBehindSlowLaggingReplicas(t *testing.T) {
 	const seedCount = 60
 	declared := Contract{Timing: record.TimingDeclared, Period: 5 * time.Second, Jitter: 50 * time.Millisecond}
 	irregular := Contract{MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}
+	slow, withoutReplicas := declared, irregular
+	slow.Period, withoutReplicas.HasMaxLag = 12*time.Second, true
 	for name, test := range map[string]struct {
 		replicaCase
-		// maxLateCount is not zero where lagging answers cannot be told from current ones or from an empty slot.
-		maxLateCount int
-		minMeanLive  float64
+		minMeanLive float64
 	}{
-		"declared":                     {replicaCase{declared, true, 0.1}, 0, 0.94},
-		"declared without lag":         {replicaCase{declared, true, 0}, 0, 0.92},
-		"no publish times":             {replicaCase{declared, false, 0.1}, 11, 0.94},
-		"no publish times without lag": {replicaCase{declared, false, 0}, 0, 0.98},
-		"timing none":                  {replicaCase{irregular, true, 0.1}, 110, 0.6},
-		"timing none without lag":      {replicaCase{irregular, true, 0}, 0, 0.83},
+		"declared":                     {replicaCase{declared, true, 0.1, 0}, 0.94},
+		"declared without lag":         {replicaCase{declared, true, 0, 0}, 0.92},
+		"12 s without lag":             {replicaCase{slow, true, 0, 0}, 0.92},
+		"no publish times":             {replicaCase{declared, false, 0.1, 0}, 0.94},
+		"no publish times without lag": {replicaCase{declared, false, 0, 0}, 0.98},
+		"timing none":                  {replicaCase{irregular, true, 0.1, 0}, 0.3},
+		"timing none, verified":        {replicaCase{irregular, true, 0, 22 * time.Minute}, 0.83},
+		"timing none, no lag declared": {replicaCase{withoutReplicas, true, 0, 0}, 0.83},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -97,9 +103,48 @@ func TestLeasesBehindSlowLaggingReplicas(t *testing.T) {
 				unsafeCount += min(result.lateCount, 1)
 			}
 			t.Logf("%d late versions in %d of %d runs, by up to %v; live fraction %.3f; %d requests", total.lateCount, unsafeCount, seedCount, total.excess, total.liveFraction, total.requestCount)
-			if total.lateCount > test.maxLateCount || total.liveFraction < test.minMeanLive {
-				t.Errorf("expected at most %d late versions and a live fraction of at least %v", test.maxLateCount, test.minMeanLive)
+			if total.lateCount > 0 || total.liveFraction < test.minMeanLive {
+				t.Errorf("expected no late version and a live fraction of at least %v", test.minMeanLive)
 			}
 		})
 	}
+}
+
+func TestEvidenceOnReplicasReachesOtherFeedsAndNewTabs(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 6)
+	s := newScriptedProvider(n)
+	s.editResult = func(result *FetchResult) { result.AsOf, result.Signature = 0, nil }
+	var id FeedID
+	for index := range 12 {
+		descriptor := newBlindDescriptor(fmt.Sprint(index), 2*time.Second, 12*time.Second)
+		descriptor.PublicKey = nil
+		id = s.addFeed(descriptor, drawGaps(uint64(index), 2*time.Second, 12*time.Second))
+	}
+	clock := n.tabs[0].peer.feeds.get(id).clock
+	requireVerified := func(expected bool) {
+		t.Helper()
+		for _, tab := range n.tabs {
+			if c := tab.peer.findClock(clock); (c != nil && c.replicas.IsVerified()) != expected {
+				t.Fatalf("tab %d has the clock %+v at %v, expected IsVerified %v", tab.index, c, n.now, expected)
+			}
+		}
+	}
+	// 12 feeds have about 150 answers a minute.
+	n.run(90 * time.Second)
+	requireVerified(false)
+	n.run(90 * time.Second)
+	n.grow(1)
+	requireVerified(true)
+	respond := n.respond
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		n.respond = respond
+		return n.buildEarlier(30*time.Second, func() FetchResult { return respond(descriptor) })
+	}
+	n.run(30 * time.Second)
+	requireVerified(false)
+	n.run(10 * time.Minute)
+	requireVerified(false)
+	n.run(3 * time.Minute)
+	requireVerified(true)
 }

@@ -18,7 +18,8 @@ type observation struct {
 	id, requestID uint32
 	outcome       Outcome
 	isHeartbeat   bool
-	// verdict is set unless the request failed. evidence includes the response; it travels as part of the round.
+	// verdict is set unless the request failed; a group's is VerdictHeld if some feed's is.
+	// evidence includes the response; it travels as part of the round.
 	verdict  record.Verdict
 	evidence lease.Evidence
 	// hasTimedOut means that the provider may have answered with a version.

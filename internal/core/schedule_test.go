@@ -283,3 +283,52 @@ func TestFeedThatResumesWakesTheOthersOfItsProvider(t *testing.T) {
 		t.Errorf("one feed resumed after %v and the other after %v, expected within %v of each other", lateDelay, delay, FreshnessBound)
 	}
 }
+
+// addPausingFeed makes only watchers watch a feed with a period of 2 s that publishes nothing from closedAt to reopenedAt.
+func (s *scriptedProvider) addPausingFeed(name string, watchers []*testTab, closedAt, reopenedAt Time) FeedID {
+	n, all, descriptor := s.network, s.network.tabs, newTestDescriptor(name)
+	n.tabs = watchers
+	defer func() { n.tabs = all }()
+	return s.addFeed(descriptor, func(index int) Time {
+		if at := Time(index) * descriptor.Contract.Period; at < closedAt || at > reopenedAt {
+			return at
+		}
+		return 0
+	})
+}
+
+func TestEndOfAPauseWakesFeedsWithOtherWatchers(t *testing.T) {
+	const closedAt, reopenedAt = 2 * time.Minute, 5*time.Minute + 10*time.Second
+	for name, test := range map[string]struct {
+		// The other feed's pause is found to have ended within 10 s.
+		otherClosedAt, otherReopenedAt Time
+		isWoken                        bool
+	}{
+		"the same pause":     {closedAt + 20*time.Second, reopenedAt, true},
+		"an unrelated pause": {closedAt + time.Minute, reopenedAt, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 8)
+			s := newScriptedProvider(n)
+			id := s.addPausingFeed("first", n.tabs[:4], closedAt, reopenedAt)
+			s.addPausingFeed("other", n.tabs[4:], test.otherClosedAt, test.otherReopenedAt)
+			n.run(reopenedAt + 4*time.Second - n.now)
+			for _, tab := range n.tabs[4:] {
+				// The other feed's next request happens to come now.
+				tab.call(func(now Time) {
+					tab.peer.beginCall(now)
+					tab.peer.wakeFeeds(tab.peer.feeds.get(newTestDescriptor("other").ComputeID("test")).provider, func(e *electionState) bool {
+						e.plan.SetDueTime(tab.peer.now)
+						return true
+					})
+					tab.peer.finishCall()
+				})
+			}
+			n.run(20 * time.Second)
+			if isWoken := n.tabs[0].values[id].Status == StatusLive; isWoken != test.isWoken {
+				t.Errorf("the feed is live: %v, expected %v", isWoken, test.isWoken)
+			}
+		})
+	}
+}

@@ -101,7 +101,7 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 		context.Fetcher = p.id
 	}
 	p.changeClock(f.clock, func(c *providerClock) {
-		context.HasLaggingSibling, context.ExistedAt = c.hasLag(p.now), c.arrivals.GetExistenceTime(fetched.PublishedAt, p.now)
+		context.Replicas, context.ExistedAt = c.replicas, c.arrivals.GetExistenceTime(fetched.PublishedAt, p.now)
 		o.verdict = o.evidence.Observe(&f.descriptor.Contract, &c.bounds, e.record, fetched, &context)
 		c.hasOwnSample = c.hasOwnSample || fetched.AsOf != 0
 	})
@@ -133,7 +133,9 @@ func (p *Peer) raiseAboveDisplayed(f *feed, fetched *Record, verdict record.Verd
 // sampleObservation adds what a request, this peer's or another member's, shows about the provider.
 func (p *Peer) sampleObservation(f *feed, current *Record, o *observation) {
 	p.changeClock(f.clock, func(c *providerClock) {
-		c.lagSeenAt = max(c.lagSeenAt, min(o.evidence.LagSeenAt, p.now))
+		if c.replicas.AddLag(o.evidence.LagSeenAt, p.now); current != nil {
+			c.replicas.AddAnswer(&f.descriptor.Contract, current, o.evidence.CheckedAt, p.now)
+		}
 		// All feeds of a batch give one sample.
 		isRepeated := f.descriptor.IsBatched() && c.sampledAt == o.readAt
 		if !o.hasFailed() && o.verdict.IsAccepted() && current != nil && current.AsOf != 0 && !isRepeated {

@@ -12,7 +12,9 @@ const successCountAfterError, successCountAfterThrottle = 2, 8
 
 // publications is what a watcher has seen of a feed's intervals itself.
 type publications struct {
-	lastAt       Time
+	lastAt Time
+	// checkedAt is that of the last update.
+	checkedAt    Time
 	meanInterval time.Duration
 	sampleCount  uint8
 }
@@ -26,16 +28,43 @@ func (p *Peer) notePublication(f *feed) {
 		return
 	}
 	if schedule.IsPause(&f.descriptor.Contract, p.now-previousAt, seen.meanInterval) {
-		p.wakeFeeds(f.provider, func(plan *schedule.Plan) bool { return plan.Wake(previousAt, p.now) })
+		pause := schedule.Pause{StartedAt: previousAt, EndedAt: p.now}
+		// A gap without unchanged answers can be this peer's own absence.
+		if schedule.HasStopped(&f.descriptor.Contract, seen.checkedAt-previousAt, seen.meanInterval) {
+			p.changeClock(f.clock, func(c *providerClock) { c.pause = pause })
+		}
+		p.wakeAfterPause(f.provider, pause)
 		return
 	}
 	seen.sampleCount = min(seen.sampleCount+1, maxSampleCount)
 	seen.meanInterval += (p.now - previousAt - seen.meanInterval) / time.Duration(seen.sampleCount)
 }
 
+// mergePause takes in a pause that a neighbor has seen or heard of. Few members watch a second feed that has paused.
+func (p *Peer) mergePause(c *providerClock, pause schedule.Pause) {
+	if !pause.IsRecent(p.now) || !pause.Follows(c.pause) {
+		return
+	}
+	c.pause = pause
+	if index := slices.IndexFunc(p.feeds.entries, func(entry feedEntry) bool { return entry.feed.clock == c.provider }); index >= 0 {
+		p.wakeAfterPause(p.feeds.entries[index].feed.provider, pause)
+	}
+}
+
+func (p *Peer) wakeAfterPause(provider providerKey, pause schedule.Pause) {
+	// The members learn of the pause at different times, and only the first may use a request for it.
+	p.wakeFeeds(provider, func(e *electionState) bool { return !e.ledger.HasWokenRequest() && e.plan.Wake(pause, p.now) })
+	for _, entry := range p.feeds.entries {
+		if group := entry.feed; group.provider == provider && group.membership != nil && group.getTable() != nil && group.getTable().Wake(pause, p.now) {
+			p.reviewGroup(group)
+		}
+	}
+}
+
 // noteProviderStatus follows an update of f. A provider's recovery makes its
 // feeds that are backing off due, so they need no requests to detect it.
 func (p *Peer) noteProviderStatus(f *feed) {
+	f.publications.checkedAt = f.notice.checkedAt
 	switch c := p.getConnection(f); {
 	case f.notice.failure == StatusProviderFailed:
 		c.failedAt, c.missingSuccessCount = p.now, successCountAfterError
@@ -43,7 +72,7 @@ func (p *Peer) noteProviderStatus(f *feed) {
 		c.failedAt, c.missingSuccessCount = p.now, successCountAfterThrottle
 	case f.notice.failure == StatusLive && c.missingSuccessCount > 0 && f.notice.checkedAt > c.failedAt-p.getStep():
 		if c.missingSuccessCount--; c.missingSuccessCount == 0 {
-			p.wakeFeeds(f.provider, func(plan *schedule.Plan) bool { return plan.WakeAfterFailure(p.now) })
+			p.wakeFeeds(f.provider, func(e *electionState) bool { return e.plan.WakeAfterFailure(p.now) })
 		}
 	}
 }
@@ -55,10 +84,10 @@ func (p *Peer) isProviderFailing(f *feed, status Status) bool {
 	})
 }
 
-// wakeFeeds applies wake to the plan of each feed of provider that this peer may have to fetch.
-func (p *Peer) wakeFeeds(provider providerKey, wake func(*schedule.Plan) bool) {
+// wakeFeeds applies wake to the election of each feed of provider that this peer may have to fetch.
+func (p *Peer) wakeFeeds(provider providerKey, wake func(*electionState) bool) {
 	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.provider == provider && f.membership != nil && wake(&f.election.plan) {
+		if f := entry.feed; f.provider == provider && f.membership != nil && wake(f.election) {
 			f.election.ledger.Wake()
 			p.startRound(f, f.election.round)
 			p.reviewElection(f)

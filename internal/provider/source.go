@@ -181,13 +181,14 @@ func (s *Source) readSharing(root section) {
 // readTiming sets the timing fields of s.Contract, and returns the section for kind-specific keys.
 func (s *Source) readTiming(root section) section {
 	timing := root.getSection("timing")
-	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs afterParameter")
+	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs maxLagMs afterParameter")
 	contract := &s.Contract
 	contract.Timing = record.Timing(timing.getChoice("mode", "none", "declared", "hint", "long_poll", "sampled"))
 	contract.Period = timing.getMilliseconds("periodMs")
 	contract.Jitter = timing.getMilliseconds("jitterMs")
 	contract.MinInterval = timing.getMilliseconds("minIntervalMs")
 	contract.MaxInterval = timing.getMilliseconds("maxIntervalMs")
+	contract.MaxLag, contract.HasMaxLag = timing.getMilliseconds("maxLagMs"), timing.has("maxLagMs")
 	switch hasPeriod := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingSampled; {
 	case hasPeriod && !timing.has("periodMs"):
 		timing.fail("periodMs", "is missing")
@@ -197,6 +198,8 @@ func (s *Source) readTiming(root section) section {
 		timing.fail("periodMs", `needs the mode "declared" or "sampled"`)
 	case contract.MaxInterval != 0 && contract.MaxInterval < contract.MinInterval:
 		timing.fail("maxIntervalMs", "is less than minIntervalMs")
+	case contract.HasMaxLag && contract.Timing != record.TimingNone:
+		timing.fail("maxLagMs", `needs the mode "none"`)
 	}
 	return timing
 }

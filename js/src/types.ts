@@ -23,7 +23,8 @@ export type Signers = Readonly<Record<string, readonly SignerSet[]>>;
 export type Timing = (
   | { mode: 'declared'; periodMs: number; jitterMs?: number }
   | { mode: 'sampled'; periodMs: number }
-  | { mode: 'none' | 'hint' }
+  | { mode: 'none'; maxLagMs?: number }
+  | { mode: 'hint' }
   | { mode: 'long_poll'; afterParameter?: string }
 ) & { minIntervalMs?: number; maxIntervalMs?: number };
 

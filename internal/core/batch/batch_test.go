@@ -374,3 +374,23 @@ func TestLastRequestOfAVersionFollowsOneThatCameTooEarly(t *testing.T) {
 		t.Errorf("got version %d a second later, expected %d", item.known.Version, version+1)
 	}
 }
+
+func TestHeldAnswerDoesNotBringBackAnOlderVersion(t *testing.T) {
+	buildItem := func(version uint64, checkedAt, answeredAt time.Duration) *Item {
+		item := &Item{State: State{requestID: uint32(version), answeredAt: startTime + answeredAt}}
+		item.Evidence.CheckedAt = startTime + checkedAt
+		item.SetKnown(&record.Record{Version: version})
+		return item
+	}
+	for name, test := range map[string]struct {
+		checkedAt time.Duration
+		expected  uint64
+	}{"held": {0, 25}, "accepted": {50 * time.Second, 9}} {
+		for own := range 2 {
+			items := [...]*Item{buildItem(25, 45*time.Second, 45*time.Second), buildItem(9, test.checkedAt, 50*time.Second)}
+			if items[own].merge(items[1-own], startTime+time.Minute); items[own].known.Version != test.expected {
+				t.Errorf("%s answer, item %d: the known version is %d, expected %d", name, own, items[own].known.Version, test.expected)
+			}
+		}
+	}
+}

@@ -115,8 +115,12 @@ func (t *Table) Merge(other *Table, now wire.Time) {
 
 func (i *Item) merge(other *Item, now wire.Time) {
 	isSameVersion := i.known.Compare(other.known) == 0
+	// A later answer that was not accepted, as on a side that has missed versions, must not bring back the version before them.
+	isOutdated := func(a, b *Item) bool {
+		return a.known.Compare(b.known) < 0 && a.Evidence.CheckedAt < b.Evidence.CheckedAt
+	}
 	// A state is not replaced by its own copy, whose times have been through more conversions.
-	if other.requestID != i.requestID && other.answeredAt > i.answeredAt {
+	if other.requestID != i.requestID && (isOutdated(i, other) || (other.answeredAt > i.answeredAt && !isOutdated(other, i))) {
 		i.State, other.State = other.State, i.State
 		if i.generation > other.generation && i.IsWatched() {
 			// The fetcher had not heard of the enrollment.
@@ -153,11 +157,12 @@ func (t *Table) GetLastAnswerTime() (at wire.Time) {
 	return at
 }
 
-// Wake makes the overdue feeds due, because another has ended a pause that began at pausedAt.
-func (t *Table) Wake(pausedAt, now wire.Time) {
+// Wake makes the overdue feeds due, because another feed has ended a pause. It reports whether there was one.
+func (t *Table) Wake(other schedule.Pause, now wire.Time) (hasWoken bool) {
 	for _, i := range t.items {
-		if i.Plan.Wake(pausedAt, now) {
-			i.readyAt, i.dueAt = now, now
+		if i.Plan.Wake(other, now) {
+			i.readyAt, i.dueAt, hasWoken = now, now, true
 		}
 	}
+	return hasWoken
 }

@@ -37,6 +37,7 @@ type caseTable struct {
 		Contract struct {
 			Timing                                           string
 			PeriodMs, JitterMs, MinIntervalMs, MaxIntervalMs int64
+			MaxLagMs                                         int64
 			IsUnversioned, HasReorgs                         bool
 			MaxVersionsPerSecond                             uint64
 		}
@@ -69,7 +70,7 @@ func TestSharedCases(t *testing.T) {
 			contract := &record.Contract{
 				Timing: record.Timing(slices.Index([]string{"none", "declared", "hint", "long_poll", "sampled"}, c.Timing)),
 				Period: toDuration(c.PeriodMs), Jitter: toDuration(c.JitterMs), MinInterval: toDuration(c.MinIntervalMs), MaxInterval: toDuration(c.MaxIntervalMs),
-				IsUnversioned: c.IsUnversioned, HasReorgs: c.HasReorgs, MaxVersionsPerSecond: c.MaxVersionsPerSecond,
+				MaxLag: toDuration(c.MaxLagMs), HasMaxLag: c.MaxLagMs != 0, IsUnversioned: c.IsUnversioned, HasReorgs: c.HasReorgs, MaxVersionsPerSecond: c.MaxVersionsPerSecond,
 			}
 			for index, r := range test.Responses {
 				o := Observation{

@@ -11,8 +11,6 @@ import (
 const (
 	// FreshnessBound is how long after Evidence.LeaseAt a version is live.
 	FreshnessBound = 5 * time.Second
-	// LagMemory is how long a provider counts as having lagging replicas after one was seen.
-	LagMemory = 10 * time.Minute
 	// earlinessMemory is how long an early publication shortens leases.
 	earlinessMemory = time.Hour
 	// maxCoveredWindow is the widest window of publish times that one lease covers, leaving time for delivery.
@@ -35,10 +33,10 @@ type Observation struct {
 	HasAge bool
 	// Date is the HTTP Date header or zero, and WallClock the device's calendar time at ReceivedAt, both in Unix milliseconds.
 	Date, WallClock int64
-	// HasLaggingSibling means that another feed of the provider met a lagging replica within LagMemory.
-	HasLaggingSibling bool
+	// Replicas is what all feeds of the endpoint have shown.
+	Replicas Replicas
 	// IsShared means that many tabs rely on the lease, and that a schedule repeats a request which gave none.
-	// No bound of a timed feed then rests on a single response.
+	// No bound then rests on a single response, unless the feed is not timed and its endpoint is verified.
 	IsShared bool
 	// ExistedAt is Arrivals.GetExistenceTime of the response's publish time, or zero.
 	ExistedAt wire.Time
@@ -65,8 +63,8 @@ type Evidence struct {
 	publishedBefore wire.Time
 	publishedAfter  [2]wire.Time
 	location
-	// hitSentAt is the earliest time in its period at which a request that found its version was sent,
-	// carried forward to the known version. It is zero unless the feed has a declared period and no times.
+	// hitSentAt is the earliest time at which a request that found its version was sent, carried forward to the
+	// known version by the publish times or else by the declared period. It is zero if there is neither.
 	hitSentAt wire.Time
 	// Its PublishedAt lies between minDelay and maxDelay after its nominal time.
 	minDelay, maxDelay time.Duration
@@ -82,9 +80,9 @@ type Evidence struct {
 // Observe judges fetched, which it may renumber as record.History.Judge does, and updates the lease. known is the
 // record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
 func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
-	response := e.describeResponse(clock, known, fetched, o)
+	response := e.describeResponse(contract, clock, known, fetched, o)
 	verdict := e.History.Judge(contract, known, fetched, &response)
-	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.SentAt > e.CheckedAt+e.roundTrip {
+	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.SentAt-contract.MaxLag > e.CheckedAt+contract.MaxLag+e.roundTrip {
 		e.LagSeenAt = o.ReceivedAt
 	}
 	if !o.IsHeld {
@@ -100,9 +98,9 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	} else {
 		e.extendByClock(contract, clock, known, fetched, o)
 	}
-	if _, isTimed := getMaxInterval(contract, fetched); !isTimed || fetched.AsOf != 0 || fetched.PublishedAt == 0 {
+	if _, isTimed := getMaxInterval(contract, fetched); !isTimed || fetched.AsOf != 0 {
 		// No lease needs it, so it does not travel.
-		e.location = location{}
+		e.location, e.hitSentAt = location{}, 0
 	}
 	return verdict
 }
@@ -132,14 +130,14 @@ func (e *Evidence) carryBounds(contract *record.Contract, known, fetched *record
 		e.earliness = 0
 	}
 	switch {
-	case known == nil || e.confirmedAt == 0 || verdict == record.VerdictNewEpoch || fetched.PublishedAt < known.PublishedAt:
+	case known == nil || e.confirmedAt == 0 || (verdict == record.VerdictNewEpoch && !fetched.IsPublishedAfter(known)) || fetched.PublishedAt < known.PublishedAt:
 		e.forgetPhase(contract, o)
 	case verdict == record.VerdictNew || fetched.PublishedAt > known.PublishedAt:
 		e.observePublication(contract, known, fetched, o)
 	}
 }
 
-func (e *Evidence) describeResponse(clock *Clock, known, fetched *record.Record, o *Observation) record.Response {
+func (e *Evidence) describeResponse(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Response {
 	response := record.Response{
 		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt, WallClock: o.WallClock,
 	}
@@ -151,6 +149,9 @@ func (e *Evidence) describeResponse(clock *Clock, known, fetched *record.Record,
 		age := min(max(o.Age, 0), unknownAge)
 		response.GeneratedAfter -= age + resolution
 		response.GeneratedBefore -= age
+	}
+	if fetched.AsOf == 0 {
+		response.GeneratedAfter -= contract.MaxLag
 	}
 	maxTime := toDuration(cmp.Or(o.Date, o.WallClock)) + record.WallClockTolerance
 	if high, isKnown := clock.GetHigh(o.ReceivedAt); isKnown && fetched.AsOf != 0 && o.ReceivedAt+high >= maxTime-2*record.WallClockTolerance {
@@ -174,34 +175,37 @@ func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
 // observePublication shifts the bounds by the interval from known to fetched, and adds the requests on either side.
 func (e *Evidence) observePublication(contract *record.Contract, known, fetched *record.Record, o *Observation) {
 	unknown := o.ReceivedAt - unknownAge
-	interval, before := getMinInterval(contract, 0), o.ReceivedAt
+	interval, before, slotCount := getMinInterval(contract, 0), o.ReceivedAt, time.Duration(1)
 	if known.PublishedAt != 0 && fetched.PublishedAt != 0 {
 		interval = toDuration(fetched.PublishedAt - known.PublishedAt)
 		carried := e.publishedBefore + interval + interval/driftDivisor
 		e.hasAdvanced = e.hasAdvanced || (interval > 0 && (carried-before).Abs() <= record.WallClockTolerance)
 		before = min(before, carried)
+		e.observeHit(interval, o)
 		if publishedAt := toDuration(fetched.PublishedAt); publishedAt < getEarliestNext(contract, known, e.maxDelay) {
 			e.noteEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
 		}
 		e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
 	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
 		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
-		e.observeHit(contract, o)
+		slotCount = e.observeUntimedHit(contract, fetched.Version-known.Version, o)
 	}
 	// Where PublishedAt is the start of a slot, versions appear at varying times after it.
 	limit := min(before, cmp.Or(o.ExistedAt, before)) + e.maxDelay - e.minDelay
-	if e.isMissRefutedByDate(contract, known, fetched, o) {
+	tolerance := getLagTolerance(contract, known, fetched)
+	if tolerance < resolution && e.isMissRefutedByDate(fetched, o) {
 		e.LagSeenAt = o.ReceivedAt
 	}
 	shift := interval - interval/driftDivisor
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
-	e.carry(shift, limit-e.getWindow(), limit, unknown)
+	foundAt := e.limitFoundTime(limit - e.getWindow())
+	e.carry(slotCount*shift, foundAt, min(limit, foundAt+e.getWindow()+resolution/2), unknown)
 	e.LeaseAt, e.publishedBefore, e.publishedAfter = unknown, before, [2]wire.Time{unknown, unknown}
 	for _, after := range candidates {
 		switch best := &e.publishedAfter; {
 		case after <= limit:
 			best[0], best[1] = max(best[0], after), max(best[1], min(best[0], after))
-		case after > limit+getLagTolerance(contract, known, fetched) && fetched.PublishedAt != 0 && fetched.AsOf == 0:
+		case after > limit+tolerance && fetched.PublishedAt != 0 && fetched.AsOf == 0:
 			e.LagSeenAt = o.ReceivedAt
 		}
 	}
@@ -263,7 +267,8 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	after, confirmedAt := min(e.publishedAfter[0], limit), e.CheckedAt
 	// Either the response lags or the device's clock is fast.
 	seemsOverdue := isTimed && !e.hasAdvanced && fetched.PublishedAt != 0 && toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt) > maxInterval
-	mayLag := seemsOverdue || o.HasLaggingSibling || (e.LagSeenAt != 0 && o.ReceivedAt-e.LagSeenAt < LagMemory)
+	isUnverified := o.IsShared && isRefutable(contract, fetched) && !contract.HasMaxLag && !o.Replicas.IsVerified()
+	mayLag := seemsOverdue || isUnverified || o.Replicas.HasLag(o.ReceivedAt) || isRecentLag(e.LagSeenAt, o.ReceivedAt)
 	hasPhase, secondAfter := isTimed && fetched.PublishedAt != 0, min(e.publishedAfter[1], limit-resolution/2)
 	if hasPhase {
 		secondAfter = min(secondAfter, e.getMissLimit())
@@ -273,7 +278,9 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		// Any one response may lag, so a bound needs two. A private feed takes the calendar for the second.
 		after, confirmedAt = secondAfter, min(e.confirmedAt, e.CheckedAt)
 	}
-	after = e.limitByHit(after, mayLag, o)
+	if fetched.PublishedAt == 0 {
+		after = e.limitByHit(after, mayLag, o)
+	}
 	if mayLag || hasPhase {
 		after = e.limitByDate(after, mayLag, fetched, o)
 	}
@@ -297,9 +304,10 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	case e.publishedBefore-after > maxCoveredWindow:
 		// The phase is still unknown, so only an answer from before the next version may have existed counts.
 		// The first two can both lag, unless the calendar shows that they are current.
-		if confirmedAt <= min(e.publishedBefore, before+interval) && (!hasPhase || e.hasAdvanced || e.calendarAt != 0) {
+		if confirmedAt <= min(e.publishedBefore, e.limitFoundTime(before)+interval) && (!hasPhase || e.hasAdvanced || e.calendarAt != 0) {
 			if e.calendarAt != 0 {
 				confirmedAt = min(confirmedAt, e.getNextDueTime(contract, interval))
+				confirmedAt = e.limitByDate(confirmedAt-interval, mayLag, fetched, o) + interval
 			}
 			earliest = max(earliest, confirmedAt)
 		}

@@ -8,9 +8,13 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// maxCorrection is the most by which an old hit or a Date shortens a lease. The rest lasts until the next
-// version is delivered, so a feed whose phase has really moved stays live.
-const maxCorrection = 2 * time.Second
+const (
+	// maxCorrection is the most by which an old hit or a Date shortens a lease. The rest lasts until the next
+	// version is delivered, so a feed whose phase has really moved stays live.
+	maxCorrection = 2 * time.Second
+	// hitMargin is the time before the earliest hit in which no miss counts. The search for the phase ends within 1 s of that hit.
+	hitMargin = 3 * resolution / 2
+)
 
 // getLagTolerance returns how long after fetched is known to have existed a response may lack it without proving lag.
 func getLagTolerance(contract *record.Contract, known, fetched *record.Record) time.Duration {
@@ -25,9 +29,8 @@ func getLagTolerance(contract *record.Contract, known, fetched *record.Record) t
 
 // isMissRefutedByDate reports whether the provider's clock had passed fetched's exact publish time when a response lacked it.
 // The calendar limits the misses of timed feeds instead.
-func (e *Evidence) isMissRefutedByDate(contract *record.Contract, known, fetched *record.Record, o *Observation) bool {
-	tolerance := getLagTolerance(contract, known, fetched)
-	return tolerance < resolution && o.Date != 0 && fetched.PublishedAt != 0 && fetched.AsOf == 0 &&
+func (e *Evidence) isMissRefutedByDate(fetched *record.Record, o *Observation) bool {
+	return o.Date != 0 && fetched.PublishedAt != 0 && fetched.AsOf == 0 &&
 		e.confirmedAt > o.ReceivedAt-toDuration(o.Date-fetched.PublishedAt)+e.getWindow()
 }
 
@@ -46,31 +49,53 @@ func (e *Evidence) limitByDate(after wire.Time, mayLag bool, fetched *record.Rec
 	return min(after, max(o.SentAt-sinceWindow-resolution, after-maxCorrection))
 }
 
-// observeHit carries hitSentAt forward to the slot of a new version without times, which o found.
-func (e *Evidence) observeHit(contract *record.Contract, o *Observation) {
-	if contract.Timing != record.TimingDeclared {
-		return
-	}
+// observeHit carries hitSentAt forward by shift, to the new version that o found.
+func (e *Evidence) observeHit(shift time.Duration, o *Observation) {
 	sentAt := cmp.Or(o.SentAt, o.ReceivedAt)
 	if e.hitSentAt != 0 {
-		shift := max((sentAt - e.hitSentAt).Round(contract.Period), contract.Period)
 		sentAt = min(sentAt, e.hitSentAt+shift+shift/driftDivisor)
 	}
 	e.hitSentAt = sentAt
 }
 
-// limitByHit caps after, a time at which a response lacked the known version, by the earliest hit.
-// Lagging replicas move the misses and the schedule later, but never that hit.
+// observeUntimedHit is observeHit for a version without times. It returns the number of slots
+// since the known version if versionStep and the time of o agree on that, and otherwise 1.
+func (e *Evidence) observeUntimedHit(contract *record.Contract, versionStep uint64, o *Observation) (slotCount time.Duration) {
+	if contract.Timing != record.TimingDeclared {
+		return 1
+	}
+	// Retries make a hit much later than the earliest one, and probes only a little earlier.
+	slotCount = max((cmp.Or(o.SentAt, o.ReceivedAt)-e.hitSentAt+contract.Period/8)/contract.Period, 1)
+	if e.observeHit(slotCount*contract.Period, o); uint64(slotCount) != versionStep {
+		return 1
+	}
+	return slotCount
+}
+
+// limitFoundTime caps receivedAt, a time at which the known version had arrived, by the earliest hit. Misses are
+// dated by their requests, so a hit that is dated by a slow response would not precede the misses that it refutes.
+func (e *Evidence) limitFoundTime(receivedAt wire.Time) wire.Time {
+	if e.hitSentAt == 0 {
+		return receivedAt
+	}
+	return min(receivedAt, e.hitSentAt+e.getWindow()/4)
+}
+
+// limitByHit returns the time from which the known version of a feed without times can have existed. after is a time at
+// which a response lacked it. Lagging replicas move the misses and the schedule later, but never the earliest hit.
 func (e *Evidence) limitByHit(after wire.Time, mayLag bool, o *Observation) wire.Time {
 	limit := e.hitSentAt + e.getWindow()
 	switch {
 	case e.hitSentAt == 0:
 		return after
+	case o.IsShared && IsUnbounded(e.locatedAt, o.ReceivedAt):
+		return e.locatedAt
+	case o.IsShared:
+		located := max(e.locatedAt, min(after, e.locatedAt+e.getWindow()*3/4))
+		return max(min(located, limit-hitMargin), after-maxCorrection)
 	case mayLag || e.publishedAfter[0] > limit:
 		// Some miss was false, so those that kept the schedule from trying earlier may be false too.
-		limit -= 3 * resolution / 2
-	case o.IsShared:
-		limit -= resolution / 2
+		limit -= hitMargin
 	}
 	return min(after, max(limit, after-maxCorrection))
 }

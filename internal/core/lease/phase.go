@@ -25,8 +25,10 @@ type location struct {
 
 // Phase is what the responses show of the time at which the known version of a timed feed without AsOf appeared.
 type Phase struct {
-	// FoundAt is the earliest time at which a version was found, and MissedAt the latest miss before that.
-	FoundAt, MissedAt wire.Time
+	// FoundAt is the earliest time at which a version has arrived.
+	FoundAt wire.Time
+	// HitAt is the earliest time at which a request has found a version, and MissedAt the latest miss before that.
+	HitAt, MissedAt wire.Time
 	// CalendarAt is the version's publish time by a calendar that no response refutes, or zero.
 	CalendarAt wire.Time
 	// TrustedMissAt is the latest miss on which a shared lease relies.
@@ -35,12 +37,19 @@ type Phase struct {
 	IsLocated bool
 }
 
-// GetPhase requires an accepted response.
-func (e *Evidence) GetPhase() Phase {
-	return Phase{
-		FoundAt: e.publishedBefore, MissedAt: e.misses[0], CalendarAt: e.calendarAt,
-		TrustedMissAt: min(e.publishedAfter[1], e.getMissLimit()), IsLocated: e.publishedBefore-e.locatedAt <= e.getWindow()/2,
+// GetPhase returns the phase of known, or the zero Phase if it has no publish time and no request has found a new version.
+func (e *Evidence) GetPhase(known *record.Record) Phase {
+	phase := Phase{FoundAt: e.publishedBefore, HitAt: e.limitFoundTime(e.publishedBefore), MissedAt: e.misses[0]}
+	switch {
+	case known.PublishedAt != 0:
+		phase.CalendarAt, phase.TrustedMissAt = e.calendarAt, min(e.publishedAfter[1], e.getMissLimit())
+		phase.IsLocated = e.publishedBefore-e.locatedAt <= e.getWindow()/2
+	case e.hitSentAt != 0:
+		phase.TrustedMissAt = e.locatedAt
+	default:
+		return Phase{}
 	}
+	return phase
 }
 
 // carry moves l on by shift to a version that existed at foundAt.
@@ -67,7 +76,7 @@ func (e *Evidence) observeWitnesses(contract *record.Contract, fetched *record.R
 		e.locatedAt = max(e.misses[2], min(e.publishedBefore, o.ExistedAt)-e.getWindow()/4)
 	}
 	maxInterval, isTimed := getMaxInterval(contract, fetched)
-	if e.CheckedAt < min(e.publishedBefore, cmp.Or(o.ExistedAt, e.publishedBefore))+maxInterval-contract.Jitter {
+	if e.CheckedAt < e.limitFoundTime(min(e.publishedBefore, cmp.Or(o.ExistedAt, e.publishedBefore)))+maxInterval-contract.Jitter {
 		e.nextMiss = e.CheckedAt
 	}
 	e.calendarAt = o.ReceivedAt - toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt)

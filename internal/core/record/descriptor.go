@@ -39,6 +39,9 @@ type Contract struct {
 	// MinInterval and MaxInterval bound the time between versions. Zero means unknown.
 	MinInterval time.Duration
 	MaxInterval time.Duration
+	// MaxLag bounds how far a response without AsOf is behind, if HasMaxLag. It applies to TimingNone.
+	MaxLag    time.Duration
+	HasMaxLag bool
 	// IsUnversioned means that responses have no version: the version is then
 	// the time, in Unix milliseconds, at which changed content was fetched.
 	IsUnversioned bool
@@ -115,6 +118,10 @@ func (c *Contract) Validate() error {
 		return errors.New("unknown Timing " + strconv.Itoa(int(c.Timing)))
 	case (c.Timing == TimingDeclared || c.Timing == TimingSampled) && c.Period < 100*time.Millisecond:
 		return errors.New("invalid Period " + c.Period.String() + ", expected at least 100ms")
+	case c.MaxLag < 0 || c.MaxLag > MaxContractDuration || c.MaxLag%time.Millisecond != 0 || (c.MaxLag != 0 && !c.HasMaxLag):
+		return errors.New("MaxLag is " + c.MaxLag.String() + ", expected HasMaxLag and whole milliseconds from 0s to 24h")
+	case c.HasMaxLag && c.Timing != TimingNone:
+		return errors.New("HasMaxLag is set with Timing " + strconv.Itoa(int(c.Timing)) + ", expected TimingNone")
 	case c.MaxInterval != 0 && c.MaxInterval < c.MinInterval:
 		return errors.New("MaxInterval is " + c.MaxInterval.String() + ", expected at least MinInterval " + c.MinInterval.String())
 	}
@@ -180,8 +187,10 @@ func (c *Contract) Encode(w *wire.Writer, hasProof bool) {
 	for _, duration := range c.listDurations() {
 		w.PutDuration(*duration)
 	}
-	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof)
-	w.PutUvarint(c.MaxVersionsPerSecond)
+	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof, c.HasMaxLag)
+	if w.PutUvarint(c.MaxVersionsPerSecond); c.HasMaxLag {
+		w.PutDuration(c.MaxLag)
+	}
 }
 
 // Decode reads what Encode wrote, without validating it.
@@ -190,8 +199,10 @@ func (c *Contract) Decode(r *wire.Reader) (hasProof bool) {
 	for _, duration := range c.listDurations() {
 		*duration = r.GetDuration()
 	}
-	r.GetFlags(&c.IsUnversioned, &c.HasReorgs, &hasProof)
-	c.MaxVersionsPerSecond = r.GetUvarint()
+	r.GetFlags(&c.IsUnversioned, &c.HasReorgs, &hasProof, &c.HasMaxLag)
+	if c.MaxVersionsPerSecond, c.MaxLag = r.GetUvarint(), 0; c.HasMaxLag {
+		c.MaxLag = r.GetDuration()
+	}
 	return hasProof
 }
 

@@ -169,7 +169,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return VerdictLagging
 	case fetched.Version > known.Version:
 		return h.holdBack(contract, isInFuture || h.isJump(contract, known, fetched, response), VerdictNew, fetched, response)
-	case hasTimes && fetched.PublishedAt > known.PublishedAt:
+	case fetched.IsPublishedAfter(known):
 		h.addDispute(contract, true, fetched, response)
 		if h.dispute.isLater = true; h.dispute.isConfirmed(response) {
 			return VerdictNewEpoch
@@ -190,7 +190,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 // mayPrecede reports whether fetched, whose version does not order it, can be older than known.
 func (h *History) mayPrecede(known, fetched *Record, response *Response) bool {
 	switch {
-	case known.PublishedAt != 0 && fetched.PublishedAt > known.PublishedAt:
+	case fetched.IsPublishedAfter(known):
 		return false
 	case known.AsOf != 0 && fetched.AsOf != 0 && known.AsOf <= response.MaxTime && fetched.AsOf != known.AsOf:
 		return fetched.AsOf < known.AsOf

@@ -242,3 +242,8 @@ func (r *Record) Compare(other *Record) int {
 	}
 	return bytes.Compare(r.Hash[:], other.Hash[:])
 }
+
+// IsPublishedAfter reports whether both records have a publish time, and that of r is later.
+func (r *Record) IsPublishedAfter(other *Record) bool {
+	return other.PublishedAt != 0 && r.PublishedAt > other.PublishedAt
+}

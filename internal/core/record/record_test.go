@@ -76,3 +76,16 @@ func TestRecordsOfFormats1And2Decode(t *testing.T) {
 		}
 	}
 }
+
+func TestDeclaredLagOfZeroIsPartOfTheDescriptor(t *testing.T) {
+	undeclared := Descriptor{Source: "prices"}
+	for _, maxLag := range []time.Duration{0, time.Second} {
+		declared := undeclared
+		declared.Contract = Contract{MaxLag: maxLag, HasMaxLag: true}
+		var w wire.Writer
+		declared.Encode(&w)
+		if decoded := DecodeDescriptor(w.Bytes); decoded == nil || decoded.Contract != declared.Contract || declared.ComputeID("test") == undeclared.ComputeID("test") {
+			t.Errorf("MaxLag %v decodes as %+v, expected the same contract and another id than without it", maxLag, decoded)
+		}
+	}
+}

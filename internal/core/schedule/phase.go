@@ -107,22 +107,22 @@ func (p *phase) fitLease(o *Observation, jitter time.Duration) {
 // Until the lease relies on misses near that time, every request is made before it.
 func (p *phase) followHits(o *Observation, next prediction) {
 	shift, window := next.untilNext-next.slack, next.slack
-	foundAt, slotAt := o.Phase.FoundAt+shift, o.Phase.CalendarAt+shift
+	foundAt, hitAt, slotAt := o.Phase.FoundAt+shift, o.Phase.HitAt+shift, o.Phase.CalendarAt+shift
 	agreesWithCalendar, wasSearching := o.agreesWithCalendar(window), p.isSearching
-	p.isSearching = o.SlotDelay == 0 && next.step > o.FreshGap && o.Phase.FoundAt-o.Phase.TrustedMissAt > max(window*9/16, time.Second)
+	p.isSearching = o.SlotDelay == 0 && next.step > o.FreshGap && o.Phase.HitAt-o.Phase.TrustedMissAt > max(window*9/16, time.Second)
 	switch {
 	case p.isSearching:
-		dueAt := foundAt - max(min(o.Phase.FoundAt-o.Phase.MissedAt, next.step)/2, window/4, minRetryDelay)
+		dueAt := hitAt - max(min(o.Phase.HitAt-o.Phase.MissedAt, next.step)/2, window/4, minRetryDelay)
 		if agreesWithCalendar {
-			dueAt = min(slotAt+window/2, foundAt-max(window*3/16, minRetryDelay))
+			dueAt = min(slotAt+window/2, hitAt-max(window*3/16, minRetryDelay))
 		} else if o.Phase.CalendarAt != 0 && p.calendarTestCount < maxCalendarTestCount {
 			dueAt = slotAt + window + clockMargin
 			p.calendarTestCount++
 		}
-		p.expectedAt = max(foundAt, dueAt+window/2)
+		p.expectedAt = max(hitAt, dueAt+window/2)
 		p.probe = p.expectedAt - dueAt
 	case wasSearching && o.SlotDelay == 0:
-		p.expectedAt, p.probe, p.hitCount, p.isConfirmed = max(foundAt-window/4, o.Phase.TrustedMissAt+shift+max(window*7/16, minRetryDelay)), 0, 0, true
+		p.expectedAt, p.probe, p.hitCount, p.isConfirmed = max(hitAt-window/4, o.Phase.TrustedMissAt+shift+max(window*7/16, minRetryDelay)), 0, 0, true
 	case agreesWithCalendar:
 		p.expectedAt = min(p.expectedAt, max(slotAt+window, foundAt+window/4))
 	default:

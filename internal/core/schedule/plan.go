@@ -16,8 +16,6 @@ const (
 	HeartbeatInterval = 2 * time.Second
 	// maxConfirmationCount is the number of prompt requests that may follow unconfirmed responses to one version.
 	maxConfirmationCount = 2
-	// minPause exceeds the delays that a failed fetcher or a short outage causes. The backoff itself covers shorter pauses.
-	minPause = time.Minute
 	// pollSurplus is the surplus below which polls slow down.
 	pollSurplus = 2
 )
@@ -113,7 +111,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	ledger.AddRequest(id, o.ServedAt, o.Share)
 	switch {
 	case o.isNew() || isSample(contract, o):
-		answer = Answer{Kind: AnswerNew, UpdateCount: p.countUpdates(contract, o), Spacing: max(contract.Period, contract.MinInterval), PublishedAfter: p.getPublishBound(o)}
+		answer = Answer{Kind: AnswerNew, UpdateCount: p.CountUpdates(contract, o), Spacing: max(contract.Period, contract.MinInterval), PublishedAfter: p.getPublishBound(o)}
 		if o.isNew() {
 			answer.Tag = ComputeVersionTag(o.Current.Version)
 		}
@@ -162,8 +160,9 @@ func isSample(contract *record.Contract, o *Observation) bool {
 	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && o.HasAge))
 }
 
-// countUpdates includes the versions that were overtaken, where the contract shows that version numbers count them.
-func (p *Plan) countUpdates(contract *record.Contract, o *Observation) int {
+// CountUpdates returns the number of updates that o has found if it has a new version, and precedes Observe.
+// It includes the versions that were overtaken, where the contract shows that version numbers count them.
+func (p *Plan) CountUpdates(contract *record.Contract, o *Observation) int {
 	if contract.Timing == record.TimingSampled && p.hasVersion && o.ServedAt < p.checkedAt+contract.Period/2 {
 		return 0
 	}
@@ -196,7 +195,8 @@ func (p *Plan) getPublishBound(o *Observation) wire.Time {
 // observeVersion predicts the version after o.Current.
 func (p *Plan) observeVersion(contract *record.Contract, o *Observation) {
 	previous := o.Previous
-	if o.Verdict == record.VerdictNewEpoch || !p.hasVersion || previous == nil {
+	// Publish times that go on across a restart of the numbering keep the phase.
+	if !p.hasVersion || previous == nil || (o.Verdict == record.VerdictNewEpoch && !o.Current.IsPublishedAfter(previous)) {
 		previous, p.cadence, p.phase = nil, cadence{}, phase{}
 	}
 	next := p.cadence.predict(contract, previous, o.Current, o.ServedAt-p.phase.getDueTime())
@@ -317,22 +317,6 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return start + (end-start)/partCount
 	}
 	return end
-}
-
-// IsPause reports whether a feed whose usual interval is meanInterval has stopped for interval, and was not just late.
-func IsPause(contract *record.Contract, interval, meanInterval time.Duration) bool {
-	usual := cmp.Or(getLongestInterval(contract), 3*meanInterval)
-	return usual != 0 && interval > 2*usual+minPause
-}
-
-// Wake makes an overdue request due at resumedAt, when another feed of the provider ended a pause that
-// included this feed's last response and most of its own pause. It uses at most one request of each version, and reports whether it did.
-func (p *Plan) Wake(pausedAt, resumedAt wire.Time) bool {
-	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || p.checkedAt < pausedAt || 2*(resumedAt-pausedAt) < resumedAt-p.overdueAt || p.checkedAt > resumedAt || p.dueAt <= resumedAt {
-		return false
-	}
-	p.dueAt, p.wasWoken = resumedAt, true
-	return true
 }
 
 // WakeAfterFailure makes a feed that is backing off from failures due at recoveredAt, when its provider

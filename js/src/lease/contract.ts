@@ -9,6 +9,7 @@ export interface Contract {
   jitter: number;
   minInterval: number;
   maxInterval: number;
+  maxLag: number;
   isUnversioned: boolean;
   maxVersionsPerSecond: number;
 }
@@ -26,8 +27,8 @@ export interface Sample {
 }
 
 export function buildContract(timing: Timing | undefined, isVersioned: boolean, maxVersionsPerSecond = 0): Contract {
-  const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0 } = (timing ?? {}) as Partial<Timing & { periodMs: number; jitterMs: number }>;
-  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, isUnversioned: !isVersioned, maxVersionsPerSecond };
+  const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0, maxLagMs = 0 } = (timing ?? {}) as Partial<Timing & Record<'periodMs' | 'jitterMs' | 'maxLagMs', number>>;
+  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs, isUnversioned: !isVersioned, maxVersionsPerSecond };
 }
 
 /** Returns the least time to the next version from one that was published at most `delay` after its nominal time. */

@@ -54,7 +54,7 @@ export class Evidence {
   private locatedAt = 0;
   /** When the calendar read its `publishedAt`, or zero if the responses refute that. */
   private calendarAt = 0;
-  /** The earliest time in its period at which a request that found its version was sent. Zero unless the feed has a declared period and no times. */
+  /** The earliest time at which a request that found its version was sent, carried forward by the publish times or else by the declared period, or zero. */
   private hitSentAt = 0;
   /** Its `publishedAt` lies between `minDelay` and `maxDelay` after its nominal time. */
   private minDelay = 0;
@@ -77,15 +77,17 @@ export class Evidence {
   /** Judges `fetched`, which it may renumber, and updates the lease. `known` is the last accepted sample. */
   observe(known: Sample | undefined, fetched: Sample, observation: Observation): Verdict {
     const { sentAt, receivedAt, age } = observation;
+    const { maxLag } = this.contract;
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.history.judge(this.contract, known, fetched, response);
-    if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt > this.checkedAt + this.roundTrip) this.lagSeenAt = receivedAt;
+    if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt - maxLag > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
     this.roundTrip = receivedAt - sentAt;
     if (!isAccepted(verdict)) return verdict;
     this.checkedAt = response.generatedAfter;
     this.isInDoubt = false;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
-    if (!known || this.confirmedAt === 0 || verdict === 'new_epoch' || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
+    const isPublishedLater = !!known?.publishedAt && fetched.publishedAt > known.publishedAt;
+    if (!known || this.confirmedAt === 0 || (verdict === 'new_epoch' && !isPublishedLater) || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
     else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     else this.extendByRequest(fetched, observation);
@@ -103,7 +105,8 @@ export class Evidence {
       maxTime = Math.max(maxTime, known.publishedAt + receivedAt - this.publishedBefore + WALL_CLOCK_TOLERANCE);
     }
     const minAge = Math.min(age ?? 0, UNKNOWN_AGE);
-    return { generatedAfter: age === undefined ? sentAt : sentAt - minAge - RESOLUTION, generatedBefore: receivedAt - minAge, receivedAt, wallClock, maxTime };
+    const maxAge = (age === undefined ? 0 : minAge + RESOLUTION) + (fetched.asOf ? 0 : this.contract.maxLag);
+    return { generatedAfter: sentAt - maxAge, generatedBefore: receivedAt - minAge, receivedAt, wallClock, maxTime };
   }
 
   private forgetPhase(receivedAt: number): void {
@@ -123,13 +126,15 @@ export class Evidence {
       const carried = this.publishedBefore + interval + interval / DRIFT_DIVISOR;
       this.hasAdvanced ||= interval > 0 && Math.abs(carried - before) <= WALL_CLOCK_TOLERANCE;
       before = Math.min(before, carried);
+      this.observeHit(interval, sentAt);
       if (fetched.publishedAt < getEarliestNext(contract, known, this.maxDelay)) {
         this.noteEarliness(getEarliestNext(contract, known, this.minDelay) - fetched.publishedAt, receivedAt);
       }
       this.observeDelay(interval, fetched.publishedAt - known.asOf);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
       this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.maxDelay) - receivedAt, receivedAt);
-      if (contract.timing === 'declared') this.observeHit(sentAt);
+      // Retries make a hit much later than the earliest one, and probes only a little earlier.
+      if (contract.timing === 'declared') this.observeHit(Math.max(Math.floor((sentAt - this.hitSentAt) / contract.period + 1 / 8), 1) * contract.period, sentAt);
     }
     // Where `publishedAt` is the start of a slot, versions appear at varying times after it.
     const limit = before + this.maxDelay - this.minDelay;
@@ -145,16 +150,21 @@ export class Evidence {
     const unknown = receivedAt - UNKNOWN_AGE;
     const [first = unknown, second = unknown] = candidates.filter((after) => after > unknown && after <= limit).sort((a, b) => b - a);
     [this.leaseAt, this.publishedBefore, this.publishedAfter] = [unknown, before, [first, second]];
-    const misses = [...this.misses.map((at) => at + shift), this.nextMiss].filter((at) => at < before).sort((a, b) => b - a);
+    const foundAt = this.limitFoundTime(before);
+    const misses = [...this.misses.map((at) => at + shift), this.nextMiss].filter((at) => at < foundAt).sort((a, b) => b - a);
     [this.misses, this.nextMiss] = [[misses[0] ?? unknown, misses[1] ?? unknown, misses[2] ?? unknown], unknown];
-    this.locatedAt = Math.max(this.locatedAt + shift > limit ? unknown : this.locatedAt + shift, this.misses[2]);
+    const maxLocatedAt = Math.min(limit, foundAt + this.maxDelay - this.minDelay + RESOLUTION / 2);
+    this.locatedAt = Math.max(this.locatedAt + shift > maxLocatedAt ? unknown : this.locatedAt + shift, this.misses[2]);
   }
 
-  /** Carries `hitSentAt` forward to the slot of a new version, which a request from `sentAt` found. */
-  private observeHit(sentAt: number): void {
-    const { period } = this.contract;
-    const shift = Math.max(Math.round((sentAt - this.hitSentAt) / period), 1) * period;
+  /** Carries `hitSentAt` forward by `shift`, to a new version that a request from `sentAt` found. */
+  private observeHit(shift: number, sentAt: number): void {
     this.hitSentAt = this.hitSentAt === 0 ? sentAt : Math.min(sentAt, this.hitSentAt + shift + shift / DRIFT_DIVISOR);
+  }
+
+  /** Caps `receivedAt`, a time at which the known version had arrived, by the earliest hit, which is dated by its request as misses are. */
+  private limitFoundTime(receivedAt: number): number {
+    return this.hitSentAt === 0 ? receivedAt : Math.min(receivedAt, this.hitSentAt + (this.maxDelay - this.minDelay) / 4);
   }
 
   /** Caps `after`, a time at which a response lacked the sample, by the earliest hit or the Date header. Lagging replicas move neither. */
@@ -165,7 +175,7 @@ export class Evidence {
       const sinceWindow = date - publishedAt - window;
       // A later located phase means that every replica serves its versions later than their publish times say.
       if (mayLag || (hasPhase && this.locatedAt <= receivedAt - sinceWindow + RESOLUTION)) limit = sentAt - sinceWindow - RESOLUTION;
-    } else if (this.hitSentAt !== 0) {
+    } else if (!publishedAt && this.hitSentAt !== 0) {
       limit = this.hitSentAt + window;
       // Some miss was false, so those that kept the schedule from trying earlier may be false too.
       if (mayLag || this.publishedAfter[0] > limit) limit -= 1.5 * RESOLUTION;
@@ -211,7 +221,7 @@ export class Evidence {
     const age = (observation.date || observation.wallClock) - fetched.publishedAt;
     const hasPhase = isTimed && fetched.publishedAt !== 0;
     const window = this.maxDelay - this.minDelay;
-    if (this.checkedAt < this.publishedBefore + maxInterval - contract.jitter) this.nextMiss = this.checkedAt;
+    if (this.checkedAt < this.limitFoundTime(this.publishedBefore) + maxInterval - contract.jitter) this.nextMiss = this.checkedAt;
     const calendarAt = observation.receivedAt - age;
     const minCalendarAt = Math.max(this.publishedBefore - 2 * maxInterval + contract.jitter, this.locatedAt - window);
     this.calendarAt = hasPhase && calendarAt >= minCalendarAt && calendarAt <= this.publishedBefore + RESOLUTION ? calendarAt : 0;

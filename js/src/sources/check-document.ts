@@ -68,9 +68,9 @@ function checkSharing(root: Section, hasProofs: boolean): void {
 }
 
 function checkTiming(timing: Section): void {
-  timing.checkKeys('mode periodMs jitterMs minIntervalMs maxIntervalMs afterParameter');
+  timing.checkKeys('mode periodMs jitterMs minIntervalMs maxIntervalMs maxLagMs afterParameter');
   const mode = timing.getChoice('mode', ['none', 'declared', 'hint', 'long_poll', 'sampled']);
-  const [periodMs = 0, minIntervalMs = 0, maxIntervalMs = 0] = ['periodMs', 'minIntervalMs', 'maxIntervalMs', 'jitterMs'].map((key) => timing.getMilliseconds(key));
+  const [periodMs = 0, minIntervalMs = 0, maxIntervalMs = 0] = ['periodMs', 'minIntervalMs', 'maxIntervalMs', 'jitterMs', 'maxLagMs'].map((key) => timing.getMilliseconds(key));
   if (mode === 'long_poll') timing.getString('afterParameter');
   if (mode === 'declared' || mode === 'sampled') {
     if (!timing.has('periodMs')) timing.fail('periodMs', 'is missing');
@@ -79,6 +79,7 @@ function checkTiming(timing: Section): void {
     timing.fail('periodMs', 'needs the mode "declared" or "sampled"');
   }
   if (maxIntervalMs !== 0 && maxIntervalMs < minIntervalMs) timing.fail('maxIntervalMs', 'is less than minIntervalMs');
+  if (timing.has('maxLagMs') && mode !== 'none') timing.fail('maxLagMs', 'needs the mode "none"');
 }
 
 function checkHeaders(root: Section): void {

@@ -1,0 +1,60 @@
+package schedule
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// minPause exceeds the delays that a failed fetcher or a short outage causes. The backoff itself covers shorter pauses.
+const minPause = time.Minute
+
+// HasStopped reports whether a feed whose usual interval is meanInterval has missed a version if it is unchanged after interval.
+func HasStopped(contract *record.Contract, interval, meanInterval time.Duration) bool {
+	usual := cmp.Or(getLongestInterval(contract), 3*meanInterval)
+	return usual != 0 && interval > 2*usual
+}
+
+// IsPause reports whether a feed whose usual interval is meanInterval has stopped for interval, and was not just late.
+func IsPause(contract *record.Contract, interval, meanInterval time.Duration) bool {
+	return HasStopped(contract, interval-minPause, meanInterval)
+}
+
+// Pause is the time between two versions of a feed that had stopped. Its zero value is no pause.
+type Pause struct {
+	StartedAt, EndedAt wire.Time
+	// isReported marks a pause from gossip. Among all of a provider's feeds, some end an unrelated one at any time.
+	isReported bool
+}
+
+// IsRecent reports whether the pause has ended so recently that other peers may not have heard of it.
+func (p Pause) IsRecent(now wire.Time) bool { return p.EndedAt != 0 && now-p.EndedAt < minPause }
+
+// Follows reports whether p ended after other, by more than the errors of clock conversions can explain.
+func (p Pause) Follows(other Pause) bool { return p.EndedAt > other.EndedAt+time.Second }
+
+// Encode writes p with its times relative to stamp.
+func (p Pause) Encode(w *wire.Writer, stamp wire.Time) {
+	w.PutDuration(stamp - p.StartedAt)
+	w.PutDuration(stamp - p.EndedAt)
+}
+
+// DecodePause reads what Pause.Encode wrote. stamp is the same instant on the reader's clock.
+func DecodePause(r *wire.Reader, stamp wire.Time) Pause {
+	return Pause{StartedAt: getPastTime(r, stamp), EndedAt: getPastTime(r, stamp), isReported: true}
+}
+
+// Wake makes an overdue request due at now, because another feed of the provider has ended a pause that included this
+// feed's last response and most of its own pause. A reported one must also have started at about the same time.
+// It uses at most one request of each version, and reports whether it did.
+func (p *Plan) Wake(other Pause, now wire.Time) bool {
+	isIncluded := other.StartedAt <= p.checkedAt && p.checkedAt <= other.EndedAt && 2*(other.EndedAt-other.StartedAt) >= other.EndedAt-p.overdueAt
+	isRelated := isIncluded && (!other.isReported || (p.overdueAt-other.StartedAt).Abs() < minPause/2)
+	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || !isRelated || p.dueAt <= now {
+		return false
+	}
+	p.dueAt, p.wasWoken = now, true
+	return true
+}
