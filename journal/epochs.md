@@ -58,3 +58,24 @@ Entries now carry a one-byte hash of a held version, and each version has its ow
 
 Any two implausible responses in a row confirmed each other, so the audit saw version 7292e9 live after a held 7269e9. The second must now be within the feed's growth bound of the first.
 That alone would stop a feed that changes from a counter to a timestamp, so three responses over 5 s are accepted whatever their distance.
+
+## A restart while the ledger is in debt
+
+The audit still saw restarts followed after 49 to 85 s, always after a split. The epoch rules were right, and the ledger refused the second request. Four things added up:
+
+- **A held answer counted as a sign that the feed had stopped,** which allows a request every 90 s. It shows the opposite, so it now has the exemption of a woken feed, also in a group: one request per update that is due.
+- **The wait in debt doubled with the time since the last version,** also where a split had allowed no request. One request without news after a split of 66 s waited 66 s more. Only requests double it now.
+- **A group earned one update per changed feed,** however many versions it had missed. In debt it asks every 10 s, so a 3 s feed repaid 0.46 requests in that time in place of 3.8.
+- **Each new epoch forgot the phase,** and finding it again cost about four requests. Publish times that go on now keep it.
+
+20 tabs, a period of 3 s, a restart every 25 versions, and 30% cut off for 45 s and again for 60 s (simulated; 16 seeds before, 32 after). The age is the longest for which a tab on the large side lacked a version, splits included.
+
+| feed | live, before | after | longest age in a run: median, before | after | worst run, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| unbatched, a tenth of the answers lag | 82.3% | 92.3% | 16 s | 11 s | 102 s | 47 s |
+| batched (96 seeds after) | 77.7% | 91.9% | 33 s | 11 s | 66 s | 68 s |
+
+One batched run in 32 stopped for good at first. Tables kept the state with the later answer, so a held answer on the side that had missed 16 versions replaced the other side's dispute, twice, until the version had had its 8 requests.
+A state whose last accepted answer and version are both older no longer wins.
+
+Accepting two advancing responses from one device would save a further request. We kept the second device, because one device's wrong endpoint advances too.

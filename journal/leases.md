@@ -124,3 +124,57 @@ so two lagging misses passed for the phase. Three things that the responses show
 Without lag the live fractions did not change, nor did any figure of `mainnet`, `blind` and `plain-rpc` at 500 tabs.
 Of the 90, 54 are the first of their run, and the other 36 also came while no lag was known. Only two answers for every lease would prevent them, at a cost in live time to providers that never lag.
 The 7 follow a slot in which no request found its version, so that the next hit was counted a period late. A margin of 1 s in place of 0.5 s before the earliest hit gained nothing.
+
+## What no response shows
+
+Each limit is a pair of executions with the same responses, byte for byte and at the same times. A peer must act alike in both, so it is either stale in A or late in B.
+
+| | execution A | execution B | choice |
+| --- | --- | --- | --- |
+| 1. one unchanged answer without `as_of` | Version 7 is current at time t, and no replica lags. | Version 8 appeared at t - 3 s, and this answer is the first from a replica that is 4 s behind. | Stale, until the endpoint is verified. |
+| 2. k answers in a row | The provider publishes at phase 2 s, and k requests at 1.5 s miss. | It publishes at phase 0, and those k answers lag. | Live from k = 3, or 2 for a lease that ends 5 s after the first of them. |
+| 3. times 20 s behind `Date` | The clock of `as_of` is 20 s slow, and every answer is current. | Both clocks are right, and every replica is 20 s behind, as a delayed quote is. | Stale. |
+
+Pair 1 holds after any number of current answers, and pair 2 for any k. So without `as_of` or a declared bound, no rule that is ever live for longer than the contract's shortest interval
+is safe against every provider; a rule can only make the late mark need a rare event. `maxLagMs` states the bound. Users need it in both directions: 0 spares a single node the wait for verification,
+and a higher value protects private and polled feeds, which have no mesh to verify their endpoint and cannot afford to wait for their own 256 answers.
+
+In pair 3, `as_of`, the publish times and their intervals advance at the same rate in both executions, so no length of observation separates them. The device's clock cannot either: in B it agrees with `Date`, and
+it does so in A whenever `Date` is right, as in the audit. 0.1.0 showed A live, and so also showed B live, 20 s outdated. A declared clock offset would be a guess that nothing can check, and we know of no real provider
+that needs one. The audit's `recovery` check therefore fails whenever its provider's clock is over 5 s behind its `Date` header.
+
+## Presumed to lag
+
+The late marks above had one cause: trust was the default, and the evidence against it arrives after the lease has been used. The default is now the opposite for public feeds with publish times.
+With a tenth of the answers 0.5 to 4 s behind, we estimate that 1 answer in 40 reveals lag. After 256 answers, an endpoint with 1 in 50 has passed with a probability of 0.6%.
+
+The count is per endpoint. Neighbors' counts include the same answers, so they cannot be added: a peer takes the higher one, and goes on with answers that are later than its last. A count per tab would restart with each visit.
+
+The price is high for a lone feed, and small for a deployment. A single feed is unverified for 21 minutes, and live for 35% of them in place of 85%. Only the 7 s after a publication are provable,
+and finding the version takes 3 of them. In `plain-rpc` at 1,000 tabs, blind feeds were 1.0% stale in place of 0.08%, nearly all of it in the first 2 minutes after the warmup; all feeds together were 0.90% in place of 0.92%.
+
+## Hits are dated like misses
+
+`lagging_replica_test.go` counted only late marks, while the audit counts every lease that would allow one. By that measure a period without publish times was far worse than it seemed. Two invariants were missing:
+
+- **Such a feed had no located phase.** Any two misses made a bound, and nothing made the schedule test it, so requests stayed 2 to 3 s after the publication and every second lagging answer renewed the lease.
+  It now uses the three misses and the search of feeds with publish times, carried by whole periods. A hit counts for the next slot only from an eighth of a period before the earliest one; rounding had taken late retries for early hits.
+- **A miss was dated by its request and a hit by its response.** Behind a slow server, a hit then did not precede the misses that it refutes. The search also aimed 250 ms before a receipt, which is after the request that it
+  was meant to precede, so it never got its first miss: the audit's lone `slow-12s` feed was live for 36% of the time without any lag.
+
+Lone tab, 10 minutes, responses of 0.2 to 1.2 s and 3 s one time in 30, a tenth of them 0.5 to 4 s behind (simulated, 300 seeds).
+
+| contract | runs with a lease that is too long, before | after | longest excess, before | after | live, before | after | requests, before | after |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 s, no publish times | 110 | 3 | 2.32 s | 0.95 s | 95.4% | 97.2% | 139 | 141 |
+| 12 s, no publish times | 30 | 0 | 2.29 s | | 91.3% | 93.8% | 60 | 62 |
+| 2 s, no publish times | 100 | 2 | 1.58 s | 0.20 s | 95.0% | 96.5% | 328 | 340 |
+| 5 s, publish times | 5 | 0 | 0.95 s | | 94.8% | 97.8% | 136 | 142 |
+| 12 s, publish times (100 seeds before) | 0 | 0 | | | 80.8% | 93.3% | 57 | 62 |
+| the same without lag | 0 | 0 | | | 68.4% | 94.6% | 54 | 58 |
+| no period, publish times (before: the 60 runs above) | 54 of 60 | 1 | 3.24 s | 0.04 s | 64.6% | 34.6% | 125 | 125 |
+
+The first invariant alone took the first row to 6 runs of 200; a margin of 1.5 s in place of 1 s before the earliest hit and the rule for the next slot gave the rest. Its 0.95 s is pair 2 with k = 2, on the first two answers of a run.
+In the audit (`unreliable`, seed 203, real sockets) no lease of a lagging source was too long, against 519 before.
+
+Tying the schedule itself to the hit's send time was a wrong guess: every first request then came too early, at 1.39 requests per update in place of 1.13.

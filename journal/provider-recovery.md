@@ -51,3 +51,12 @@ A feed that is quiet for 3 minutes while its provider's other feeds go on resume
 
 With 10% lagging responses a chain costs 1.27 requests per block. Lag alone makes that 1.11 and an empty slot adds about 0.08, and 49 blocks give a deviation of about 0.05, so 28 of 100 runs exceed 1.3.
 `mainnet.yaml` is 4.2% stale from its two empty slots, and 1.2% because a lease ends within about 0.1 s of the next delivery. Earlier requests would trade that for cost. We changed neither.
+
+## The end of a pause
+
+A member woke its feed only if it also watched another that had paused. Peers now gossip the endpoint's last pause. Two rules keep that from wasting a version's last requests:
+only a tab that had unchanged answers during the gap reports it, because every tab that wakes from sleep sees a gap, and a reported pause must have started within 30 s of the feed's own.
+
+That does not help where one feed pauses alone, as in the audit: its siblings give the same responses whether it has resumed or not. The 8 requests of its last version must then cover 10 minutes.
+Evenly spaced they would leave 86 s between two, also after one missed slot. A 12 s feed has used six after 36 s, to find the next two slots on time, and the last two follow at about 110 and 280 s.
+A pause of 2 minutes thus ends 145 s late for that feed and for a blind one, and 40 s late for a 2 s feed (simulated medians). If both sides of a split spend a request meanwhile, none is left, and the feed waits for the window to pass.
