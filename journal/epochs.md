@@ -79,3 +79,8 @@ One batched run in 32 stopped for good at first. Tables kept the state with the 
 A state whose last accepted answer and version are both older no longer wins.
 
 Accepting two advancing responses from one device would save a further request. We kept the second device, because one device's wrong endpoint advances too.
+
+## A slow confirmation
+
+In `unreliable` 205 a jump was confirmed by a response that took 3 s. Meanwhile another member had fetched the next true version, in the same epoch, and the jump then replaced it on every watcher, live.
+The display compared publish times only across epochs. Within one it now also refuses a record that was published earlier, unless its lease starts after the displayed one arrived.

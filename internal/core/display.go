@@ -129,7 +129,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		if f.catchUpUntil == 0 {
 			return false
 		}
-	case previous != nil && f.floor == nil && next.Epoch != previous.Epoch && p.mayPrecedeDisplayed(f):
+	case previous != nil && f.floor == nil && p.mayPrecedeDisplayed(f):
 		return false
 	case previous == nil || (order > 0 && next.Version >= previous.Version && (f.floor == nil || !p.isPublishedBeforeDisplayed(f))):
 		// Only publish times order a restored record that has the epoch of another mesh, or was fetched outside the mesh.
@@ -152,10 +152,14 @@ func (p *Peer) isPublishedBeforeDisplayed(f *feed) bool {
 		displayedTime <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
 }
 
-// mayPrecedeDisplayed reports whether f.record, which is of another epoch, can be older than the displayed record. Each side of a
-// partition counts its own epochs, so only a later publish time, or a lease that starts after displayedAt, shows that it is not.
+// mayPrecedeDisplayed reports whether f.record can be older than the displayed record, whatever their order. Each side of a partition
+// counts its own epochs, so only a later publish time, or a lease that starts after displayedAt, shows that one of another epoch is not.
 // The margins exceed the error of a lease from a lagging replica. They are finite, so that no wrong publish time is permanent.
 func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
+	if f.record.Epoch == f.displayed.Epoch {
+		// A slow response is judged without the record that another member has fetched meanwhile.
+		return p.isPublishedBeforeDisplayed(f) && f.notice.leaseAt <= f.displayedAt
+	}
 	if p.isPublishedBeforeDisplayed(f) {
 		return f.notice.leaseAt <= f.displayedAt+record.WallClockTolerance
 	}

@@ -380,17 +380,19 @@ func TestFeedThatIsNeverLiveFollowsARestartAtOneRequestPerVersion(t *testing.T) 
 }
 
 // Only the other side of a partition saw a withdrawn version, so its epoch is higher. Its last record is one version behind, and still has a lease.
-func TestOlderRecordOfAHigherEpochIsNotDisplayed(t *testing.T) {
+func TestOlderRecordOfAHigherOrderIsNotDisplayed(t *testing.T) {
 	const period = 3 * time.Second
 	for name, test := range map[string]struct {
 		kind            string
 		versionIncrease uint64
 		leaseExcess     time.Duration
+		epoch           uint64
 	}{
-		"previous version":                        {"times", 0, 0},
-		"previous version without times":          {"no times", 0, 0},
-		"previous version from a lagging replica": {"times", 0, 10 * time.Second},
-		"withdrawn version":                       {"times", 1e9, 0},
+		"previous version":                        {"times", 0, 0, 1},
+		"previous version without times":          {"no times", 0, 0, 1},
+		"previous version from a lagging replica": {"times", 0, 10 * time.Second, 1},
+		"withdrawn version":                       {"times", 1e9, 0, 1},
+		"withdrawn version of the same epoch":     {"times", 1e9, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -400,7 +402,7 @@ func TestOlderRecordOfAHigherEpochIsNotDisplayed(t *testing.T) {
 			n.run(time.Minute - n.now%period + period/2)
 			result := n.buildEarlier(period, s.build)
 			older := &Record{
-				Epoch: 1, Version: result.Version + test.versionIncrease, PublishedAt: result.PublishedAt,
+				Epoch: test.epoch, Version: result.Version + test.versionIncrease, PublishedAt: result.PublishedAt,
 				HasContent: true, Content: result.Content, Hash: sha256.Sum256(result.Content),
 			}
 			signer := n.tabs[0].peer
@@ -412,8 +414,8 @@ func TestOlderRecordOfAHigherEpochIsNotDisplayed(t *testing.T) {
 					received := notice{checkedAt: p.now - period, leaseAt: p.now - period/2 + test.leaseExcess, dueAt: p.now}
 					p.acceptUpdate(f, p.verifyRecord(f, older.Encode(), signer.id), received, nil, OriginPeer, p.now)
 				})
-				if status, _ := p.evaluateLease(f); status != StatusLive || f.record.Epoch != 1 {
-					t.Fatalf("tab %d has a record of epoch %d that is %v, expected a live one of epoch 1", tab.index, f.record.Epoch, status)
+				if status, _ := p.evaluateLease(f); status != StatusLive || f.record.Compare(older) != 0 {
+					t.Fatalf("tab %d has the record %+v as %v, expected %+v as live", tab.index, f.record.GetPosition(), status, older.GetPosition())
 				}
 				if value := tab.values[id]; value.Record.Version != s.getVersion() {
 					t.Fatalf("tab %d shows version %d as %v, expected version %d", tab.index, value.Record.Version, value.Status, s.getVersion())
