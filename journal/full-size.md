@@ -26,20 +26,20 @@ Two relatives were traced in smaller runs:
 
 ## Missed speed targets
 
-Attempts changed one constant each, and none was kept. Differences under about 100 ms at p99 are noise at 3,000 tabs, and under 40 ms at 20,000.
+The attempts on this page changed one constant each, and none was kept. Differences under about 100 ms at p99 are noise at 3,000 tabs, and under 40 ms at 20,000.
 
 | miss | breakdown at full size | attempts |
 | --- | --- | --- |
 | `peak` prices p99 1,169 (1,000), balances 1,131 (1,050) | prices: 144 / 554 to fetch, 390 / 868 to spread; [trees.md](trees.md#what-remains-at-p99) divides the tail | the table below |
-| chain_state p99 2,491 (1,600) | 156 / 605 to fetch, 759 / 2,267 to spread | parent rules and loss rules in [trees.md](trees.md) |
+| chain_state p99 2,491 (1,600) | 156 / 605 to fetch, 759 / 2,267 to spread | [trees.md](trees.md#the-tail-of-fragmented-content-and-fewer-links) |
 | upload 45 kbps (37), bursts 376 (300), links 28 (24), dials 125 (100) | updates and fragments 11.9 kbps; keepalives about 20, at 0.7 per link; the rest is headers, acknowledgements and control | the table below |
 | first value p50 2,415 (2,200) | not divided | `field` at 3,000 tabs, from 2,191: five first offers 2,171; three times the routers on the tracker 2,151, for twice the connections |
 | `winner-crash` prices p99 2,627 (1,800) | 169 / 2,107 to fetch, 404 / 995 to spread | 3,000 tabs, first minute, from 1,965: a step of 1.5 round trips 1,953; a shortlist of 8, 2,661 |
-| `mass-departure` prices p99 2,012 (1,800) | 157 / 1,014 to fetch, 423 / 1,687 to spread | none; 10,000 tabs give 1,760 |
+| `mass-departure` prices p99 2,012 (1,800) | 157 / 1,014 to fetch, 423 / 1,687 to spread | [speed-misses.md](speed-misses.md#mass-departure) |
 | `field` prices p99 1,324 (1,250), order books 5,339 (4,000) | order books: 375 / 1,508 to fetch, 1,480 / 4,807 to spread | 3,000 tabs, from 1,239 and 5,719: a first window of 24 gives 1,208 and 5,923; half the load per uplink 1,137 and 5,283 |
 | `field` phones 17.0 kbps (15) | not divided | 3,000 tabs, from 28.6: a third of the gossip 28.4; no duplicates 27.7 |
 | `cold-start` first value p99 49.5 s (8) | 40 s pass before the mesh has routers | 50 to 5,000 tabs, from 24.7 s: three founders per attempt, an identical trace; subscriptions deferred for 5 s in place of 20, 22.9 s |
-| `headroom` prices p99 2,277 (1,100), upload 66 (42) | 161 / 1,106 to fetch, 498 / 1,595 to spread; 374 dials per tab-hour show that the trees are still forming | none |
+| `headroom` prices p99 2,277 (1,100), upload 66 (42) | 161 / 1,106 to fetch, 498 / 1,595 to spread; 374 dials per tab-hour show that the trees are still forming | [speed-misses.md](speed-misses.md#headroom) |
 | `watchlists` prices p99 1,781 (1,500) | 167 / 1,014 to fetch, 531 / 1,172 to spread | [batches.md](batches.md) |
 
 `peak.yaml --tabs 20000 --duration 100s --seed 3`, near c6f7f28:

@@ -47,4 +47,16 @@ Before the second row, four uplinks in five counted as slow for a block, so the 
 ## What remains
 
 The median block spends 0.09 s waiting for its request, 0.53 s in TCP, 0.65 s (fast fetcher) to 1.06 s (slow) on the first hop, and 0.95 s in the tree. The first two hops are slow start, which only a warm connection or stripes over several links would avoid.
-The tail is 1 Mbps routers with 2 to 4 s of queued copies: roots, and relays for watchers on their routes. Parity fragments and stripes were not tried.
+The tail is 1 Mbps routers with 2 to 4 s of queued copies: roots, and relays for watchers on their routes. Parity fragments and stripes were not tried on such content.
+
+## With the changes for short fragmented content
+
+[trees.md](trees.md#the-tail-of-fragmented-content-and-fewer-links) describes them, and the parity fragments that lost on messages of up to 4 KB. Simulated at 3,000 tabs for 1 minute, seed 1:
+
+| `large-content.yaml` | books p50 / p99, ms | blocks p50, ms; within 5 s | prices p99, ms | links |
+| --- | --- | --- | --- | --- |
+| b14810c | 1,363 / 4,763 | 2,633; 84% | 1,075 | 33.6 |
+| all changes | 1,328 / 4,143 | 2,661; 92% | 999 | 31.6 |
+| the same, but replicas wait for the stored copy | 1,331 / 4,519 | 2,533; 93% | 960 | 31.7 |
+
+In `field.yaml` (seeds 1 and 2) the p99 of order books went from 4,611 and 4,523 to 5,147 and 3,951, and that of prices from 1,210 and 1,216 to 1,182 and 1,137. Its links stayed at 29, and its dials rose from 275 and 265 to 290 and 312 per tab-hour.

@@ -26,6 +26,9 @@ The second change also fixes the `Get`: a hello that had waited in the buffer ga
 The audit then failed once more in six runs, with a report that had probably reached only the resumed root while its successor still ran the round. A fetcher now also reports to its round's root when that is not its next hop,
 and that root looks for a closer router at once. With the two roots unable to link, early requests fell from 5 to 0 in 80 simulated runs.
 
+A resumed root that had missed earlier failures took the last 429 for its fetcher's own, and kept its overdue round although the other holders replied with the feed's backoff. A member that registered with it asked 885 ms after a 429.
+A peer that knows of a failure now takes a holder's backoff for the same answer. That removed the one early request in 150 simulated runs.
+
 ## Cost
 
 A peer that resumes after 5 to 15 s is no root or replica until its table is complete. If all peers of a mesh pause together, they found it again through the tracker.

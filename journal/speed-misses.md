@@ -1,6 +1,39 @@
-# The speed targets that 0.1.0 missed
+# Missed speed targets
 
-[full-size.md](full-size.md) has those of the current design.
+## The current design under churn and growth
+
+[full-size.md](full-size.md) has the breakdowns at full size, and [trees.md](trees.md#the-tail-of-fragmented-content-and-fewer-links) the changes. These runs are simulated, with `bench/scenarios/peak-500-feeds.yaml`. A cell has seeds 1 and 2.
+
+### `mass-departure`
+
+With its first two events: 30% of the tabs crash within a minute.
+
+| variant | prices p99, ms | chain_state p99, ms | stale, % | upload, kbps | dials per tab-hour |
+| --- | --- | --- | --- | --- | --- |
+| b14810c | 1,782, 1,761 | 2,323, 2,425 | 0.11, 0.13 | 68.9, 67.6 | 444, 440 |
+| merged links, prompt replicas | 1,697 | 2,291 | 0.12 | 67.9 | 453 |
+| and subtrees ping a quiet parent before an update | 1,645 | 2,453 | 0.09 | 68.7 | 457 |
+| and all watchers do while two links are silent; replicas as children | 1,504 | 1,942 | 0.08 | 69.9 | 450 |
+| the same from one silent link | 1,501 | 2,051 | 0.09 | 69.5 | 439 |
+| **all kept changes** (7abdd90) | 1,570, 1,593 | 2,293, 2,187 | 0.10, 0.12 | 69.5, 68.8 | 448, 466 |
+| and two fetchers for the hottest feeds | 1,567, 1,580 | 1,849, 2,177 | 0.08, 0.15 | 70.1, 69.2 | 446, 466 |
+
+In the second row 3.6% of price deliveries took over 1,400 ms: 2.5% lost about a second in replacing a crashed parent through routes, and 1.0% in waiting for a crashed member's step. The pings address only the first part.
+
+### `headroom`
+
+With `warmup: 50s` and 40 s measured, so that the trees are still forming: 790 dials per tab-hour, against 247 after the usual warmup.
+
+| variant | prices p50, ms | prices p99, ms | upload, kbps | links |
+| --- | --- | --- | --- | --- |
+| b14810c | 534, 518 | 1,397, 1,294 | 86.6, 84.4 | 28.6, 28.6 |
+| all kept changes | 527, 513 | 1,524, 1,979 | 89.1, 86.8 | 27.4, 26.9 |
+| and two fetchers for the hottest feeds | 537, 504 | 1,811, 1,585 | 90.9, 86.7 | 27.2, 26.8 |
+
+**Neither attempt gains, and both have a higher p99 on both seeds.** The tail is in the fetch and not in the trees. In the second row, seed 1 has 2.0% of price deliveries over 1,100 ms, of which 1.6% lost most in the fetch; seed 2 has a p99 of 1,459 to fetch and 915 to spread.
+A run has only about 40 s of the hottest feed's versions, so one late round moves its p99 by hundreds of milliseconds, and two seeds cannot tell that from a regression.
+
+## The targets that 0.1.0 missed
 
 Simulated at full size, seed 1, at 4122e0e. Times are p50 / p99 in ms.
 

@@ -92,5 +92,84 @@ Wrong guesses on the way:
 | a late slot | 0.3% |
 | a first member that did not fetch; a new parent; lost packets in the tree | 0.14%; 0.1%; 0.1% |
 
-The floor for p99 is set by the provider's TCP tail: 360 ms on top of the upper quartile of the rest. **Two fetchers for the hottest feeds were not built.** They would halve the first two rows, which we estimate at 50 ms
-(the static model: 57 ms), for 3% more requests where prices have 2.5% to spare. A feed's own ledger cannot afford two requests per update, so the decision would rest on a watcher count that any peer can forge.
+The floor for p99 is set by the provider's TCP tail: 360 ms on top of the upper quartile of the rest.
+
+## The tail of fragmented content, and fewer links
+
+Unless noted, runs are of `bench/scenarios/peak-500-feeds.yaml`, and a cell has seeds 1 and 2. A few versions of the hottest feed decide a run's p99, so we compare the *spread*: the time from a version's
+first fetch to its display. A temporary log of every accepted update with its sender gave each late delivery's path, and we blamed the step that lost the most time.
+
+`peak.yaml --tabs 30000 --duration 65s --seed 3` at b14810c had 2.1% of chain_state deliveries over 1,500 ms:
+
+| largest loss on the path | share of deliveries | it cost, ms |
+| --- | --- | --- |
+| a replica, in which many routes end, got the content late | 0.76% | 750 |
+| a lost TCP segment from the provider | 0.46% | 410 |
+| a lost parent, replaced through the route | 0.31% | 900 to 2,100 |
+| a first member that did not fetch | 0.12% | 980 |
+| the root got the content late | 0.08% | 840 |
+| a slow hop between placed watchers: lost fragments and queues | 0.08% | 570 |
+
+We had expected the last row to be the first. Each row below adds to the one above; 100 ms of chain_state's p99 is noise, and 50 ms of its p97.
+
+| change | prices spread p99, ms | chain_state spread p97 | p99 | links | upload, kbps |
+| --- | --- | --- | --- | --- | --- |
+| b14810c | 758, 682 | 1,077, 1,247 | 1,377, 1,475 | 28.0, 28.1 | 54.7, 53.4 |
+| the root no longer waits for a copy that the fetcher never sent to the replicas | 701, 680 | 1,067, 1,118 | 1,248, 1,376 | 28.1, 28.1 | 54.0, 52.8 |
+| links are merged, and a neighbor's slot may be 28% late | 697, 682 | 1,160, 1,103 | 1,398, 1,622 | 24.6, 24.9 | 52.7, 52.3 |
+| subtrees ping a quiet parent before an update; a replica forwards what it stores at once | 675, 659 | 1,083, 1,090 | 1,314, 1,330 | 24.8, 25.0 | 53.5, 51.9 |
+| a replica is an ordinary child for fragmented content | 676, 648 | 1,000, 1,111 | 1,277, 1,352 | 24.8, 24.9 | 53.6, 51.8 |
+| tops and holders measure their first hop | 667, 659 | 984, 994 | 1,170, 1,381 | 25.0, 25.1 | 54.2, 53.2 |
+| the fetcher's copies go first (on seed 1 also the ping of single watchers) | 660, 643 | 910, 910 | 1,054, 1,077 | 24.8, 24.9 | 53.7, 52.1 |
+
+The last row without the fifth gave 1,194 and 1,239 at p99. All changes together (7abdd90), from publication to display, one run each:
+
+| run | prices p50 / p99, ms | chain_state p50 / p99, ms | upload, kbps | links | dials per tab-hour |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 tabs, 6 minutes, seed 4: before | 476 / 981 | 664 / 1,528 | 52.1 | 29.3 | 180 |
+| after | 467 / 967 | 627 / 1,354 | 50.6 | 26.2 | 180 |
+| `peak.yaml`, 30,000 tabs, 65 s, seed 3: before | 553 / 1,178 | 762 / 1,782 | 58.7 | 28.9 | 259 |
+| after | 551 / 1,164 | 727 / 1,630 | 59.9 | 26.8 | 280 |
+
+In a young mesh the repeated queries (0.9 kbps) and more moves cost more upload than the closed links save. [speed-misses.md](speed-misses.md) has the runs under churn, and [large-content.md](large-content.md) those with larger content.
+
+**Keepalives are not the protocol's.** It sends none on an idle link. The 0.7 kbps per link are the browser's own connectivity checks, which a page cannot configure, so only fewer links lower them.
+Of the 28.9 links at 30,000 tabs, 19.3 carried placed subscriptions and 6.7 were other links between routers, which the warmup had made 23% of the tabs.
+
+Tried and not kept, on seed 1 unless two figures are given:
+
+| attempt | result |
+| --- | --- |
+| an XOR parity fragment after messages of 2 to 4 fragments, for tops, holders and subtrees of 12 | chain_state spread p50 519 to 541, p97 1,077 to 1,255. Half a copy more delays every later child, to hide a loss on 4% of hops |
+| the same for subtrees of 24, with paced fragments | p50 506 to 550, p97 1,067 to 1,255 |
+| paced fragments, heaviest subtree first across feeds | p50 519 to 491, p97 1,077 to 1,162 |
+| the same, passing on messages of 2 and 3 fragments as they arrive | p50 506 to 516, p97 1,067 to 1,178 |
+| asking all neighbors at once to merge links, at half the tab's age, with 12% of slack | 25.6 links, and no less upload: the queries cost what the links saved. With 28%, 24.5 links |
+| 34% of slack, and more frequent queries | 24.8 links against 25.0 |
+| a popular feed's search waits for those of the tab's rare feeds | 241, 246 dials per tab-hour against 245, 241 |
+| tabs with many feeds are less likely to become routers | 24.9, 25.1 links against 24.8, 24.9; no less latency |
+
+## Two fetchers for the hottest feeds
+
+Commit 233db9f has this design, and the next one removes it. The member of rank 1 sends its request together with the first, if one tab in 12 watches the feed and the feed's own ledger has a surplus.
+A forged watcher count therefore breaks no limit. Short runs live on a new ledger's surplus, so they show about the gain of two requests in every round:
+
+| | one fetcher | two |
+| --- | --- | --- |
+| versions of the hottest price feeds that took over 400 ms to fetch (four runs each) | 6 of 198 | 2 of 207 |
+| their mean time to fetch, ms | 181 | 162 |
+| prices, requests per update | 1.022, 1.026 | 1.057, 1.055 |
+| prices p99, ms | 991, 1,019 | 1,026, 1,100 |
+| upload, kbps | 52.7, 52.3 | 54.2, 53.1 |
+
+The p99 of such a run is noise. We therefore computed it from the 30,000-tab run's spreads, with each delivery's fetch time drawn from all versions, or the lesser of two draws. The first and the last row bound the gain:
+
+| second request | more requests for prices | p99, ms |
+| --- | --- | --- |
+| never | 0 | 1,132 |
+| 85 hottest feeds, in the 46% of rounds that a ledger pays for | 3.9% | 1,085 |
+| 39 hottest feeds, in every round, which no feed's own ledger pays for | 3.9% | 1,025 |
+| all feeds, in every round | 100% | 965 |
+
+**Not kept.** Within the ledger it gains about 45 ms and does not reach the target. It would also spend the surplus on which a side of a split stays live, on the very feeds that most tabs watch.
+The third row needs transfers between the ledgers of timed feeds, decided by a watcher count that any peer can forge. It is the one known way toward 1,000 ms: a lost TCP segment is the largest loss in three of four price deliveries over 950 ms.
