@@ -59,3 +59,8 @@ from a former one, so a request of another group now ends the early polls.
 | count a quarter of the waiting tabs per router, because the estimate of the routers is 4 to 9 times low in growth | 18,000 routers in place of 25,000, but 66.4% on time against 67.9% |
 | a neighborhood counts as growing for 2 s in place of 4 s | 68.2% on time, and 7 requests |
 | that, half of the waiting tabs, and 0.7 promotions a second in place of 0.45 | 67.8% on time |
+
+## What it costs in a split
+
+In `long-split.yaml` the worst 10 s from 110 s on went from 2.8 to 4.0% stale (three seeds) to 4.3 to 6.2%, against a target of 5%. Removing each rule in turn did not identify one: the figure depends on which popular feeds
+have no member on the 30% side, where a new root waits 12 s. A former holder now skips that wait, which gives 0.9 to 4.3% on five seeds and 6.8% on one. Delaying a small side's last request by a step gave 1.9 to 7.6%, and was not kept.

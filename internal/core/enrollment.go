@@ -64,7 +64,7 @@ func (p *Peer) runEnrollment(f *feed) Time {
 	own := &f.root.enrollment
 	own.unwatchedAt = 0
 	isNew := p.isNewRoot(f)
-	if own.enrollAt == 0 && f.notice.group.level == 0 && (isNew || (f.holding != nil && p.isCurrentHolder(f.holding))) {
+	if own.enrollAt == 0 && f.notice.group.level == 0 && (isNew || f.root.wasHolder) {
 		// The next watchers to subscribe will tell the level. An enrollment without it gives the feed a second group.
 		own.enrollAt = p.now + p.getBackupDelay()
 	}

@@ -3,7 +3,7 @@ package core
 import "github.com/fetchmesh/fetchmesh/internal/core/wire"
 
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 type messageType = wire.MessageType
 

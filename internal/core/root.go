@@ -21,6 +21,8 @@ const (
 // holder that messages to the feed's id reach. It decides nothing about who pays.
 type rootState struct {
 	startedAt, actAt Time
+	// wasHolder means that the peer was one of the feed's holders when it became the root.
+	wasHolder bool
 	// confirmationCount counts the consecutive probes that found no closer router.
 	confirmationCount int
 	probeAt, probedAt Time
@@ -45,7 +47,7 @@ func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 			p.askHolders(f, claimRead, 0)
 		}
 	case isRoot && f.root == nil:
-		f.root = &rootState{startedAt: p.now}
+		f.root = &rootState{startedAt: p.now, wasHolder: f.holding != nil && p.isCurrentHolder(f.holding)}
 		fallthrough
 	case isRoot:
 		if p.selectReplicas(f) {
@@ -78,8 +80,8 @@ func (p *Peer) mayListFirst(f *feed) bool {
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
-	if p.now-f.root.startedAt < time.Duration((1-p.getRecordedShare())*float64(splitRepairTime)) {
-		// Lookups end at several routers, and each one's shortlist would spend the whole share.
+	if !f.root.wasHolder && p.now-f.root.startedAt < time.Duration((1-p.getRecordedShare())*float64(splitRepairTime)) {
+		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
 		return true
 	}
 	key, routers := uint64(f.id), p.table.ListRouters()

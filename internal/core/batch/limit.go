@@ -2,6 +2,7 @@ package batch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -65,10 +66,14 @@ func (t *Table) ClosePausedVersions(a *Answer) {
 		}
 		i.wasSplit = i.wasSplit || a.Share < SplitShare
 		if overdueAt := i.Plan.GetOverdueTime(); i.wasSplit && !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt &&
-			(i.Evidence.CheckedAt > overdueAt+max(i.Contract.Period, i.Contract.MaxInterval) || i.countRemainingRequests(a.At, 1) <= spareCount) {
+			(i.Evidence.CheckedAt > overdueAt+i.getLongestInterval() || i.countRemainingRequests(a.At, 1) <= spareCount) {
 			i.inherited, i.wasSplit = Count{schedule.MaxRequestsPerVersion, a.ServedAt + TimeTolerance}, false
 		}
 	}
+}
+
+func (i *Item) getLongestInterval() time.Duration {
+	return max(i.Contract.Period, i.Contract.MaxInterval)
 }
 
 // getLedger returns the ledger with the inherited requests. They are not entered in Ledger,
@@ -95,7 +100,7 @@ func (i *Item) getLimitEnd(share float64) wire.Time {
 // requests wait until the contract says that it is replaced, because only a request can show that it is.
 func (i *Item) getReserveEnd(share float64) wire.Time {
 	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, int(share*schedule.MaxRequestsPerVersion)/3)
-	if longest := max(i.Contract.Period, i.Contract.MaxInterval); overdueAt == 0 && longest != 0 {
+	if longest := i.getLongestInterval(); overdueAt == 0 && longest != 0 {
 		// Only other groups have requested the version.
 		overdueAt = max(i.inherited.At, i.Ledger.GetFoundTime()) + longest
 	}
