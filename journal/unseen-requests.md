@@ -64,3 +64,6 @@ from a former one, so a request of another group now ends the early polls.
 
 In `long-split.yaml` the worst 10 s from 110 s on went from 2.8 to 4.0% stale (three seeds) to 4.3 to 6.2%, against a target of 5%. Removing each rule in turn did not identify one: the figure depends on which popular feeds
 have no member on the 30% side, where a new root waits 12 s. A former holder now skips that wait, which gives 0.9 to 4.3% on five seeds and 6.8% on one. Delaying a small side's last request by a step gave 1.9 to 7.6%, and was not kept.
+
+The shifted traces then failed a split test with 9 requests. A merge of ledgers had dropped the request with which the other side found the version, because it preceded the last one that this side had removed,
+and so looked like one of an earlier version. Answered requests of the same version are now always taken over.

@@ -202,7 +202,7 @@ func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
 	}
 	var ledger schedule.Ledger
 	if ledger.Decode(r, m.getUnbiasedStamp()); !r.HasFailed {
-		e.ledger.Merge(&ledger, p.now)
+		p.mergeLedger(f, &ledger)
 	}
 }
 
@@ -380,7 +380,7 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	e.shortlist.MergeReply(reply.members, p.id, f.isConfirmedMember(), p.now)
 	if reply.confirmedID != 0 {
 		if own := f.membership; own != nil && own.outbox != nil && own.outbox.id == reply.confirmedID && own.outbox.round.record.Compare(e.record) == 0 {
-			e.ledger.Merge(&reply.ledger, p.now)
+			p.mergeLedger(f, &reply.ledger)
 		}
 		return
 	}
@@ -389,7 +389,7 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 			// The entries of this peer's ledger are about an older version.
 			e.ledger, reply.ledger = reply.ledger, schedule.Ledger{}
 		}
-		e.ledger.Merge(&reply.ledger, p.now)
+		p.mergeLedger(f, &reply.ledger)
 	}
 	if !reply.hasRound {
 		return

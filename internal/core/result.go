@@ -301,7 +301,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 			p.releaseRequest(f, m.origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
 			if order == 0 {
-				e.ledger.Merge(&received.ledger, p.now)
+				p.mergeLedger(f, &received.ledger)
 			}
 		}
 		return
@@ -323,7 +323,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 		p.hearMember(f, m)
 	}
 	p.completeRound(f, m.origin.Peer, received)
-	e.ledger.Merge(&received.ledger, p.now)
+	p.mergeLedger(f, &received.ledger)
 	if own == nil {
 		e.shortlist.RemoveUnlisted(received.members, p.now-2*maxTransitSteps*step, p.now)
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 )
 
@@ -60,4 +61,13 @@ func (p *Peer) awaitConfirmation(f *feed) Time {
 func (p *Peer) mayFollowUnseenRequests(f *feed, attemptAt Time) bool {
 	e := f.election
 	return !f.isGroup() && e.holderStateAt < attemptAt-p.getStep()/2 && e.shortlist.CountSilentAhead(p.id) >= max(p.countRemainingRequests(f), 1)
+}
+
+// mergeLedger takes in another peer's ledger for the version of f's round.
+func (p *Peer) mergeLedger(f *feed, other *schedule.Ledger) {
+	ledger := &f.election.ledger
+	// The ledger of a group or of a sampled feed may be about an earlier answer.
+	if ledger.Merge(other, p.now); !f.isGroup() && f.descriptor.Contract.Timing != record.TimingSampled {
+		ledger.AddAnswers(other, p.now)
+	}
 }

@@ -261,6 +261,16 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 	l.isWoken, l.hasWokenRequest = l.isWoken && !other.hasWokenRequest, l.hasWokenRequest || other.hasWokenRequest
 }
 
+// AddAnswers follows Merge. It lists the requests that returned the current version to other before l found it, as on the other side of a split.
+func (l *Ledger) AddAnswers(other *Ledger, now wire.Time) {
+	for _, e := range other.entries[:other.entryCount] {
+		if (e.kind == AnswerNew || e.kind == AnswerSame) && e.heldTag == 0 && now-e.at < entryLifetime && l.entryCount < maxEntryCount && !l.HasRequest(e.id) {
+			e.at = min(e.at, now)
+			l.addEntry(e)
+		}
+	}
+}
+
 func (l *Ledger) mergeEntry(e entry, now wire.Time) {
 	isCounted := e.at <= l.removedAt+timeTolerance
 	if l.findEntry(e.id) != nil || l.entryCount == maxEntryCount || (isCounted && (e.kind == AnswerFailed || e.at < l.foundAt)) {

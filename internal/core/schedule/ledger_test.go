@@ -178,3 +178,19 @@ func TestEarlyRequestsLeaveOneForTheNextVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAddAnswersCountsTheRequestWithWhichAnotherSideFoundTheVersion(t *testing.T) {
+	contract, start := &record.Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}, wire.Time(time.Hour)
+	var early, late Ledger
+	early.Settle(1, start, Answer{Kind: AnswerNew, UpdateCount: 1})
+	// The other side finds the previous version at the same time, and this one later.
+	late.Settle(2, start, Answer{Kind: AnswerNew, UpdateCount: 1})
+	late.Settle(3, start+2*time.Second, Answer{Kind: AnswerNew, UpdateCount: 1})
+	now := start + 3*time.Second
+	late.Merge(&early, now)
+	for range 2 {
+		if late.AddAnswers(&early, now); late.CountRemainingRequests(now, contract, 1) != MaxRequestsPerVersion-2 {
+			t.Errorf("%d requests remain, expected 6", late.CountRemainingRequests(now, contract, 1))
+		}
+	}
+}
