@@ -91,7 +91,19 @@ tab among 64 unmodified leaves. All runs are at 89c36b7, with a load average of 
 
 **Links decide the CPU time.** In the first run Chromium's packet path took 3.7% of a core at 22 links and 7.8% at 50. The Worker took 1.2 and 1.6%, the browser process
 with IndexedDB about 1%, and the main thread 0.3%. So 6% allows about 18 links. Native peers live for 13 minutes on average, so the tab becomes one of the oldest, which trees prefer as parents;
-in the first run its payload rose from under 20 to over 100 kbps. A lower limit on a leaf's children is the change to try. No attempt was measured.
+in the first run its payload rose from under 20 to over 100 kbps.
+
+Two attempts did not lower it. Each variant ran twice for 15 minutes, side by side with the others, at a load average of 40 to 90. Cells are as above:
+
+| minutes | 1 to 5 | 6 to 10 | 11 to 15 |
+| --- | --- | --- | --- |
+| 4286211 | 17, 9.4%, 41; 20, 9.8%, 41 | 19, 9.8%, 44; 29, 12.3%, 49 | 21, 10.5%, 45; 34, 12.9%, 50 |
+| [merged links](trees.md#the-tail-of-fragmented-content-and-fewer-links) (0fc7ad4) | 24, 12.5%, 43; 19, 9.5%, 39 | 30, 12.2%, 50; 30, 12.0%, 49 | 28, 12.2%, 50; 30, 11.7%, 52 |
+| and a leaf takes a single watcher on a new link only below 24 links, in place of 50 | 18, 10.2%, 40; 24, 10.7%, 41 | 25, 11.6%, 45; 23, 10.8%, 47 | 27, 11.3%, 51; 24, 10.8%, 48 |
+
+Two runs of one variant differ by more than the variants do. Over these 90 minutes the share is 5.7% plus 0.22% per link, so on a host that loaded no link count meets the target, and the figures cannot be compared with the table before.
+The tab paid for about one update in 18, because the mesh has only 80 peers, and the busier minutes had more links: we infer that shortlists, which neither attempt touches, account for part of them.
+The lower limit was not kept. In the simulator (`bench/scenarios/peak-500-feeds.yaml`, seed 1) it left the mean at 24.8 links, and took the median of prices from 472 to 498 ms. Memory grows in all variants, and nothing was tried for it.
 
 **We found no leak.** The runs with forced collections read the heaps through DevTools:
 

@@ -30,8 +30,9 @@ With `warmup: 50s` and 40 s measured, so that the trees are still forming: 790 d
 | all kept changes | 527, 513 | 1,524, 1,979 | 89.1, 86.8 | 27.4, 26.9 |
 | and two fetchers for the hottest feeds | 537, 504 | 1,811, 1,585 | 90.9, 86.7 | 27.2, 26.8 |
 
-**Neither attempt gains, and both have a higher p99 on both seeds.** The tail is in the fetch and not in the trees. In the second row, seed 1 has 2.0% of price deliveries over 1,100 ms, of which 1.6% lost most in the fetch; seed 2 has a p99 of 1,459 to fetch and 915 to spread.
-A run has only about 40 s of the hottest feed's versions, so one late round moves its p99 by hundreds of milliseconds, and two seeds cannot tell that from a regression.
+**Neither attempt gains.** Seeds 3 to 6 give a p99 of 1,191, 1,638, 1,478, 1,846 before the changes and 1,366, 1,360, 1,402, 2,087 after them. Over all six, its mean is 1,474 and 1,620, and that of the spread 922 and 915.
+The tail is in the fetch and not in the trees. In the second row, seed 1 has 2.0% of price deliveries over 1,100 ms, of which 1.6% lost most in the fetch; seed 2 has a p99 of 1,459 to fetch and 915 to spread.
+A run has only about 40 s of the hottest feed's versions, so one late round moves its p99 by hundreds of milliseconds. The difference of the means is about one standard error, so a regression in the fetch is neither shown nor excluded.
 
 ## The targets that 0.1.0 missed
 
