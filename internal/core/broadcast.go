@@ -22,7 +22,7 @@ func (p *Peer) listRecipients(f *feed) (replicas, members []address) {
 }
 
 // broadcast sends a message to the three holders and the other members, each on its own route.
-func (p *Peer) broadcast(f *feed, kind messageType, body, announcement []byte) {
+func (p *Peer) broadcast(f *feed, kind wire.MessageType, body, announcement []byte) {
 	if f.membership.isAlone {
 		return
 	}

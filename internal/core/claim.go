@@ -81,7 +81,7 @@ func decodeClaim(r *wire.Reader) claim {
 
 func (p *Peer) broadcastClaim(f *feed, c claim) {
 	c.share, c.listDigest = p.getElectionShare(f), f.election.shortlist.ComputeDigest()
-	p.broadcast(f, msgClaim, c.encode(), nil)
+	p.broadcast(f, wire.MsgClaim, c.encode(), nil)
 }
 
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
@@ -94,7 +94,7 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 		e.record.GetPosition().Encode(&w)
 		e.ledger.Encode(&w, p.now)
 	}
-	m := p.newRouted(msgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
+	m := p.newRouted(wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
 	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
@@ -117,7 +117,7 @@ func (p *Peer) readFromOtherHolders(f *feed) {
 
 func (p *Peer) readFrom(f *feed, peer address) {
 	f.election.askedAt, f.election.isHolder = p.now, true
-	p.sendToPeer(peer, msgClaim, f.id, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.proof == nil}.encode()), nil)
+	p.sendToPeer(peer, wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{}, claim{kind: claimRead, needsContent: f.proof == nil}.encode()), nil)
 }
 
 func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
@@ -302,7 +302,7 @@ func (p *Peer) sendRound(f *feed, to address, reply roundReply, hasContent bool)
 	if e.group != nil && reply.hasState && (reply.hasTable || !e.hasRound()) {
 		e.group.table.Encode(&w, p.now)
 	}
-	p.sendToPeer(to, msgRound, f.id, w.Bytes, encoded)
+	p.sendToPeer(to, wire.MsgRound, f.id, w.Bytes, encoded)
 }
 
 // encodeRecord returns announced, with its content if that is asked for and known. It is nil if announced is.

@@ -70,7 +70,7 @@ func (p *Peer) sendFind(firstHop *link, key uint64, prefixBits int, feed FeedID)
 		return
 	}
 	w := wire.Writer{Bytes: []byte{byte(prefixBits)}}
-	m := p.newRouted(msgFind, feed, w.Bytes)
+	m := p.newRouted(wire.MsgFind, feed, w.Bytes)
 	m.key, m.origin = key, address{Peer: p.id, Gateway: p.id}
 	p.sendRoutedOver(firstHop, m)
 }
@@ -109,7 +109,7 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 	if isOffered {
 		peers = append(peers, p.id)
 	}
-	p.forwardRouted(p.newReply(m, msgFound, encodeFound(m.key, prefixBits, peers)))
+	p.forwardRouted(p.newReply(m, wire.MsgFound, encodeFound(m.key, prefixBits, peers)))
 	return true
 }
 
@@ -358,7 +358,7 @@ func (p *Peer) introduceRouter(l *link) {
 	found := encodeFound(uint64(l.peer), prefixNeighbor, []PeerID{l.peer})
 	for index, r := range t.ListRouters() {
 		if r.Link != l && (index < overlay.NearCount || (isFirstInBucket && p.distanceTo(r.Peer) < distance)) {
-			m := p.newRouted(msgFound, 0, found)
+			m := p.newRouted(wire.MsgFound, 0, found)
 			m.mode, m.path = routeAlongPath, []PeerID{p.id, r.Peer}
 			p.sendRoutedOver(r.Link, m)
 		}
@@ -376,7 +376,7 @@ func (p *Peer) spreadMerge(foreign *link) {
 	t.mergedAt, t.searches = p.now, nil
 	for range mergeFanOut {
 		if neighbor := p.selectRandomRouter(); neighbor != foreign {
-			m := p.newRouted(msgFind, 0, []byte{prefixExact})
+			m := p.newRouted(wire.MsgFind, 0, []byte{prefixExact})
 			m.key, m.origin, m.path = uint64(neighbor.peer), address{Peer: neighbor.peer, Gateway: neighbor.peer}, []PeerID{neighbor.peer}
 			p.sendRoutedOver(foreign, m)
 		}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // listMembers returns the shortlist that observer knows, in rank order.
@@ -273,7 +275,7 @@ func TestResultsForInventedRequestsNeitherStopAFeedNorRaiseItsCost(t *testing.T)
 				state, list, _ := p.getSentState(f, recipient)
 				forged := result{observation: observation{id: requestID | 1, requestID: requestID, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
 				payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
-				p.sendToPeer(recipient, msgResult, id, payload, f.encodeRecord(f.election.record, false))
+				p.sendToPeer(recipient, wire.MsgResult, id, payload, f.encodeRecord(f.election.record, false))
 			}
 			p.HandleTimer(now)
 		})

@@ -112,14 +112,14 @@ func (p *Peer) sendEnrollment(descriptor *Descriptor, id FeedID, level uint8, tr
 	w.PutByte(level)
 	putDescriptor(&w, descriptor)
 	w.PutBytes(treeState)
-	p.forwardRouted(p.newRouted(msgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
+	p.forwardRouted(p.newRouted(wire.MsgEnroll, p.computeGroupID(descriptor, id, level), w.Bytes))
 }
 
 // sendWithdrawal sends an enrollment that has only the feed's id.
 func (p *Peer) sendWithdrawal(group, id FeedID) {
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
-	p.forwardRouted(p.newRouted(msgEnroll, group, w.Bytes))
+	p.forwardRouted(p.newRouted(wire.MsgEnroll, group, w.Bytes))
 }
 
 // handleEnroll changes a group's table. The router closest to the group passes the change on to the members and the other holders.
@@ -281,7 +281,7 @@ func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 	w.PutFlags(sent.isCall, sent.isMoved)
 	w.PutRaw([]byte{byte(sent.memberCount), byte(min(sent.unansweredCallCount, 100)), byte(sent.failure)})
 	w.PutDuration(sent.retryDelay)
-	p.forwardRouted(p.newRouted(msgItem, id, w.Bytes))
+	p.forwardRouted(p.newRouted(wire.MsgItem, id, w.Bytes))
 }
 
 func (p *Peer) handleItem(m *routed, r *wire.Reader) {

@@ -1,5 +1,7 @@
 package core
 
+import "github.com/fetchmesh/fetchmesh/internal/core/wire"
+
 // EventKind identifies a telemetry event.
 type EventKind uint8
 
@@ -56,7 +58,7 @@ type Stats struct {
 	SharedDisplayCount uint64
 	SentBytes          uint64
 	ReceivedBytes      uint64
-	// SentBytesByMessage and SentPacketsByMessage are indexed like MessageNames.
-	SentBytesByMessage   [messageTypeCount]uint64
-	SentPacketsByMessage [messageTypeCount]uint32
+	// SentBytesByMessage and SentPacketsByMessage are indexed like wire.ListMessageNames.
+	SentBytesByMessage   [wire.MessageTypeCount]uint64
+	SentPacketsByMessage [wire.MessageTypeCount]uint32
 }

@@ -166,7 +166,7 @@ func TestPrivateFeedSendsNothingToPeers(t *testing.T) {
 	w.PutUint64(uint64(id))
 	n.onPacket = func(_, _ *testTab, packet []byte) {
 		if bytes.Contains(packet, []byte(descriptor.Name)) || bytes.Contains(packet, w.Bytes) {
-			t.Fatalf("a %s packet names the private feed", MessageNames()[packet[0]])
+			t.Fatalf("a %s packet names the private feed", wire.ListMessageNames()[packet[0]])
 		}
 	}
 	n.tabs[2].subscribe(descriptor, SubscribeOptions{IsPrivate: true})
@@ -248,7 +248,7 @@ func publishForgery(tab *testTab, id FeedID, version uint64) {
 		putNotice(&w, &f.notice)
 		w.PutPeers(nil)
 		putDescriptor(&w, f.descriptor)
-		p.sendToRoot(f, msgPublish, w.Bytes, record.Encode())
+		p.sendToRoot(f, wire.MsgPublish, w.Bytes, record.Encode())
 		p.finishCall()
 	})
 }

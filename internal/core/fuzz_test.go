@@ -29,14 +29,14 @@ func buildDistantPacket(packet []byte) []byte {
 // FuzzPacket passes one arbitrary packet to every peer of a running mesh. No
 // peer may panic or display what the provider did not publish.
 func FuzzPacket(f *testing.F) {
-	var counts [messageTypeCount]int
+	var counts [wire.MessageTypeCount]int
 	newFuzzNetwork(f, func(_, _ *testTab, packet []byte) {
 		if kind := packet[0]; counts[kind] < 2 {
 			counts[kind]++
 			f.Add(packet)
 		}
 	})
-	for kind := range byte(messageTypeCount) {
+	for kind := range byte(wire.MessageTypeCount) {
 		f.Add([]byte{kind, 0, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 0, 4, 1, 1, 1, 0})
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {

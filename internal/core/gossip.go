@@ -122,7 +122,7 @@ func (p *Peer) buildGossip(l *link, isRequest bool) message {
 	p.encodeShare(&w)
 	p.encodeEstimates(&w)
 	p.encodeBudgets(&w, l)
-	return message{kind: msgGossip, head: w.Bytes}
+	return message{kind: wire.MsgGossip, head: w.Bytes}
 }
 
 func (p *Peer) handleGossip(l *link, r *wire.Reader) {

@@ -196,10 +196,10 @@ func (p *Peer) sendTable(group *feed) {
 	group.getTable().Encode(&w, p.now)
 	for _, m := range group.election.shortlist.ListMembers() {
 		if m.Peer != p.id {
-			p.sendToPeer(m.Address, msgTable, group.id, w.Bytes, nil)
+			p.sendToPeer(m.Address, wire.MsgTable, group.id, w.Bytes, nil)
 		}
 	}
-	p.sendToRoot(group, msgTable, w.Bytes, nil)
+	p.sendToRoot(group, wire.MsgTable, w.Bytes, nil)
 }
 
 func (p *Peer) handleTable(m *routed, r *wire.Reader) {

@@ -98,14 +98,14 @@ func (p *Peer) sendDueInventory(f *feed) {
 	w.PutUint64(uint64(h.confirmedRoot))
 	w.PutFlags(h.history.IsSuperseded())
 	store.PutIDs(&w, ids)
-	if m := p.newRouted(msgInventory, f.id, w.Bytes); next != nil {
+	if m := p.newRouted(wire.MsgInventory, f.id, w.Bytes); next != nil {
 		p.forwardRouted(m)
 	} else {
 		p.routeAroundSelf(*m)
 	}
 }
 
-// inventory is the payload of msgInventory.
+// inventory is the payload of wire.MsgInventory.
 type inventory struct {
 	descriptor   []byte
 	expectedRoot PeerID
@@ -170,7 +170,7 @@ func (p *Peer) handleInventory(m *routed) {
 		w.PutFlags(isBehind)
 		store.PutID(&w, floor)
 		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
-		p.forwardRouted(p.newReply(m, msgWant, w.Bytes))
+		p.forwardRouted(p.newReply(m, wire.MsgWant, w.Bytes))
 	}
 	if isReplica {
 		p.sendCopies(f, m.origin, slices.DeleteFunc(h.history.ListIDs(p.now+3*inventoryCutoff/2), func(id store.ID) bool {
@@ -213,7 +213,7 @@ func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
 		if v := f.holding.history.Get(id); v != nil && size < maxCopyBytes {
 			w := wire.Writer{}
 			w.PutDuration(p.now - v.StoredAt)
-			p.sendToPeer(to, msgCopy, f.id, w.Bytes, v.Record.Encoded)
+			p.sendToPeer(to, wire.MsgCopy, f.id, w.Bytes, v.Record.Encoded)
 			size += len(v.Record.Encoded)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Congestion delays the members' messages by many steps, so each member ranks itself first.
@@ -67,7 +69,7 @@ func TestRouterThatIsNoConfirmedRootStartsNoShortlist(t *testing.T) {
 	router.call(func(now Time) {
 		p := router.peer
 		p.beginCall(now)
-		m := p.newRouted(msgClaim, id, nil)
+		m := p.newRouted(wire.MsgClaim, id, nil)
 		m.origin = address{Peer: volunteer.peer.id, Gateway: volunteer.peer.id}
 		f := p.addFeed(newTestDescriptor("btc").ComputeID("test"), newTestDescriptor("btc"), false)
 		if p.openElection(f); p.register(f, m) {

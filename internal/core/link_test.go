@@ -125,7 +125,7 @@ func TestRoutedStampIsEarlyByItsUncertaintyFromADistantPeer(t *testing.T) {
 	for _, tab := range []*testTab{distant, receiver} {
 		tab.call(tab.peer.HandleTimer)
 	}
-	sentAt, sent := receiver.peer.now, distant.peer.newRouted(msgFind, 0, nil).encode()
+	sentAt, sent := receiver.peer.now, distant.peer.newRouted(wire.MsgFind, 0, nil).encode()
 	n.run(time.Second)
 	receiver.call(receiver.peer.HandleTimer)
 	m := receiver.peer.decodeRouted(sent.kind, &wire.Reader{Bytes: sent.head}, receiver.peer.links.getByPeer(distant.peer.id))

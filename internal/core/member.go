@@ -8,6 +8,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -379,7 +380,7 @@ func (p *Peer) pinLink(f *feed, to address, mayBeLeaf bool) {
 	}
 	if l == nil && to.Peer != p.id && p.role != roleJoining && p.hasLinkCapacity(reservePinned) && p.findUnreachable(to.Peer) == nil && p.countPinnedLinks() < limit &&
 		p.takeDialTokens(transport.UrgencyIdle) {
-		l = p.dial(to.Peer, p.newRouted(msgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(mayBeLeaf, false))})
+		l = p.dial(to.Peer, p.newRouted(wire.MsgOffer, 0, nil).addressTo(to), offerTerms{reserve: 1, purpose: purposeSlot * purpose(compareBools(mayBeLeaf, false))})
 	}
 	if l != nil && (l.pinnedUntil > p.now || l.setup != nil || p.countPinnedLinks() < limit) {
 		l.pinnedUntil = max(l.pinnedUntil, max(f.election.getDueTime(), p.now)+pinInterval)

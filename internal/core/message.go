@@ -5,60 +5,10 @@ import "github.com/fetchmesh/fetchmesh/internal/core/wire"
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
 const ProtocolVersion = 4
 
-type messageType = wire.MessageType
-
-// Messages before msgFind travel over one link; the others are routed.
-const (
-	msgGossip = wire.MsgBundle + 1 + iota
-	msgShare
-	msgSubscribe
-	msgUnsubscribe
-	msgReport
-	msgSlotQuery
-	msgSlotOffer
-	msgUpdate
-	msgPull
-	msgCall
-	msgStore
-	msgStoreAck
-	msgFind
-	msgFound
-	msgOffer
-	msgAnswer
-	msgClaim
-	msgRound
-	msgPublish
-	msgStored
-	msgAnnounce
-	msgResult
-	msgEnroll
-	msgItem
-	msgTable
-	msgInventory
-	msgWant
-	msgCopy
-	msgGet
-	msgGot
-	msgSearch
-	msgSlot
-	msgEntry
-	messageTypeCount
-)
-
-// MessageNames returns the name of each message type, for Stats.
-func MessageNames() []string {
-	return []string{
-		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
-		"report", "slot_query", "slot_offer",
-		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
-		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry",
-	}
-}
-
 // message is a type and a body in two immutable parts, so that one record is
 // shared by the copies sent to all children.
 type message struct {
-	kind   messageType
+	kind   wire.MessageType
 	head   []byte
 	record []byte
 }
@@ -69,37 +19,37 @@ func newWriter() wire.Writer { return wire.Writer{Bytes: make([]byte, 0, 48)} }
 
 // dispatchMessage handles a complete message from a neighbor. Unknown types are
 // ignored, so that a later release can add some.
-func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
+func (p *Peer) dispatchMessage(from *link, kind wire.MessageType, body []byte) {
 	r := &wire.Reader{Bytes: body}
 	switch kind {
 	case wire.MsgHello:
 		p.handleHello(from, r)
-	case msgGossip:
+	case wire.MsgGossip:
 		p.handleGossip(from, r)
-	case msgShare:
+	case wire.MsgShare:
 		p.handleShare(from, r)
-	case msgSubscribe:
+	case wire.MsgSubscribe:
 		p.handleSubscribe(from, r)
-	case msgUnsubscribe:
+	case wire.MsgUnsubscribe:
 		p.handleUnsubscribe(from, r)
-	case msgReport:
+	case wire.MsgReport:
 		p.handleReport(from, r)
-	case msgSlotQuery:
+	case wire.MsgSlotQuery:
 		p.handleSlotQuery(from, r)
-	case msgSlotOffer:
+	case wire.MsgSlotOffer:
 		p.handleSlotOffer(from, r)
-	case msgUpdate:
+	case wire.MsgUpdate:
 		p.handleUpdate(from, r)
-	case msgPull:
+	case wire.MsgPull:
 		p.handlePull(from, r)
-	case msgCall:
+	case wire.MsgCall:
 		p.handleCall(from, r)
-	case msgStore:
+	case wire.MsgStore:
 		p.handleStore(from, r)
-	case msgStoreAck:
+	case wire.MsgStoreAck:
 		p.handleStoreAck(from, r)
 	default:
-		if kind >= msgFind && kind < messageTypeCount {
+		if kind >= wire.MsgFind && kind < wire.MessageTypeCount {
 			if m := p.decodeRouted(kind, r, from); m != nil {
 				p.receiveRouted(m)
 			}
@@ -111,43 +61,43 @@ func (p *Peer) dispatchMessage(from *link, kind messageType, body []byte) {
 func (p *Peer) deliverRouted(m *routed) {
 	r := &wire.Reader{Bytes: m.payload}
 	switch m.kind {
-	case msgFind:
+	case wire.MsgFind:
 		p.answerFind(m, true)
-	case msgFound:
+	case wire.MsgFound:
 		p.handleFound(m, r)
-	case msgOffer:
+	case wire.MsgOffer:
 		p.handleOffer(m, r)
-	case msgAnswer:
+	case wire.MsgAnswer:
 		p.handleAnswer(m, r)
-	case msgClaim:
+	case wire.MsgClaim:
 		p.handleClaim(m, r)
-	case msgRound:
+	case wire.MsgRound:
 		p.handleRound(m, r)
-	case msgPublish:
+	case wire.MsgPublish:
 		p.handlePublish(m, r)
-	case msgStored:
+	case wire.MsgStored:
 		p.handleStored(m, r)
-	case msgAnnounce:
+	case wire.MsgAnnounce:
 		p.handleAnnounce(m)
-	case msgResult:
+	case wire.MsgResult:
 		p.handleResult(m, r)
-	case msgEnroll:
+	case wire.MsgEnroll:
 		p.handleEnroll(m, r)
-	case msgTable:
+	case wire.MsgTable:
 		p.handleTable(m, r)
-	case msgItem:
+	case wire.MsgItem:
 		p.handleItem(m, r)
-	case msgInventory:
+	case wire.MsgInventory:
 		p.handleInventory(m)
-	case msgWant:
+	case wire.MsgWant:
 		p.handleWant(m, r)
-	case msgCopy:
+	case wire.MsgCopy:
 		p.handleCopy(m, r)
-	case msgGet:
+	case wire.MsgGet:
 		p.handleGet(m)
-	case msgGot:
+	case wire.MsgGot:
 		p.handleGot(m)
-	case msgSlot:
+	case wire.MsgSlot:
 		p.handleSlot(m, r)
 	}
 }

@@ -36,7 +36,7 @@ func (p *Peer) dialRegion(firstHop *link, key uint64, prefixBits int) {
 
 // newOpenOffer returns an offer that names no recipient. Its answer returns along its path.
 func (p *Peer) newOpenOffer() *routed {
-	m := p.newRouted(msgOffer, 0, nil)
+	m := p.newRouted(wire.MsgOffer, 0, nil)
 	m.origin.Gateway = p.id
 	return m
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func (n *testNetwork) findTab(peer PeerID) *testTab {
@@ -48,7 +49,7 @@ func TestARootWithCloseNeighborsAndAnEmptyBucketAcceptsMessagesForItsFeed(t *tes
 	if !root.table.ExpectsRouterNear(uint64(id)) {
 		t.Fatal("ExpectsRouterNear is false for the feed's id, expected true")
 	}
-	if !root.isDestination(root.newRouted(msgPublish, id, nil)) {
+	if !root.isDestination(root.newRouted(wire.MsgPublish, id, nil)) {
 		t.Error("the closest router forwards messages for the feed, expected it to be their destination")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // This file is the fault Faults.IsOverspending. Such a peer also volunteers for every feed,
@@ -44,7 +45,7 @@ func (p *Peer) overspend(f *feed) {
 		forged := result{observation: observation{id: uint32(p.random.Uint64()) | 1, requestID: e.observationIDs[0], sentAt: p.now, servedAt: p.now, readAt: p.now}, round: *state}
 		forged.ledger.AddRequest(forged.requestID, p.now, 1)
 		payload := p.buildEnvelope(f, envelope{isRelayed: true}, encodeResult(&forged, list, p.now))
-		p.sendToPeer(recipient, msgResult, f.id, payload, f.encodeRecord(e.record, false))
+		p.sendToPeer(recipient, wire.MsgResult, f.id, payload, f.encodeRecord(e.record, false))
 		p.sendRound(f, recipient, roundReply{hasState: true}, false)
 	}
 }

@@ -36,13 +36,13 @@ func (p *Peer) sendNow(l *link, m message) uint16 {
 	return p.transport.SendNow(&l.Link, m.toTransport())
 }
 
-func getClass(kind messageType) transport.Class {
+func getClass(kind wire.MessageType) transport.Class {
 	switch kind {
-	case msgFind, msgFound, msgOffer, msgAnswer, msgSubscribe, msgUnsubscribe:
+	case wire.MsgFind, wire.MsgFound, wire.MsgOffer, wire.MsgAnswer, wire.MsgSubscribe, wire.MsgUnsubscribe:
 		return transport.ClassOverlay
-	case msgGet, msgGot, msgTable:
+	case wire.MsgGet, wire.MsgGot, wire.MsgTable:
 		return transport.ClassInteractive
-	case msgCopy:
+	case wire.MsgCopy:
 		return transport.ClassBackground
 	}
 	return transport.ClassControl
@@ -107,13 +107,13 @@ func (h *transportHandler) SendPacket(to *transport.Link, packet []byte) {
 	p.host.Send(l.id, packet)
 }
 
-func (h *transportHandler) HandleMessage(from *transport.Link, kind messageType, body []byte) {
+func (h *transportHandler) HandleMessage(from *transport.Link, kind wire.MessageType, body []byte) {
 	(*Peer)(h).dispatchMessage(getOwner(from), kind, body)
 }
 
 func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) {
 	p, l := (*Peer)(h), getOwner(from)
-	if kind := messageType(packet[0]); kind != wire.MsgBye {
+	if kind := wire.MessageType(packet[0]); kind != wire.MsgBye {
 		p.handleRelay(l, kind, packet)
 		return
 	}
@@ -123,13 +123,13 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 	p.removeLink(l)
 }
 
-func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind messageType, a *transport.Assembly) {
+func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind wire.MessageType, a *transport.Assembly) {
 	switch kind {
-	case msgUpdate:
+	case wire.MsgUpdate:
 		(*Peer)(h).streamUpdate(getOwner(from), a)
-	case msgPublish:
+	case wire.MsgPublish:
 		(*Peer)(h).streamPublication(getOwner(from), a)
-	case msgGot:
+	case wire.MsgGot:
 		(*Peer)(h).streamAnswer(getOwner(from), a)
 	}
 }
@@ -154,7 +154,7 @@ func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transp
 }
 
 // handleRelay forwards a packet of a relayed link, or receives one.
-func (p *Peer) handleRelay(from *link, kind messageType, packet []byte) {
+func (p *Peer) handleRelay(from *link, kind wire.MessageType, packet []byte) {
 	if len(packet) <= relayHeaderBytes || from.via != nil || from.state != linkReady {
 		return
 	}
@@ -167,7 +167,7 @@ func (p *Peer) handleRelay(from *link, kind messageType, packet []byte) {
 		}
 		return
 	}
-	if messageType(inner[0]) == wire.MsgHello && (l == nil || l.state < linkOpen) {
+	if wire.MessageType(inner[0]) == wire.MsgHello && (l == nil || l.state < linkOpen) {
 		if l != nil {
 			p.closeLink(l)
 		}

@@ -231,7 +231,7 @@ func (p *Peer) searchParent(f *feed) {
 	f.searchCount = min(f.searchCount+1, 100)
 	w := newWriter()
 	search.Encode(&w)
-	m := p.newRouted(msgSearch, f.id, w.Bytes)
+	m := p.newRouted(wire.MsgSearch, f.id, w.Bytes)
 	if entry := f.takeSearchEntry(&search); entry != nil {
 		// The grant and the dial return along the search's path, so no router carries them.
 		m.addressTo(address{Peer: entry.peer}).path = []PeerID{p.id}
@@ -273,7 +273,7 @@ func (p *Peer) handleSlot(m *routed, r *wire.Reader) {
 	case !p.hasLinkCapacity(reserveEssential):
 		return
 	default:
-		l = p.dial(m.origin.Peer, p.newReply(m, msgOffer, nil), offerTerms{reserve: reserveParent * compareBools(!isTop, false), purpose: purposeSlot})
+		l = p.dial(m.origin.Peer, p.newReply(m, wire.MsgOffer, nil), offerTerms{reserve: reserveParent * compareBools(!isTop, false), purpose: purposeSlot})
 	}
 	p.place(f, l, slot, depth, isTop)
 }
@@ -337,7 +337,7 @@ func (p *Peer) querySlots(l *link, unplaced []*feed) {
 	for _, f := range feeds[:min(len(feeds), maxQueriedFeeds)] {
 		w.PutUint64(uint64(f.id))
 	}
-	p.transport.SendOnce(&l.Link, message{kind: msgSlotQuery, head: w.Bytes}.toTransport())
+	p.transport.SendOnce(&l.Link, message{kind: wire.MsgSlotQuery, head: w.Bytes}.toTransport())
 }
 
 // handleSlotOffer takes a neighbor's slot, unless that neighbor may be in this peer's own subtree.

@@ -47,7 +47,7 @@ func (h *Prefetcher) LoadIndexes() {
 	p := h.peer
 	hasOnlyAcks := p.deadline >= h.end
 	for _, packet := range h.packets {
-		hasOnlyAcks = hasOnlyAcks && len(packet.bytes) > 0 && messageType(packet.bytes[0]) == wire.MsgAck
+		hasOnlyAcks = hasOnlyAcks && len(packet.bytes) > 0 && wire.MessageType(packet.bytes[0]) == wire.MsgAck
 	}
 	prefetch.Value(p.store)
 	prefetch.Slice(p.links.ids)
@@ -73,7 +73,7 @@ func (h *Prefetcher) LoadOwners() {
 		switch kind, body := transport.PeekMessage(packet.bytes); {
 		case kind == wire.MsgBye:
 			h.scansAll = true
-		case kind == wire.MsgHello || kind == msgGossip:
+		case kind == wire.MsgHello || kind == wire.MsgGossip:
 			scansLinks = true
 		case len(body) >= 8 && startsWithFeedID(kind):
 			if f := p.feeds.get(FeedID(binary.BigEndian.Uint64(body))); f != nil {
@@ -97,8 +97,8 @@ func (h *Prefetcher) LoadOwners() {
 	}
 }
 
-func startsWithFeedID(kind messageType) bool {
-	return kind == msgUpdate || kind == msgReport || kind == msgSubscribe || kind == msgUnsubscribe
+func startsWithFeedID(kind wire.MessageType) bool {
+	return kind == wire.MsgUpdate || kind == wire.MsgReport || kind == wire.MsgSubscribe || kind == wire.MsgUnsubscribe
 }
 
 func (h *Prefetcher) addFeed(f *feed) {

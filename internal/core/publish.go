@@ -27,7 +27,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	n.callLevel = p.computeCallLevel(f)
 	w.PutUint32(toStamp(p.now))
 	putNotice(&w, &n)
-	m := p.newRouted(msgPublish, f.id, w.Bytes)
+	m := p.newRouted(wire.MsgPublish, f.id, w.Bytes)
 	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
 	var reached []PeerID
 	if !isRetry {
@@ -172,7 +172,7 @@ func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 	}
 	p.host.ReportEvent(Event{Kind: EventStored, Feed: m.feed, Version: version})
 	if p.isLiteral() {
-		p.forwardRouted(p.newRouted(msgAnnounce, m.feed, nil))
+		p.forwardRouted(p.newRouted(wire.MsgAnnounce, m.feed, nil))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // Two routers that are essential to each other must have a link, or each is the closest router that
@@ -100,7 +101,7 @@ func (p *Peer) sendOwnNeighbors(path []PeerID) {
 			peers = append(peers, r.Peer)
 		}
 	}
-	m := p.newRouted(msgFound, 0, encodeFound(uint64(peer), prefixUnreachable, append(peers, p.id)))
+	m := p.newRouted(wire.MsgFound, 0, encodeFound(uint64(peer), prefixUnreachable, append(peers, p.id)))
 	m.mode, m.path = routeAlongPath, path
 	p.forwardRouted(m)
 }

@@ -130,7 +130,7 @@ func (p *Peer) replicate(f *feed) {
 		putDescriptor(&w, f.descriptor)
 		w.PutDuration(p.now - latest.StoredAt)
 		if encoded := p.rewriteRecord(f.id, latest.Record.Encoded); encoded != nil {
-			p.send(r.link, message{kind: msgStore, head: w.Bytes, record: encoded})
+			p.send(r.link, message{kind: wire.MsgStore, head: w.Bytes, record: encoded})
 		}
 	}
 	p.reportSaved(f)
@@ -205,7 +205,7 @@ func (p *Peer) acknowledgeStored(f *feed) {
 	store.PutIDs(&w, ids)
 	for _, l := range slices.Compact([]*link{h.source, p.selectNextHop(uint64(f.id), 0)}) {
 		if l != nil && l.state == linkReady {
-			p.send(l, message{kind: msgStoreAck, head: w.Bytes})
+			p.send(l, message{kind: wire.MsgStoreAck, head: w.Bytes})
 		}
 	}
 	if ids[len(ids)-1] == store.GetID(h.getLatest()) {
@@ -259,7 +259,7 @@ func (p *Peer) reportSaved(f *feed) {
 		if isLatest && len(holders) >= min(HolderCount, 1+len(replicas)) && h.publisher.Peer != 0 {
 			w := wire.Writer{}
 			w.PutUvarint(id.Version)
-			p.sendToPeer(h.publisher, msgStored, f.id, w.Bytes, nil)
+			p.sendToPeer(h.publisher, wire.MsgStored, f.id, w.Bytes, nil)
 			h.publisher = address{}
 		}
 	}

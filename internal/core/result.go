@@ -112,10 +112,10 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	}
 	if !own.isAlone {
 		body, announcement := encodeResult(&sent, &e.shortlist, p.now), f.encodeRecord(e.record, false)
-		p.broadcast(f, msgResult, body, announcement)
+		p.broadcast(f, wire.MsgResult, body, announcement)
 		for _, m := range former {
 			if !e.shortlist.Contains(m.Peer) {
-				p.sendToPeer(m.Address, msgResult, f.id, p.buildEnvelope(f, envelope{}, body), announcement)
+				p.sendToPeer(m.Address, wire.MsgResult, f.id, p.buildEnvelope(f, envelope{}, body), announcement)
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (p *Peer) resendResult(f *feed) Time {
 		if n, isKnown := p.buildRoundNotice(f); isKnown {
 			p.sendVersion(f, n, true, true)
 		}
-		m := p.newRouted(msgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.now)))
+		m := p.newRouted(wire.MsgResult, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, encodeResult(&sent.result, &e.shortlist, p.now)))
 		m.record, m.isScattered = f.encodeRecord(e.record, false), true
 		p.forwardRouted(m)
 	}

@@ -33,7 +33,7 @@ func (n *testNetwork) pauseTabs(duration time.Duration, tabs ...*testTab) {
 	var deliveries []func()
 	n.onPacket = func(from, to *testTab, packet []byte) {
 		for link, remote := range to.remotes {
-			if to.isStopped && remote.tab == from && messageType(packet[0]) != wire.MsgBye {
+			if to.isStopped && remote.tab == from && wire.MessageType(packet[0]) != wire.MsgBye {
 				deliveries = append(deliveries, func() { to.call(func(now Time) { to.peer.HandlePacket(now, link, packet) }) })
 			}
 		}

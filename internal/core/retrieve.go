@@ -185,7 +185,7 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 // sendGet sends one attempt.
 func (p *Peer) sendGet(get *pendingGet) {
 	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount)}
-	m := p.newRouted(msgGet, get.feed, q.encode())
+	m := p.newRouted(wire.MsgGet, get.feed, q.encode())
 	if m.isScattered = q.attemptCount > 0; !m.isScattered {
 		get.proxies = append(get.proxies[:0], m.origin.Gateway)
 		p.forwardRouted(m)
@@ -314,12 +314,12 @@ func (p *Peer) answerGet(m *routed, q getQuery) bool {
 		p.recentAnswers = appendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	}
 	q.reached = nil
-	reply := p.newReply(m, msgGot, q.encode())
+	reply := p.newReply(m, wire.MsgGot, q.encode())
 	reply.record, reply.isScattered = found.Encoded, m.isScattered
 	p.forwardAnswer(reply)
 	if q.attemptCount >= stalledAttempt && transferTime < getRetryInterval/2 && !p.isCongested() {
 		// This may be the only holder that answers, and the path of m is the same for all.
-		copied := p.newRouted(msgGot, m.feed, reply.payload).addressTo(m.origin)
+		copied := p.newRouted(wire.MsgGot, m.feed, reply.payload).addressTo(m.origin)
 		copied.record, copied.isScattered = found.Encoded, true
 		p.forwardAnswer(copied)
 	}

@@ -80,14 +80,14 @@ func TestRestartedGetIsAnsweredOnceByEachHolder(t *testing.T) {
 	closest := n.listClosestTabs(id)
 	root, replica := closest[0], closest[1].peer
 	requester := n.findTab(replica.table.ListRouters()[len(replica.table.ListRouters())-1].Peer).peer
-	m := requester.newRouted(msgGet, id, getQuery{requester: requester.id, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
+	m := requester.newRouted(wire.MsgGet, id, getQuery{requester: requester.id, version: n.getVersion(descriptor) - 3, attemptCount: 1}.encode())
 	m.isScattered, m.isLocal, m.excluded = true, false, root.peer.id
 	closest[1].call(func(now Time) {
 		replica.beginCall(now)
 		replica.receiveRouted(m)
 		replica.finishCall()
 	})
-	if count := replica.stats.SentPacketsByMessage[msgGot]; count != 1 {
+	if count := replica.stats.SentPacketsByMessage[wire.MsgGot]; count != 1 {
 		t.Errorf("the replica sent %d replies, expected 1", count)
 	}
 }
@@ -123,7 +123,7 @@ func TestGetOfAMissingVersionHasABoundedCost(t *testing.T) {
 	n.run(GetTimeout + time.Second)
 	var packetCount uint32
 	for _, tab := range n.tabs {
-		packetCount += tab.peer.stats.SentPacketsByMessage[msgGet]
+		packetCount += tab.peer.stats.SentPacketsByMessage[wire.MsgGet]
 	}
 	if got, isComplete := requester.gets[request]; got != nil || !isComplete || packetCount > maxPacketCount {
 		t.Errorf("Get returned %v (complete: %t) after %d packets, expected nil after at most %d", got, isComplete, packetCount, maxPacketCount)
@@ -281,7 +281,7 @@ func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
 	requester := closest[len(closest)-1]
 	var holderEndAt, relayStartAt Time
 	n.onPacket = func(from, _ *testTab, packet []byte) {
-		if len(packet) > maxBodyBytes/2 && messageType(packet[0]) == wire.MsgFragment {
+		if len(packet) > maxBodyBytes/2 && wire.MessageType(packet[0]) == wire.MsgFragment {
 			if from == holder {
 				holderEndAt = n.now
 			} else if relayStartAt == 0 {

@@ -22,7 +22,7 @@ const (
 
 // routed is a message that travels over several links, acknowledged on each.
 type routed struct {
-	kind messageType
+	kind wire.MessageType
 	mode routeMode
 	// isScattered picks a random closer neighbor at each hop, so that a retry takes another route.
 	isScattered bool
@@ -48,7 +48,7 @@ type routed struct {
 
 // isSearch reports whether m looks for a router to link to. It records its path for the reply, and never returns to its origin.
 func (m *routed) isSearch() bool {
-	return m.mode == routeToKey && (m.kind == msgFind || m.kind == msgOffer)
+	return m.mode == routeToKey && (m.kind == wire.MsgFind || m.kind == wire.MsgOffer)
 }
 
 // getUnbiasedStamp returns the stamp for state that travels on from peer to peer, in which a bias would accumulate.
@@ -78,7 +78,7 @@ func (m *routed) encode() message {
 
 // decodeRouted returns a message that owns its memory, or nil if r is malformed.
 // from is the link that delivered it, or nil if this peer encoded it.
-func (p *Peer) decodeRouted(kind messageType, r *wire.Reader, from *link) *routed {
+func (p *Peer) decodeRouted(kind wire.MessageType, r *wire.Reader, from *link) *routed {
 	r.Bytes = slices.Clone(r.Bytes)
 	m := &routed{kind: kind, mode: routeMode(r.GetByte())}
 	var hasGateway, hasKey, hasTarget, hasFeed, hasExcluded bool
@@ -133,9 +133,9 @@ func (p *Peer) isAddressOutdated(gateway PeerID) bool {
 	return len(p.table.ListRouters()) > 0 && !slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Peer == gateway })
 }
 
-func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed {
+func (p *Peer) newRouted(kind wire.MessageType, feed FeedID, payload []byte) *routed {
 	m := &routed{kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)), stamp: p.now, payload: payload, isLocal: true}
-	if kind == msgClaim || kind == msgResult {
+	if kind == wire.MsgClaim || kind == wire.MsgResult {
 		if f := p.feeds.getPublic(feed); f != nil && f.isConfirmedMember() {
 			m.origin = p.getMemberAddress(f)
 		}
@@ -144,13 +144,13 @@ func (p *Peer) newRouted(kind messageType, feed FeedID, payload []byte) *routed 
 }
 
 // sendToRoot sends a message to the router closest to f.
-func (p *Peer) sendToRoot(f *feed, kind messageType, payload, record []byte) {
+func (p *Peer) sendToRoot(f *feed, kind wire.MessageType, payload, record []byte) {
 	m := p.newRouted(kind, f.id, payload)
 	m.record = record
 	p.forwardRouted(m)
 }
 
-func (p *Peer) sendToPeer(to address, kind messageType, feed FeedID, payload, record []byte) {
+func (p *Peer) sendToPeer(to address, kind wire.MessageType, feed FeedID, payload, record []byte) {
 	m := p.newRouted(kind, feed, payload)
 	m.record = record
 	p.forwardRouted(m.addressTo(to))
@@ -162,7 +162,7 @@ func (m *routed) addressTo(to address) *routed {
 }
 
 // newReply returns a message back to the origin of request, on the reverse path if it has one.
-func (p *Peer) newReply(request *routed, kind messageType, payload []byte) *routed {
+func (p *Peer) newReply(request *routed, kind wire.MessageType, payload []byte) *routed {
 	m := p.newRouted(kind, request.feed, payload)
 	if len(request.path) == 0 {
 		return m.addressTo(request.origin)
@@ -177,23 +177,23 @@ func (p *Peer) newReply(request *routed, kind messageType, payload []byte) *rout
 
 func (p *Peer) receiveRouted(m *routed) {
 	switch {
-	case m.kind == msgFind && m.mode == routeToKey && p.answerFind(m, false):
-	case m.kind == msgGet && m.mode == routeToKey && p.interceptGet(m):
-	case m.kind == msgInventory:
+	case m.kind == wire.MsgFind && m.mode == routeToKey && p.answerFind(m, false):
+	case m.kind == wire.MsgGet && m.mode == routeToKey && p.interceptGet(m):
+	case m.kind == wire.MsgInventory:
 		p.forwardInventory(m)
-	case m.kind == msgGot:
+	case m.kind == wire.MsgGot:
 		if len(p.transport.AcceptStream(0)) == 0 {
 			p.forwardAnswer(m)
 		}
-	case m.kind == msgOffer && m.mode == routeToKey:
+	case m.kind == wire.MsgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
-	case (m.kind == msgSearch || m.kind == msgEntry) && p.isCongested():
+	case (m.kind == wire.MsgSearch || m.kind == wire.MsgEntry) && p.isCongested():
 		// A search is an optimization, which its origin repeats.
-	case m.kind == msgEntry:
+	case m.kind == wire.MsgEntry:
 		p.routeEntry(m)
-	case m.kind == msgSearch:
+	case m.kind == wire.MsgSearch:
 		p.routeSearch(m)
-	case m.kind == msgPublish && p.isDestination(m):
+	case m.kind == wire.MsgPublish && p.isDestination(m):
 		// Its stream can be accepted only while the transport delivers it.
 		p.deliverRouted(m)
 	default:
@@ -204,11 +204,11 @@ func (p *Peer) receiveRouted(m *routed) {
 // forwardRouted sends m one hop further, or queues it for delivery if it ends here.
 func (p *Peer) forwardRouted(m *routed) {
 	next, isDestination := p.selectRoute(m)
-	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == msgOffer || m.kind == msgAnswer || m.kind == msgGot) {
+	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == wire.MsgOffer || m.kind == wire.MsgAnswer || m.kind == wire.MsgGot) {
 		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer or a leaf, which only its neighbor can reach.
 		last := len(m.path) - 1
 		m.addressTo(address{Peer: m.path[last], Gateway: m.path[last]})
-		if m.kind != msgOffer && m.path[last-1] != p.id {
+		if m.kind != wire.MsgOffer && m.path[last-1] != p.id {
 			m.key = uint64(m.path[last-1])
 		}
 		m.path = nil
@@ -274,9 +274,9 @@ func (p *Peer) selectRoute(m *routed) (next *link, isDestination bool) {
 // of a Get already differ at their proxy, so they need random hops only next to the holders.
 func (p *Peer) isScatteredHere(m *routed) bool {
 	switch m.kind {
-	case msgGet:
+	case wire.MsgGet:
 		return !p.table.ExpectsRouterNear(m.key)
-	case msgGot:
+	case wire.MsgGot:
 		return m.hopCount == 0
 	}
 	return true
@@ -288,7 +288,7 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 	}
 	hop := *m
 	hop.hopCount++
-	if (m.isSearch() || len(m.path) > 0 && (m.kind == msgGet || m.kind == msgSearch)) && !slices.Contains(m.path, p.id) {
+	if (m.isSearch() || len(m.path) > 0 && (m.kind == wire.MsgGet || m.kind == wire.MsgSearch)) && !slices.Contains(m.path, p.id) {
 		hop.path = append(slices.Clip(m.path), p.id)
 	}
 	if len(m.record) > 0 {
@@ -297,10 +297,10 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 		}
 	}
 	switch encoded := hop.encode(); {
-	case m.kind == msgPublish && m.mode == routeToKey && !m.isInBurst && encoded.size() <= maxBodyBytes && p.transport.HasRoom():
+	case m.kind == wire.MsgPublish && m.mode == routeToKey && !m.isInBurst && encoded.size() <= maxBodyBytes && p.transport.HasRoom():
 		// Every watcher waits for this packet, so it is sent twice.
 		p.transport.SendDuplicate(&l.Link, encoded.toTransport(), p.sendNow(l, encoded))
-	case m.kind == msgGot && encoded.size() <= maxBodyBytes && !p.transport.IsUplinkFull():
+	case m.kind == wire.MsgGot && encoded.size() <= maxBodyBytes && !p.transport.IsUplinkFull():
 		// Long round trips fill the window although the uplink is idle, and a dropped answer costs another attempt.
 		p.sendNow(l, encoded)
 	default:
@@ -311,8 +311,8 @@ func (p *Peer) sendRoutedOver(l *link, m *routed) {
 // rerouteUnacknowledged sends the routed messages that wait on a failing link another way.
 func (p *Peer) rerouteUnacknowledged(l *link) {
 	var messages []*routed
-	p.transport.Reclaim(&l.Link, func(kind messageType, body []byte) bool {
-		if kind < msgFind || kind == msgSearch {
+	p.transport.Reclaim(&l.Link, func(kind wire.MessageType, body []byte) bool {
+		if kind < wire.MsgFind || kind == wire.MsgSearch {
 			return false
 		}
 		if m := p.decodeRouted(kind, &wire.Reader{Bytes: body}, nil); m != nil {

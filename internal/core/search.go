@@ -35,7 +35,7 @@ func (p *Peer) sendEntry(f *feed) {
 	if slot := p.computeSlot(f, 1, false); f.popularity >= minEntryPopularity && slot < tree.NoSlot {
 		w := newWriter()
 		tree.PutTime(&w, slot)
-		p.sendToRoot(f, msgEntry, w.Bytes, nil)
+		p.sendToRoot(f, wire.MsgEntry, w.Bytes, nil)
 	}
 }
 
@@ -122,5 +122,5 @@ func (p *Peer) grantSlot(f *feed, search *routed, weight uint32, slot time.Durat
 	tree.PutTime(&w, slot)
 	w.PutFlags(isTop)
 	w.PutByte(f.depth)
-	p.forwardRouted(p.newReply(search, msgSlot, w.Bytes))
+	p.forwardRouted(p.newReply(search, wire.MsgSlot, w.Bytes))
 }

@@ -202,7 +202,7 @@ func (p *Peer) exchangeShare() {
 	s.exchangeAt = p.now + tickInterval
 }
 
-// shareKind is the first byte of a msgShare.
+// shareKind is the first byte of a wire.MsgShare.
 type shareKind uint8
 
 const (
@@ -221,7 +221,7 @@ func (p *Peer) sendShare(l *link, kind shareKind, transfer share.Transfer) {
 	w.PutFlags(p.share.account.HasRecentLoss(p.now) || p.share.sample.hasLostMost)
 	transfer.Encode(&w)
 	p.encodeShare(&w)
-	p.sendNow(l, message{kind: msgShare, head: w.Bytes})
+	p.sendNow(l, message{kind: wire.MsgShare, head: w.Bytes})
 }
 
 func (p *Peer) handleShare(l *link, r *wire.Reader) {

@@ -177,7 +177,7 @@ func (p *Peer) dial(peer PeerID, signal *routed, terms offerTerms) *link {
 
 // dialAlongPath dials peer, which is at the end of path.
 func (p *Peer) dialAlongPath(peer PeerID, path []PeerID, reserve int) *link {
-	offer := p.newRouted(msgOffer, 0, nil)
+	offer := p.newRouted(wire.MsgOffer, 0, nil)
 	offer.mode, offer.path = routeAlongPath, path
 	return p.dial(peer, offer, offerTerms{reserve: reserve})
 }
@@ -236,7 +236,7 @@ func (p *Peer) newAnswer(offer *routed, terms offerTerms) *routed {
 	w := newWriter()
 	w.PutUvarint(terms.id)
 	w.PutUvarint(uint64(terms.newcomer))
-	return p.newReply(offer, msgAnswer, w.Bytes)
+	return p.newReply(offer, wire.MsgAnswer, w.Bytes)
 }
 
 func (p *Peer) handleOffer(m *routed, r *wire.Reader) {

@@ -179,7 +179,7 @@ func (p *Peer) handleSlotQuery(l *link, r *wire.Reader) {
 		tree.PutTime(&w, slot)
 		w.PutByte(f.depth)
 	}
-	if m := (message{kind: msgSlotOffer, head: w.Bytes}); hasSlot {
+	if m := (message{kind: wire.MsgSlotOffer, head: w.Bytes}); hasSlot {
 		p.send(l, m)
 	} else if len(w.Bytes) > 0 {
 		p.transport.SendOnce(&l.Link, m.toTransport())

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // partition cuts all links between tabs for which getSide differs.
@@ -366,7 +368,7 @@ func TestLeafWithAnUplinkIsJoinedOnlyWhileItsComponentHasAShare(t *testing.T) {
 	leaf.call(func(now Time) {
 		p := leaf.peer
 		p.beginCall(now)
-		offer := p.newRouted(msgOffer, 0, nil).addressTo(neighbor.peer.getAddress(0))
+		offer := p.newRouted(wire.MsgOffer, 0, nil).addressTo(neighbor.peer.getAddress(0))
 		p.dial(neighbor.peer.id, offer, offerTerms{reserve: 1, purpose: purposeSlot}).pinnedUntil = never
 		p.finishCall()
 	})

@@ -17,7 +17,7 @@ func (p *Peer) streamUpdate(from *link, a *transport.Assembly) {
 
 // streamPublication does that at a holder or a top, for what a fetcher sends.
 func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
-	m := p.decodeRouted(msgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
+	m := p.decodeRouted(wire.MsgPublish, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
 	if m == nil || p.isLiteral() {
 		return
 	}
@@ -34,7 +34,7 @@ func (p *Peer) streamPublication(from *link, a *transport.Assembly) {
 
 // streamAnswer passes the answer to a Get on as its fragments arrive. Only the requester verifies it.
 func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
-	m := p.decodeRouted(msgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
+	m := p.decodeRouted(wire.MsgGot, &wire.Reader{Bytes: a.GetFirstFragment()}, from)
 	if m == nil || m.hopCount >= maxHops || p.faults.RewriteRecord != nil {
 		return
 	}
@@ -42,7 +42,7 @@ func (p *Peer) streamAnswer(from *link, a *transport.Assembly) {
 	if next, _ := p.selectRoute(m); next != nil {
 		// An answer has no times, and its header must not outgrow the fragment.
 		m.hopCount, m.stampUncertainty = m.hopCount+1, 0
-		p.transport.Stream(a, msgGot, 0, append(m.encode().head, m.record...), []*transport.Link{&next.Link})
+		p.transport.Stream(a, wire.MsgGot, 0, append(m.encode().head, m.record...), []*transport.Link{&next.Link})
 	}
 }
 
@@ -64,5 +64,5 @@ func (p *Peer) startStream(f *feed, from *link, a *transport.Assembly, start []b
 			recipients = append(recipients, &c.Link.Link)
 		}
 	}
-	p.transport.Stream(a, msgUpdate, f.id, w.Bytes, recipients)
+	p.transport.Stream(a, wire.MsgUpdate, f.id, w.Bytes, recipients)
 }

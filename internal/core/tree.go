@@ -238,7 +238,7 @@ func (p *Peer) sendReport(f *feed) {
 	}
 	w, formerWeight := newWriter(), f.reported.Weight
 	p.encodeChild(&w, f, f.parent)
-	if m := (message{kind: msgReport, head: w.Bytes}); hasNewFlags || f.reported.Weight > 2*formerWeight || !p.transport.HasRoom() {
+	if m := (message{kind: wire.MsgReport, head: w.Bytes}); hasNewFlags || f.reported.Weight > 2*formerWeight || !p.transport.HasRoom() {
 		p.send(f.parent, m)
 	} else {
 		// An acknowledgement would cost as much again, and a search corrects a report that was lost.
@@ -279,7 +279,7 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 		// A new root must enroll the feed in the group that it already has.
 		w.PutByte(f.notice.group.level)
 	}
-	if m := (message{kind: msgSubscribe, head: w.Bytes}); f.record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
+	if m := (message{kind: wire.MsgSubscribe, head: w.Bytes}); f.record == nil && f.repairCount == 0 && p.mayDuplicate(m) {
 		// A user waits for the first value.
 		p.transport.SendDuplicate(&l.Link, m.toTransport(), p.sendNow(l, m))
 	} else {
@@ -367,7 +367,7 @@ func (p *Peer) noteChildChange(f *feed) {
 func (p *Peer) sendUnsubscribe(id FeedID, l *link) {
 	w := wire.Writer{}
 	w.PutUint64(uint64(id))
-	p.send(l, message{kind: msgUnsubscribe, head: w.Bytes})
+	p.send(l, message{kind: wire.MsgUnsubscribe, head: w.Bytes})
 }
 
 func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {

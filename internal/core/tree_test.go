@@ -214,10 +214,10 @@ func TestFetcherSendsFragmentedContentBeforeItsResult(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 60, 2000)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	firstKinds := map[uint64]messageType{}
+	firstKinds := map[uint64]wire.MessageType{}
 	n.onPacket = func(from, _ *testTab, packet []byte) {
 		if f := from.peer.feeds.get(id); f != nil && f.membership != nil && f.membership.outbox == nil && f.election.record.Compare(f.record) > 0 && f.election.record.HasContent {
-			firstKinds[f.election.record.Version] = cmp.Or(firstKinds[f.election.record.Version], messageType(packet[0]))
+			firstKinds[f.election.record.Version] = cmp.Or(firstKinds[f.election.record.Version], wire.MessageType(packet[0]))
 		}
 	}
 	n.run(5 * descriptor.Contract.Period)

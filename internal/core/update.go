@@ -121,7 +121,7 @@ func (p *Peer) buildUpdate(f *feed, hasContent bool, originAt Time) message {
 	if hasContent {
 		encoded = encodeWithContent(f.proof, f.record)
 	}
-	return message{kind: msgUpdate, head: w.Bytes, record: p.rewriteRecord(f.id, encoded)}
+	return message{kind: wire.MsgUpdate, head: w.Bytes, record: p.rewriteRecord(f.id, encoded)}
 }
 
 func (p *Peer) sendUpdate(f *feed, l *link, m message) (sequence uint16) {
@@ -197,7 +197,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		w.PutUint64(uint64(id))
 		w.PutRaw(record.Hash[:])
 		if !p.isDirect(f) || p.isLiteral() || f.isStarved(p.now) {
-			p.send(l, message{kind: msgPull, head: w.Bytes})
+			p.send(l, message{kind: wire.MsgPull, head: w.Bytes})
 		}
 		f.repairAt = p.now + 2*p.getBackupDelay()
 		p.scheduleFeed(f)

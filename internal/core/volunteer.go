@@ -228,7 +228,7 @@ func (p *Peer) spreadCall(f *feed, level election.CallLevel, failure Status) {
 	}
 	for _, c := range f.node.ListChildren() {
 		if c.Weight > 0 && c.Link.isUsable() {
-			p.send(c.Link, message{kind: msgCall, head: w.Bytes})
+			p.send(c.Link, message{kind: wire.MsgCall, head: w.Bytes})
 		}
 	}
 	if f.record == nil && f.notice.failure != failure {

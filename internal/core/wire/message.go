@@ -21,5 +21,53 @@ const (
 	MsgBundle
 )
 
+// The other types. Those before MsgFind travel over one link; the others are routed.
+const (
+	MsgGossip = MsgBundle + 1 + iota
+	MsgShare
+	MsgSubscribe
+	MsgUnsubscribe
+	MsgReport
+	MsgSlotQuery
+	MsgSlotOffer
+	MsgUpdate
+	MsgPull
+	MsgCall
+	MsgStore
+	MsgStoreAck
+	MsgFind
+	MsgFound
+	MsgOffer
+	MsgAnswer
+	MsgClaim
+	MsgRound
+	MsgPublish
+	MsgStored
+	MsgAnnounce
+	MsgResult
+	MsgEnroll
+	MsgItem
+	MsgTable
+	MsgInventory
+	MsgWant
+	MsgCopy
+	MsgGet
+	MsgGot
+	MsgSearch
+	MsgSlot
+	MsgEntry
+	MessageTypeCount
+)
+
+// ListMessageNames returns the name of each MessageType.
+func ListMessageNames() []string {
+	return []string{
+		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
+		"report", "slot_query", "slot_offer",
+		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
+		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry",
+	}
+}
+
 // ToStamp returns t as it is sent: in wrapping milliseconds.
 func ToStamp(t Time) uint32 { return uint32(t / time.Millisecond) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // minWorstFeedPairCount is the number of pairs from which a feed counts in worst_feed_on_time_fraction.
@@ -214,7 +215,7 @@ func (o *Observer) summarizeLoad(t *classTotals) Load {
 }
 
 func summarizeMessages(messages []messageTotals, tabMilliseconds int64) map[string]MessageUpload {
-	uploads, names := map[string]MessageUpload{}, core.MessageNames()
+	uploads, names := map[string]MessageUpload{}, wire.ListMessageNames()
 	for index, totals := range messages {
 		if totals.packetCount > 0 || totals.bytes > 0 {
 			uploads[names[index]] = MessageUpload{divide(totals.bytes*8, tabMilliseconds, 0), divide(totals.packetCount*1000, tabMilliseconds, 0)}
