@@ -67,3 +67,6 @@ have no member on the 30% side, where a new root waits 12 s. A former holder now
 
 The shifted traces then failed a split test with 9 requests. A merge of ledgers had dropped the request with which the other side found the version, because it preceded the last one that this side had removed,
 and so looked like one of an earlier version. Answered requests of the same version are now always taken over.
+
+A trace of the worst seed showed popular feeds without a request for 23 s: each new root, as the side repaired its tables, started the wait again. Counting the wait from the time at which the share fell under 0.75
+gave at most 4.5% on six seeds, but skips the wait in a second split. Counting it from each fall gave 3.0, 4.8 and 5.9%. Neither was kept, and at 49872de seed 3 misses the target with 6.3%.
