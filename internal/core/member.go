@@ -218,8 +218,8 @@ func (p *Peer) runAttempt(f *feed) Time {
 		return p.now + tickInterval
 	}
 	timing := p.getTiming(f)
-	turnAt := e.shortlist.GetAttemptTime(p.id, timing)
-	attemptAt := max(turnAt, own.notBefore)
+	rankedAttemptAt := e.shortlist.GetAttemptTime(p.id, timing)
+	attemptAt := max(rankedAttemptAt, own.notBefore)
 	if !own.isAlone && !e.shortlist.IsRanked(p.id) && f.status == StatusLive && f.notice.dueAt != 0 {
 		// Whatever the holders say, another peer is fetching while the tree delivers. A long poll shows that by its heartbeats.
 		attemptAt = max(attemptAt, min(f.notice.dueAt+election.UnrankedStepCount*timing.Step, f.notice.leaseAt+FreshnessBound))
@@ -279,7 +279,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 		}
 	}
 	isNearLimit := e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))
-	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, turnAt)) {
+	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step
 		p.broadcastClaim(f, claim{kind: claimIntent})

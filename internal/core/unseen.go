@@ -48,6 +48,7 @@ func (p *Peer) awaitConfirmation(f *feed) Time {
 	e, step := f.election, p.getStep()
 	if p.now >= e.askedAt+step {
 		var excluded PeerID
+		// Every second read avoids the root, which may be the peer that does not answer.
 		if f.membership.hasRead = !f.membership.hasRead; !f.membership.hasRead && len(e.holders) > 1 {
 			excluded = e.holders[0]
 		}
