@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/hex"
+	"fmt"
 	"testing"
 	"time"
 
@@ -68,6 +69,49 @@ func TestOracleCostsAboutOneRequestPerPeriodAndStaysLive(t *testing.T) {
 	requestCount := len(n.requestTimes) - firstCount
 	if t.Logf("%d requests in 300 periods, live for %v", requestCount, liveTime); requestCount > 330 || liveTime < 10*time.Minute {
 		t.Error("expected at most 330 requests, and no stale time")
+	}
+}
+
+// Both providers publish every second.
+func TestSampledFeedIsStale5SecondsAfterTheNextPublication(t *testing.T) {
+	for _, test := range []struct {
+		isOracle        bool
+		period          time.Duration
+		minLiveFraction float64
+	}{
+		{true, 2 * time.Second, 1}, {true, 3 * time.Second, 0.99}, {true, 4 * time.Second, 0.85}, {true, 20 * time.Second, 0.15},
+		{false, 2 * time.Second, 1}, {false, 4 * time.Second, 0.99}, {false, 20 * time.Second, 0.2},
+	} {
+		t.Run(fmt.Sprint("oracle ", test.isOracle, "/", test.period), func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 30)
+			descriptor, getPublishTime := n.serveOracle(0), func(shown *Record) Time { return time.Duration(shown.PublishedAt-testEpoch) * time.Millisecond }
+			if descriptor.Contract.Period = test.period; !test.isOracle {
+				descriptor.Proof, getPublishTime = nil, func(shown *Record) Time { return time.Duration(shown.Version) * time.Second }
+				n.respond = func(*Descriptor) FetchResult {
+					return FetchResult{Version: uint64(n.now / time.Second), Content: fmt.Append(nil, n.now.Truncate(time.Second))}
+				}
+			}
+			id, start := n.subscribeAll(descriptor), n.now
+			var liveCount, sampleCount float64
+			for ; n.now < start+5*time.Minute; n.run(sampleInterval) {
+				for _, tab := range n.tabs {
+					staleAt := tab.peer.GetStaleTime(id)
+					if n.now > start+20*time.Second {
+						liveCount, sampleCount = liveCount+float64(compareBools(staleAt != 0, false)), sampleCount+1
+					}
+					if staleAt == 0 {
+						continue
+					}
+					if excess := staleAt + tab.origin - getPublishTime(tab.values[id].Record) - time.Second - FreshnessBound; excess > 0 {
+						t.Fatalf("the lease of tab %d is %v too long at %v", tab.index, excess, n.now)
+					}
+				}
+			}
+			if t.Logf("live fraction %.4f", liveCount/sampleCount); liveCount/sampleCount < test.minLiveFraction {
+				t.Errorf("expected a live fraction of at least %v", test.minLiveFraction)
+			}
+		})
 	}
 }
 

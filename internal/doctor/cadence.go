@@ -7,6 +7,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
+// maxLivePeriod is the longest sampling period that leaves time to deliver the next sample within a lease.
+const maxLivePeriod = core.FreshnessBound - time.Second
+
 // change is a new version, which was published between earliest and latest.
 type change struct{ earliest, latest time.Time }
 
@@ -70,6 +73,9 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	}
 	if contract.Timing == record.TimingSampled {
 		c.add(LevelOK, "sampled every %v; it changed in %d of %d requests", contract.Period, h.changedCount, len(samples)-1)
+		if contract.Period > maxLivePeriod {
+			c.add(LevelWarn, "timing.periodMs is %d, but a sample is live for only %v: use at most %d to stay live", contract.Period.Milliseconds(), core.FreshnessBound, maxLivePeriod.Milliseconds())
+		}
 		return contract.Period
 	}
 	if len(h.changes) < 2 {

@@ -162,10 +162,19 @@ test('polling slower than the freshness bound shows stale between polls', async 
   expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100', 'live v5 100']);
 });
 
-test('a sampled source stays live between samples', async () => {
-  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ pollIntervalMs: 20_000 }));
+test('a sampled source stays live between samples that are under 5 s apart', async () => {
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ pollIntervalMs: 4000 }));
   await advance(41_000);
   expect(states).toEqual(['loading', 'live v1 100']);
+  expect(server.requestTimes).toHaveLength(11);
+});
+
+test('a sampled source is stale from 5 s after each sample', async () => {
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ pollIntervalMs: 20_000 }));
+  await advance(5000);
+  expect(states).toEqual(['loading', 'live v1 100', 'stale expired v1 100']);
+  await advance(36_000);
+  expect(states.slice(3)).toEqual(['live v1 100', 'stale expired v1 100', 'live v1 100']);
   expect(server.requestTimes).toHaveLength(3);
 });
 

@@ -12,6 +12,7 @@ func getMinInterval(contract *record.Contract, delay time.Duration) time.Duratio
 	case record.TimingDeclared:
 		return contract.Period - delay
 	case record.TimingSampled:
+		// Period is the time between requests, and says nothing about publications.
 		return 0
 	}
 	return max(contract.MinInterval-contract.Jitter, 0)
@@ -35,9 +36,6 @@ func getEarliestNext(contract *record.Contract, current *record.Record, delay ti
 // getLeaseStart returns the earliest provider time of the version after current, which has an AsOf.
 // earliness is how far the provider has published ahead of its contract.
 func getLeaseStart(contract *record.Contract, current *record.Record, delay, earliness time.Duration) time.Duration {
-	if contract.Timing == record.TimingSampled {
-		return toDuration(current.AsOf) + contract.Period
-	}
 	return max(toDuration(current.AsOf), getEarliestNext(contract, current, delay)-earliness)
 }
 
@@ -61,7 +59,11 @@ func IsExpiredAt(contract *record.Contract, stored *record.Record, wallClock int
 	return max(stored.AsOf, stored.PublishedAt) != 0 && start+FreshnessBound < toDuration(wallClock)
 }
 
-// GetContractStart returns the earliest provider time that the contract allows for the version after current, which has an AsOf.
+// GetContractStart returns the earliest provider time that the contract allows for the update after current, which has an AsOf.
+// It bounds requests, so the updates of a sampled feed are its samples.
 func GetContractStart(contract *record.Contract, current *record.Record) time.Duration {
+	if contract.Timing == record.TimingSampled {
+		return toDuration(current.AsOf) + contract.Period
+	}
 	return getLeaseStart(contract, current, contract.Jitter, 0)
 }

@@ -291,8 +291,6 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	}
 	earliest := after + interval - e.earliness
 	switch {
-	case contract.Timing == record.TimingSampled:
-		earliest = confirmedAt + contract.Period
 	case !isCovered:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)

@@ -49,7 +49,6 @@ export function getEarliestNext(contract: Contract, current: Sample, delay: numb
 
 /** Returns the earliest provider time of the version after `current`, which has an `asOf`. */
 export function getLeaseStart(contract: Contract, current: Sample, delay: number, earliness: number): number {
-  if (contract.timing === 'sampled') return current.asOf + contract.period;
   return Math.max(current.asOf, getEarliestNext(contract, current, delay) - earliness);
 }
 

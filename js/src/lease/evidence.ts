@@ -241,9 +241,7 @@ export class Evidence {
     this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
     const interval = (fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay)) - this.earliness;
     let earliest = after + interval;
-    if (contract.timing === 'sampled') {
-      earliest = confirmedAt + contract.period;
-    } else if (isCovered && hasPhase) {
+    if (isCovered && hasPhase) {
       // From when the next version is due, a lagging replica can lack it. Without a calendar, the earliest hit is taken for a late one.
       const nextDueAt = (this.calendarAt || this.publishedBefore - window) + interval + (contract.timing === 'declared' ? window : 0);
       earliest = Math.max(secondAfter + interval, Math.min(Math.max(earliest, confirmedAt), nextDueAt));
