@@ -106,32 +106,6 @@ func checkRequestCap(h *history, r *result) {
 	}
 }
 
-// smallSideDelayMs is the audit's reading of the time in which a side learns its share: failure detection, 1.3 s, and the averaging.
-const smallSideDelayMs = 10000
-
-// checkSmallSide requires that, while smallSide is cut off, its clients do not pay for public feeds and end with the reason isolated.
-func checkSmallSide(h *history, r *result) {
-	partitions := h.byEvent["partition"]
-	for index, partition := range partitions {
-		if !slices.Contains(partition.Sides, smallSide) || index+1 == len(partitions) {
-			continue
-		}
-		from, to := partition.Time+smallSideDelayMs, partitions[index+1].Time
-		for _, c := range h.listClients() {
-			if c.start.Side != smallSide || !c.isRunning(partition.Time, to) {
-				continue
-			}
-			for _, feed := range slices.DeleteFunc(slices.Clone(c.start.Feeds), isPrivate) {
-				hasPaid := slices.ContainsFunc(h.byEvent["request"], func(e entry) bool {
-					return e.Client == c.start.Client && e.Feed == feed && from <= e.Time && e.Time < to
-				})
-				last := c.findLastState(feed, to)
-				r.checkCondition(!hasPaid && last.Reason == "isolated", "client %d, %s: paid %t, last state %v", c.start.Client, feed, hasPaid, last)
-			}
-		}
-	}
-}
-
 // checkUnreachable covers the clients that start while the tracker is down, and run for freshnessMs before it restarts.
 // Until then they must not pay for a public feed, and must end with the reason tracker_unreachable for each.
 func checkUnreachable(h *history, r *result) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,8 +67,9 @@ func checkRetrieval(h *history, r *result) {
 	for _, get := range h.byEvent["get"] {
 		answer, isAnswered := results[get.GetID]
 		deadline := get.Time + getRetrievalLimit(h, get.Time)
-		if answer.Status == "ok" && (answer.Time <= deadline || answer.Version != get.Version) {
-			r.checkCondition(answer.Version == get.Version, "%v answers %v", answer, get)
+		isRequestedVersion := cmp.Or(answer.ProviderVersion, answer.Version) == get.Version
+		if answer.Status == "ok" && (answer.Time <= deadline || !isRequestedVersion) {
+			r.checkCondition(isRequestedVersion, "%v answers %v", answer, get)
 			durations = append(durations, answer.Time-get.Time)
 			continue
 		}
@@ -88,6 +90,30 @@ func checkRetrieval(h *history, r *result) {
 	}
 	r.note = fmt.Sprintf("%s; failures not counted: caller stopped %d, no reachable holder %d, caller not joined after a tracker outage %d",
 		formatPercentiles(durations), stoppedCount, holderlessCount, unjoinedCount)
+}
+
+// checkLatestContent requires that Get does not return a content that a saved one of the same version has replaced, by a reorg
+// or in a later epoch. A saved event has no hash, so a content counts as saved at the first such event after its first display.
+// A call during a partition is exempt, because the later content may be on another side.
+func checkLatestContent(h *history, r *result) {
+	events := slices.Concat(h.byEvent["state"], h.byEvent["saved"], h.byEvent["get"])
+	events = slices.DeleteFunc(events, func(e entry) bool { return !isOrderingFeed(e.Feed) })
+	sortEntries(events)
+	// The keys of displayedNumbers and savedNumbers have the provider's version, and the values are publication numbers.
+	displayedNumbers, savedNumbers := map[versionKey]uint64{}, map[versionKey]uint64{}
+	results, cuts := indexGetResults(h), slices.Concat(h.listCuts(minoritySide), h.listCuts(smallSide))
+	for _, e := range events {
+		switch key := (versionKey{e.Feed, cmp.Or(e.ProviderVersion, e.Version)}); e.Event {
+		case "state":
+			displayedNumbers[key] = max(displayedNumbers[key], e.Version)
+		case "saved":
+			savedNumbers[key] = displayedNumbers[key]
+		case "get":
+			if answer := results[e.GetID]; answer.Status == "ok" && !slices.ContainsFunc(cuts, func(cut interval) bool { return cut.overlaps(e.Time, answer.Time) }) {
+				r.checkCondition(answer.Version >= savedNumbers[key], "%v answers %v after publication %d was saved", answer, e, savedNumbers[key])
+			}
+		}
+	}
 }
 
 func indexGetResults(h *history) map[int]entry {

@@ -143,6 +143,20 @@ func checkRestore(h *history, r *result) {
 	}
 }
 
+// checkRestoredStale requires that a restarted client shows its stored value as live only once it has joined or sent a request
+// for the feed, because nothing else can confirm that value.
+func checkRestoredStale(h *history, r *result) {
+	confirmations := slices.Concat(h.byEvent["joined"], h.byEvent["request"])
+	for _, restored := range h.byEvent["state"] {
+		if restored.Origin == "storage" {
+			r.checkCondition(restored.Status != "live" || slices.ContainsFunc(confirmations, func(e entry) bool {
+				isForFeed := e.Feed == restored.Feed || e.Event == "joined" && !isPrivate(restored.Feed)
+				return isForFeed && e.Client == restored.Client && e.Time <= restored.Time+eventDelayMs
+			}), "nothing has confirmed %v", restored)
+		}
+	}
+}
+
 // checkScope requires that no peer supplies or holds a private feed, and that no peer holds a feed of another namespace.
 func checkScope(h *history, r *result) {
 	for _, e := range h.byEvent["state"] {

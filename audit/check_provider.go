@@ -22,7 +22,7 @@ func checkProof(h *history, r *result) {
 		}
 	}
 	for _, e := range slices.Concat(h.byEvent["state"], h.byEvent["get_result"], h.byEvent["held"]) {
-		if e.Version != 0 && getSource(e.Feed).isSigned && (e.Event == "state" || !isOrderingFeed(e.Feed)) {
+		if e.Version != 0 && getSource(e.Feed).isSigned && (e.Event != "held" || !isOrderingFeed(e.Feed)) {
 			since, exists := validSince[versionKey{e.Feed, e.Version}]
 			r.checkCondition(exists && since <= e.Time, "no response had a valid proof for %v", e)
 		}

@@ -31,7 +31,7 @@ func buildValidRecord() []entry {
 		{Time: 1, Event: "start", Client: 3, Directory: "c", Feeds: []string{publicFeed}},
 		{Time: 21000, Event: "kill", Client: 3},
 		{Time: 21100, Event: "start", Client: 4, Directory: "c", Feeds: []string{publicFeed}},
-		{Time: 21200, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "stale", Reason: "unconfirmed"},
+		{Time: 21200, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "stale", Reason: "unconfirmed", Origin: "storage"},
 		{Time: 25000, Event: "get", Client: 2, Feed: publicFeed, Version: 3, GetID: 1},
 		{Time: 25100, Event: "get_result", Client: 2, Feed: publicFeed, Version: 3, Hash: "3", GetID: 1, Status: "ok", IsJoined: true},
 		{Time: 26000, Event: "get", Client: 4, Feed: publicFeed, Version: 4, GetID: 2},
@@ -53,7 +53,8 @@ func buildValidRecord() []entry {
 		{Time: 43000, Event: "state", Client: 7, Feed: versionlessFeed, Version: 941100, Hash: "a"},
 		{Time: 42100, Event: "request", Client: 7, Feed: reorgFeed, Status: "429"},
 		{Time: 50000, Event: "end"},
-		{Time: 0.1, Event: "scenario", Reason: churnScenario},
+		// No check is specific to this scenario name, so only the checks of every scenario need a case.
+		{Time: 0.1, Event: "scenario", Reason: "test"},
 	}
 	for version := uint64(1); version <= 20; version++ {
 		time, hash := float64(2000*version), strconv.FormatUint(version, 10)
@@ -221,6 +222,49 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 				entry{Time: 41100, Event: "state", Client: 5, Feed: publicFeed, Version: version, Hash: strconv.FormatUint(version, 10)})
 		}
 	}
+	// Client 7 displays the second content of version 1 at 43,100 ms.
+	addReorgGet := func(savedTime float64, hash string) edit {
+		entries := []entry{
+			{Time: savedTime, Event: "saved", Client: 7, Feed: reorgFeed, Version: 1},
+			{Time: 45000, Event: "get", Client: 2, Feed: reorgFeed, Version: 1, GetID: 3},
+			{Time: 45100, Event: "get_result", Client: 2, Feed: reorgFeed, Version: 1, Hash: hash, GetID: 3, Status: "ok"},
+		}
+		for _, client := range []int{1, 2, 4} {
+			entries = append(entries, entry{Time: 43000, Event: "held", Client: client, Feed: reorgFeed, Version: 1})
+		}
+		return addEntries(entries...)
+	}
+	showRestoredLive := addEntries(entry{Time: 21300, Event: "state", Client: 4, Feed: publicFeed, Version: 10, Hash: "10", Status: "live", Origin: "storage"})
+	// Client 9 is cut off from 3 to 39 s.
+	addMinoritySide := func(reason string) edit {
+		return addEntries(
+			entry{Time: 1, Event: "start", Client: 9, Directory: "h", Feeds: []string{publicFeed}, Side: minoritySide},
+			entry{Time: 3000, Event: "partition", Sides: []int{minoritySide}},
+			entry{Time: 15000, Event: "state", Client: 9, Feed: publicFeed, Status: "loading", Reason: reason},
+			entry{Time: 39000, Event: "partition"}, entry{Time: 45000, Event: "kill", Client: 9})
+	}
+	markStale := func(lastStaleVersion uint64) edit {
+		return changeEntries("state", 2, 2, func(e *entry) {
+			if e.Version <= lastStaleVersion {
+				e.Status, e.Reason = "stale", "expired"
+			}
+		})
+	}
+	// addOutage adds a feed for each of recoveryTimes, which gets a 503 at 5 s and is served again at that time.
+	addOutage := func(recoveryTimes ...float64) edit {
+		start := entry{Time: 1, Event: "start", Client: 9, Directory: "h"}
+		entries := []entry{{Time: 20000, Event: "kill", Client: 9}}
+		for index, time := range recoveryTimes {
+			feed := "production/unsigned-5s/" + strconv.Itoa(index)
+			start.Feeds = append(start.Feeds, feed)
+			entries = append(entries, entry{Time: 5000, Event: "request", Client: 9, Feed: feed, Status: "503"},
+				entry{Time: 6000, Event: "publish", Feed: feed, Version: 1}, entry{Time: time, Event: "request", Client: 9, Feed: feed, Status: "200"})
+		}
+		return addEntries(append(entries, start)...)
+	}
+	failTwoClients := func(entries []entry) []entry {
+		return addRequest(41100, 2, "503")(addRequest(41000, 1, "503")(addRequest(30500, 1, "200")(entries)))
+	}
 	cases := []struct {
 		name, expectedCheck string
 		edits               []edit
@@ -340,6 +384,19 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"no delivery for 26 s around a provider's stall", "", []edit{stopDelivery(14), addEntries(entry{Time: 4000, Event: "fault", Reason: faultProviderStall})}},
 		{"older version after a peer lost its state directory", "lost_storage", []edit{restartWithoutStorage(9)}},
 		{"same version after a peer lost its state directory", "", []edit{restartWithoutStorage(10)}},
+		{"Get of the saved content of a reorg", "", []edit{addReorgGet(43200, "b")}},
+		{"Get of the content before a saved reorg", "latest_content", []edit{addReorgGet(43200, "a")}},
+		{"Get of the content before an unsaved reorg", "", []edit{addReorgGet(43050, "a")}},
+		{"stored value live before joining", "restored_stale", []edit{showRestoredLive}},
+		{"stored value live after joining", "", []edit{showRestoredLive, addEntries(entry{Time: 21150, Event: "joined", Client: 4})}},
+		{"small side is joined", "small_side", []edit{addSmallSide("isolated"), addEntries(entry{Time: 20000, Event: "stats", Client: 9, IsJoined: true})}},
+		{"majority stale for 24 s", "", []edit{addMinoritySide("isolated"), markStale(13)}},
+		{"majority stale for 26 s", "majority_side", []edit{addMinoritySide("isolated"), markStale(14)}},
+		{"minority with another reason", "minority_side", []edit{addMinoritySide("expired")}},
+		{"retry 5 s after two clients' 503", "", []edit{failTwoClients, addRequest(46100, 4, "503")}},
+		{"retry 4 s after two clients' 503", "outage_backoff", []edit{failTwoClients, addRequest(45100, 4, "503")}},
+		{"3 of 4 feeds recover within 5 s", "", []edit{addOutage(10000, 11000, 15999, 19000)}},
+		{"2 of 4 feeds recover within 5 s", "outage_recovery", []edit{addOutage(10000, 11000, 16001, 19000)}},
 		{"crash", "no_exit", []edit{addEntries(entry{Time: 45000, Event: "exit", Client: 2})}},
 	}
 	failedChecks := map[string]bool{}

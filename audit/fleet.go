@@ -57,10 +57,10 @@ type fleet struct {
 	mutex     sync.Mutex
 	processes []*process
 	feedPaths map[string]string
-	// holders and saved name feeds by id.
-	holders  map[versionKey][]*process
-	saved    []versionKey
-	getCount int
+	// holders, saved and savedOrdering name feeds by id. The last has the feeds of isOrderingFeed, and saved has the others.
+	holders              map[versionKey][]*process
+	saved, savedOrdering []versionKey
+	getCount             int
 	// roots has the latest process that reported a saved version, by feed path, and fetchers the latest that was served.
 	roots, fetchers map[string]*process
 }
@@ -173,6 +173,8 @@ func (f *fleet) recordLine(p *process, line clientLine) {
 		f.holders[key] = append(f.holders[key], p)
 	} else if e.Event == "saved" && p.namespace == productionNamespace && !isOrderingFeed(f.feedPaths[e.FeedID]) {
 		f.saved, f.roots[f.feedPaths[e.FeedID]] = append(f.saved, key), p
+	} else if e.Event == "saved" && p.namespace == productionNamespace {
+		f.savedOrdering = append(f.savedOrdering, key)
 	}
 }
 

@@ -51,8 +51,8 @@ func buildHistory(entries []entry) *history {
 		if e.Feed == "" {
 			e.Feed = feedPaths[e.FeedID]
 		}
-		// The content identifies the publication, so every check of states applies to these feeds too.
-		if e.Event == "state" && isOrderingFeed(e.Feed) {
+		// The content identifies the publication, so every check of values applies to these feeds too.
+		if (e.Event == "state" || e.Event == "get_result") && isOrderingFeed(e.Feed) {
 			e.ProviderVersion, e.Version = e.Version, publicationNumbers[[2]string{e.Feed, e.Hash}]
 		}
 		// An oracle's version is a time. One that was never published stays as it is, and fails checkContent.

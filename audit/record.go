@@ -25,7 +25,7 @@ type entry struct {
 	Version uint64 `json:"version,omitempty"`
 	Hash    string `json:"hash,omitempty"`
 	// ProviderVersion is set for the feeds of orderingSources, where Version numbers the publications. In publish it is the provider's
-	// version or, for a versionless feed, the host's Unix milliseconds. buildHistory moves the Version of a state here.
+	// version or, for a versionless feed, the host's Unix milliseconds. buildHistory moves the Version of a state or get_result here.
 	ProviderVersion uint64 `json:"provider_version,omitempty"`
 	// RequestID is common to the entries of one request to unreliableSources, which has an entry for each feed that it names.
 	RequestID int64 `json:"request_id,omitempty"`

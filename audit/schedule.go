@@ -68,6 +68,7 @@ func (r *run) scheduleClients() {
 }
 
 // scheduleGets requests random saved versions. Every fourth is one of the 10 most recent.
+// Every tenth is followed by a call for a reorg, versionless or epoch feed.
 func (r *run) scheduleGets() {
 	for index := range int(r.duration.Seconds()-12) * getsPerSecond {
 		r.scheduleAction(float64(index)/getsPerSecond, func() {
@@ -78,22 +79,25 @@ func (r *run) scheduleGets() {
 			if len(candidates) > 0 {
 				r.requestSaved(r.listRunning(), candidates[r.random.IntN(len(candidates))], "")
 			}
+			if index%10 == 0 && len(r.savedOrdering) > 0 {
+				r.requestSaved(r.listRunning(), r.savedOrdering[r.random.IntN(len(r.savedOrdering))], "")
+			}
 		})
 	}
 }
 
 func (r *run) requestSaved(callers []*process, key versionKey, reason string) {
-	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil && !isOrderingFeed(requested.getPath()) {
+	if requested := r.catalog.byPath[r.feedPaths[key.feed]]; requested != nil {
 		r.requestVersion(callers, requested, key.version, reason)
 	}
 }
 
 // scheduleSweep requests every version that was saved from firstSecond until second, spread over 25 s.
 func (r *run) scheduleSweep(firstSecond, second float64) {
-	firstIndex := 0
-	r.scheduleAction(firstSecond, func() { firstIndex = len(r.saved) })
+	var firstIndex, firstOrderingIndex int
+	r.scheduleAction(firstSecond, func() { firstIndex, firstOrderingIndex = len(r.saved), len(r.savedOrdering) })
 	r.scheduleFault(second, "get every saved version", func() {
-		keys := r.saved[firstIndex:]
+		keys := slices.Concat(r.saved[firstIndex:], r.savedOrdering[firstOrderingIndex:])
 		for index, key := range keys {
 			r.scheduleAction(second+25*float64(index)/float64(len(keys)), func() { r.requestSaved(r.listRunning(), key, reasonSweep) })
 		}
