@@ -11,16 +11,20 @@ import (
 // A search for a parent follows the route toward the feed's id, and then the reports in the tree. A popular feed's root could
 // not take all of them, so each router passes on only a few per second. It sends the others to watchers that have just been placed.
 const (
-	// passInterval is the spacing of the searches, and of the entries, that a router passes on.
+	// passInterval is the spacing of the searches that a router passes on.
 	passInterval = 200 * time.Millisecond
+	// lastHopInterval replaces it next to the root, where some 30 routes meet, while the router has entries.
+	lastHopInterval = time.Second
+	// An entry serves several searches, so entries are passed on at entrySpacingFactor times these intervals.
+	entrySpacingFactor = 3
 	// minEntryPopularity is the number of bits in the watcher count from which placed watchers announce themselves as entries.
 	minEntryPopularity = 9
 )
 
 // searchGate is a router's state for the searches of one feed.
 type searchGate struct {
-	entries                     tree.Entries[address]
-	searchLimiter, entryLimiter tree.Limiter
+	entries                                                     tree.Entries[address]
+	searchLimiter, lastHopLimiter, subtreeLimiter, entryLimiter tree.Limiter
 }
 
 func (f *feed) openSearchGate() *searchGate {
@@ -43,18 +47,31 @@ func (p *Peer) sendEntry(f *feed) {
 func (p *Peer) routeEntry(m *routed) {
 	r := &wire.Reader{Bytes: m.payload}
 	if slot, f := tree.GetTime(r), p.feeds.getPublic(m.feed); f != nil && !r.HasFailed {
-		gate := f.openSearchGate()
-		if gate.entries.Add(m.origin, slot, p.now); !gate.entryLimiter.Take(passInterval, p.now) {
+		gate, interval := f.openSearchGate(), passInterval
+		if p.isLastHop(f) {
+			interval = lastHopInterval
+		}
+		if gate.entries.Add(m.origin, slot, p.now); !gate.entryLimiter.Take(entrySpacingFactor*interval, p.now) {
 			return
 		}
 	}
 	p.forwardRouted(m)
 }
 
-// admitSearch reports whether a single watcher's search goes on: toward the root, or else to an entry.
-func (p *Peer) admitSearch(f *feed, m *routed) bool {
+// isLastHop reports whether the next hop toward f is probably one of the routers closest to it.
+func (p *Peer) isLastHop(f *feed) bool {
+	next := p.selectNextHop(uint64(f.id), 0)
+	return next != nil && uint64(next.peer)^uint64(f.id) < p.table.GetNearDistance()
+}
+
+// admitSearch reports whether a search goes on: toward the root, or else to an entry.
+func (p *Peer) admitSearch(f *feed, m *routed, search *tree.Search) bool {
 	gate := f.openSearchGate()
-	if gate.searchLimiter.Take(passInterval, p.now) {
+	switch {
+	case search.WasTop || (search.Weight >= tree.HeavyWeight && gate.subtreeLimiter.Take(passInterval, p.now)):
+		return true
+	case p.isLastHop(f) && !gate.entries.IsEmpty(p.now) && !gate.lastHopLimiter.Take(lastHopInterval, p.now):
+	case gate.searchLimiter.Take(passInterval, p.now):
 		return true
 	}
 	entry, isFound := gate.entries.Take(p.now)
@@ -69,8 +86,7 @@ func (p *Peer) routeSearch(m *routed) {
 	switch {
 	case r.HasFailed:
 	case search.Phase == tree.PhaseRoute && !p.isDestination(m):
-		// A subtree's search starts at the top, because any other entry could be below it.
-		if f == nil || m.mode != routeToKey || search.HasChildren || search.WasTop || p.admitSearch(f, m) {
+		if f == nil || m.mode != routeToKey || p.admitSearch(f, m, &search) {
 			p.forwardRouted(m)
 		}
 	case f != nil && m.origin.Peer != p.id:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -248,6 +249,25 @@ func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
 	for _, tab := range tops {
 		if arrival := tab.peer.feeds.get(id).node.GetArrival(); arrival < extraDelay/3 {
 			t.Errorf("top %d reports an arrival of %v, expected at least %v", tab.index, arrival, extraDelay/3)
+		}
+	}
+}
+
+func TestRouterLimitsTheSearchesOfSubtrees(t *testing.T) {
+	t.Parallel()
+	n, descriptor, _ := newLeafNetwork(t, 12, 300)
+	id := descriptor.ComputeID("test")
+	n.run(time.Second)
+	relay := n.listTabsWithFeed(id, func(f *feed) bool { return f.hasChildren() && f.root == nil })[0].peer
+	for _, weight := range []uint32{2, tree.HeavyWeight} {
+		passedCount := 0
+		for range 100 {
+			if relay.admitSearch(relay.feeds.get(id), &routed{}, &tree.Search{Weight: weight, HasChildren: true}) {
+				passedCount++
+			}
+		}
+		if passedCount == 0 || passedCount > 6 {
+			t.Errorf("the router passed on %d of 100 simultaneous searches of weight %d, expected 1 to 6", passedCount, weight)
 		}
 	}
 }

@@ -51,9 +51,15 @@ func (e *Entries[A]) Add(address A, slot time.Duration, now wire.Time) {
 	e.entries = e.entries[:min(len(e.entries), maxEntryCount)]
 }
 
+// IsEmpty reports whether Take would fail.
+func (e *Entries[A]) IsEmpty(now wire.Time) bool {
+	e.removeSpent(now)
+	return len(e.entries) == 0
+}
+
 // Take returns the entry with the earliest slot for one search, and false if there is none.
 func (e *Entries[A]) Take(now wire.Time) (address A, isFound bool) {
-	if e.removeSpent(now); len(e.entries) == 0 {
+	if e.IsEmpty(now) {
 		return address, false
 	}
 	e.entries[0].useCount++

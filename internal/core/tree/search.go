@@ -122,7 +122,8 @@ func (n *Node[L]) Route(search *Search, at Situation) (Action, *Child[L]) {
 		search.ReturnCount++
 	}
 	search.Sender, search.SenderSlot = at.Self, best
-	isLimited := search.Weight < HeavyWeight && (at.Depth <= maxLimitedDepth || n.SumWeights() >= HeavyWeight)
+	// An entry may be below the searching peer, so a search stops climbing only in a subtree that is larger than its own.
+	isLimited := search.Weight < HeavyWeight && (at.Depth <= maxLimitedDepth || n.SumWeights() >= max(HeavyWeight, 2*search.Weight))
 	if at.HasParent && (isMisled || (search.Phase != PhaseDescend && !isWide && search.ReturnCount == 0)) &&
 		(!isLimited || n.climbLimiter.Take(climbInterval, at.Now)) {
 		search.Phase = PhaseClimb

@@ -151,6 +151,21 @@ func TestMovingSubtreesClosesNoLoop(t *testing.T) {
 	}
 }
 
+func TestSearchClimbsOutOfItsOwnSubtree(t *testing.T) {
+	// A descendant's weight can exceed the reported weight of its ancestor.
+	for _, weight := range []uint32{2, HeavyWeight - 1, HeavyWeight, 1000} {
+		var n Node[int]
+		n.SetArrival(0)
+		n.SetChild(Child[int]{Link: 1, Peer: toPeer(1), Report: Report{Weight: weight * 3 / 2}})
+		for index := range 2 * limiterBurst {
+			search := Search{Weight: weight, HasChildren: true, Limit: NoSlot}
+			if action, _ := n.Route(&search, Situation{Self: toPeer(0), Origin: toPeer(9), HasParent: true, Depth: 4, Costs: testCosts}); action != ActionClimb {
+				t.Errorf("search %d of weight %d has action %d, expected ActionClimb", index, weight, action)
+			}
+		}
+	}
+}
+
 func TestSearchAvoidsExcludedPeersAndLateSlots(t *testing.T) {
 	m := newModel(1, 1)
 	m.addWatcher(t)
