@@ -173,3 +173,23 @@ The p99 of such a run is noise. We therefore computed it from the 30,000-tab run
 
 **Not kept.** Within the ledger it gains about 45 ms and does not reach the target. It would also spend the surplus on which a side of a split stays live, on the very feeds that most tabs watch.
 The third row needs transfers between the ledgers of timed feeds, decided by a watcher count that any peer can forge. It is the one known way toward 1,000 ms: a lost TCP segment is the largest loss in three of four price deliveries over 950 ms.
+
+## Subtrees searched from the root
+
+`headroom.yaml` (seed 9321) was stale 1.2% of the time, nearly all on one feed of about 378,000 watchers whose root kept changing. We guessed at a flood of volunteers after a wrong watcher count, and at loops.
+Both were wrong: a count of the root's messages showed at most 11 claims a second, and 900 searches. The routers' limit exempted every search of a peer with children, because an entry might be in its own subtree.
+Those searches grow with the watchers. The root was congested, its neighbors found it slow, and its successor got the same load.
+
+Such a search is safe at any entry if it climbs until the subtree is twice its own. It now passes the same limit. Some 30 routes meet at the root, so the last hop passes one search a second while it has entries.
+Entries, which serve eight searches each, travel a third as often.
+
+The failure needs many watchers but not many feeds. Simulated, seed 1, with two feeds that every tab watches, sessions of 3 minutes, and two holders of each feed crashed at 30 s:
+
+| tabs | rule | searches a second at the root | p50 / p99, ms | stale, % |
+| --- | --- | --- | --- | --- |
+| 100,000 | before | 100 to 240 | 701 / 1,481 (prices) | 0.18 |
+| | after | 20 to 75 | 691 / 1,453 (prices) | 0.19 |
+| 300,000 | before | 400 to 900 | 1,742 / 6,819 | 5.53 |
+| | after | 50 to 160 | 744 / 1,823 | 0.19 |
+
+The three parts were not measured apart. `peak.yaml` at 20,000 tabs is unchanged: prices 541 / 1,115 before and 536 / 1,099 after.
