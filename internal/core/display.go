@@ -12,8 +12,6 @@ import (
 const (
 	// leaseMargin ends every lease early, to cover the errors of link offsets.
 	leaseMargin = 130 * time.Millisecond
-	// throttledTimerDelay is the latest that a throttled timer fires.
-	throttledTimerDelay = time.Second
 	// catchUpTimeout is how long a new subscription waits for the mesh before it shows an outdated value.
 	catchUpTimeout = FreshnessBound
 	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
@@ -204,10 +202,11 @@ func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
 		}
 		leaseAt = min(leaseAt, limit)
 	}
-	staleAt := leaseAt + FreshnessBound - leaseMargin
+	timerDelay := p.timerDelay.Predict()
 	if p.areTimersThrottled {
-		staleAt -= throttledTimerDelay
+		timerDelay = lease.MaxTimerDelay
 	}
+	staleAt := leaseAt + FreshnessBound - leaseMargin - timerDelay
 	switch {
 	case p.now < staleAt:
 		return StatusLive, staleAt

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
@@ -53,6 +54,7 @@ type Peer struct {
 	stats     Stats
 
 	areTimersThrottled bool
+	timerDelay         lease.TimerDelay
 	random             rand.PCG
 	table              table
 	roles              roleState
@@ -199,6 +201,9 @@ func (p *Peer) beginCall(now Time) bool {
 	}
 	if gap > pauseThreshold {
 		p.recoverFromPause(gap)
+	}
+	if !p.areTimersThrottled && p.timerDelay.AddSample(p.now-p.deadline, p.now) {
+		p.updateAllStatuses()
 	}
 	return true
 }
