@@ -71,9 +71,8 @@ func (f *fleet) startClient(p profile) {
 	}
 }
 
-func (f *fleet) startProcess(p *process) error {
-	name := fmt.Sprintf("client-%d", p.number)
-	p.directory, p.peer = cmp.Or(p.directory, name), cmp.Or(p.peer, p.number)
+// buildConfig returns the configuration file of p.
+func (f *fleet) buildConfig(p *process) []byte {
 	config := clientConfig{
 		Namespace: getMeshNamespace(p.namespace), Trackers: []string{f.trackerURL}, StateDirectory: filepath.Join(f.outputDirectory, p.directory),
 		BindAddress: getSideAddress(p.side), IncludeLoopback: true, ReceiveOnly: p.isReceiveOnly, MaxRequestsPerMinute: p.requestCap,
@@ -89,14 +88,22 @@ func (f *fleet) startProcess(p *process) error {
 		}
 		config.Sources = append(config.Sources, document)
 	}
-	start := entry{Event: "start", Client: p.number, Peer: p.peer, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
 	for _, watched := range p.feeds {
 		config.Feeds = append(config.Feeds, feedConfig{watched.key, map[string]string{watched.getParameter(): watched.name}})
-		start.Feeds = append(start.Feeds, watched.getPath())
 	}
 	text, _ := json.Marshal(config) // The configuration has only encodable fields.
+	return text
+}
+
+func (f *fleet) startProcess(p *process) error {
+	name := fmt.Sprintf("client-%d", p.number)
+	p.directory, p.peer = cmp.Or(p.directory, name), cmp.Or(p.peer, p.number)
+	start := entry{Event: "start", Client: p.number, Peer: p.peer, Directory: p.directory, IsReceiveOnly: p.isReceiveOnly, Side: p.side, RequestCap: p.requestCap}
+	for _, watched := range p.feeds {
+		start.Feeds = append(start.Feeds, watched.getPath())
+	}
 	configPath := filepath.Join(f.outputDirectory, name+".json")
-	if err := os.WriteFile(configPath, text, 0o600); err != nil {
+	if err := os.WriteFile(configPath, f.buildConfig(p), 0o600); err != nil {
 		return err
 	}
 	logFile, err := os.Create(filepath.Join(f.outputDirectory, name+".log"))

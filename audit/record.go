@@ -16,7 +16,7 @@ import (
 type entry struct {
 	Time float64 `json:"t"`
 	// Event is publish, request, start, kill, exit, pause, resume, get, fault, incomplete_start, scenario, partition,
-	// late_timer, slow_sync, end, or an event that a client printed.
+	// feed_id, late_timer, slow_sync, end, or an event that a client printed.
 	Event string `json:"event"`
 	// Client numbers the processes from 1. A restarted client has a new number.
 	Client  int    `json:"client,omitempty"`

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -91,6 +92,7 @@ func recordRun(ctx context.Context, options runOptions, outputDirectory, recordP
 	r.startTracker()
 	r.startIncompleteClient("scope")
 	r.startIncompleteClient("trust")
+	r.recordFeedIDs()
 	r.scheduleClients()
 	r.scheduleGets()
 	r.scheduleFaults(r)
@@ -162,6 +164,35 @@ func (r *run) startIncompleteClient(missingKey string) {
 	command := exec.CommandContext(ctx, r.cliPath, "peer", configPath)
 	output, _ := command.CombinedOutput() // The exit code reports a failure, and is -1 after the timeout.
 	r.recorder.addEntry(entry{Event: "incomplete_start", MissingKey: missingKey, Status: strconv.Itoa(command.ProcessState.ExitCode()), Reason: string(output)})
+}
+
+// recordFeedIDs records the ids of catalog.production from `fetchmesh doctor --config-only`. Only a watcher's event has both
+// the id and the name, and a batched feed can be fetched and held without any of its watchers.
+func (r *run) recordFeedIDs() {
+	command := exec.CommandContext(r.ctx, r.cliPath, "doctor", "-", "--config-only", "--json")
+	command.Stdin = bytes.NewReader(r.buildConfig(&process{profile: profile{namespace: productionNamespace, feeds: r.catalog.production, isCLI: true}}))
+	command.Stderr = os.Stderr
+	var report struct {
+		Findings []struct{ Subject, Message string }
+	}
+	output, err := command.Output()
+	if err == nil {
+		err = json.Unmarshal(output, &report)
+	}
+	if err != nil {
+		r.fail(fmt.Errorf("run fetchmesh doctor: %w", err))
+		return
+	}
+	for _, finding := range report.Findings {
+		var key, name, id string
+		if _, err := fmt.Sscanf(finding.Subject+" "+finding.Message, "source %s feed %q has the id %s", &key, &name, &id); err == nil {
+			r.feedPaths[id] = formatFeedPath(productionNamespace, key, name)
+			r.recorder.addEntry(entry{Event: "feed_id", Feed: r.feedPaths[id], FeedID: id})
+		}
+	}
+	if len(r.feedPaths) != len(r.catalog.production) {
+		r.fail(fmt.Errorf("fetchmesh doctor printed %d distinct feed ids, expected %d: %s", len(r.feedPaths), len(r.catalog.production), output))
+	}
 }
 
 func (r *run) stopTracker() {
