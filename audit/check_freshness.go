@@ -71,6 +71,9 @@ func checkRecovery(h *history, r *result) {
 			}
 			states := c.states[feed]
 			isRecovered := slices.ContainsFunc(states, func(e entry) bool { return e.Status == "live" && e.Time >= h.endTime-recoveryMs })
+			// `fetchmesh peer` prints only changes, so an earlier line can be its state at the start of that time.
+			initial := c.findLastState(feed, h.endTime-recoveryMs)
+			isRecovered = isRecovered || initial.Status == "live" && initial.LiveUntil >= h.endTime-recoveryMs
 			r.checkCondition(isRecovered, "client %d, %s: not live in the last %d ms; last state %v", start.Client, feed, recoveryMs, states[max(0, len(states)-1):])
 		}
 	}

@@ -265,6 +265,11 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 	failTwoClients := func(entries []entry) []entry {
 		return addRequest(41100, 2, "503")(addRequest(41000, 1, "503")(addRequest(30500, 1, "200")(entries)))
 	}
+	addLeaseUntil := func(liveUntil float64) edit {
+		return addEntries(
+			entry{Time: 1, Event: "start", Client: 10, Directory: "i", Feeds: []string{cachedFeed}}, entry{Time: 20000, Event: "publish", Feed: cachedFeed, Version: 1},
+			entry{Time: 20100, Event: "state", Client: 10, Feed: cachedFeed, Version: 1, Status: "live", LiveUntil: liveUntil})
+	}
 	cases := []struct {
 		name, expectedCheck string
 		edits               []edit
@@ -374,6 +379,8 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"batches by a receive-only client", "request_owner", []edit{addBatches("1", "2"), changeEntries("start", 9, 0, func(e *entry) { e.IsReceiveOnly = true })}},
 		{"oracle lease of 5 s from the next publication", "", []edit{addOracleLease(47000)}},
 		{"oracle lease of over 5 s", "lease", []edit{addOracleLease(47001)}},
+		{"lease that reaches the last 25 s", "", []edit{addLeaseUntil(25000)}},
+		{"lease that ends before the last 25 s", "recovery", []edit{addLeaseUntil(24999)}},
 		{"cached feed that is never live", "recovery", []edit{addStaleWatcher(cachedFeed, 1)}},
 		{"quiet feed that is stale with a request left", "recovery", []edit{addBatches("1", "2"), addStaleWatcher(quietFeed, 7)}},
 		{"quiet feed that is stale after 8 requests", "", []edit{addBatches("1", "2"), addStaleWatcher(quietFeed, 8)}},
