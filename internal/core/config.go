@@ -73,8 +73,8 @@ type Options struct {
 	// Seed is the peer's only source of randomness, including its id and its
 	// signing key. It is different at every start.
 	Seed [32]byte
-	// Device is the same for all tabs of one browser, so that they count as one
-	// holder. Zero means that the peer shares its device with no other.
+	// Device is the same for all tabs of one browser, or all runs on one state directory, so that
+	// they count as one holder. Zero means that the peer shares its device with no other.
 	Device uint32
 	// WallClock is the device's wall clock when NewPeer is called. It numbers the versions of feeds
 	// whose provider has none, and exposes provider times that are over a minute off. It never extends a lease.

@@ -200,6 +200,8 @@ func (p *Peer) acknowledgeStored(f *feed) {
 	if len(ids) == 0 {
 		return
 	}
+	// The root may report a restored version saved as soon as it has this list.
+	p.reportRestored(f)
 	w := newWriter()
 	w.PutUint64(uint64(f.id))
 	store.PutIDs(&w, ids)

@@ -259,3 +259,16 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 		t.Errorf("the feed is %v and the disk has %d entries, expected live and none", value.Status, len(disk.entries))
 	}
 }
+
+func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	n, _, id := newDiskNetwork(t, 1, 6)
+	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return len(getDisk(tab).entries) > 0 })])
+	disk.tab.isStopped = true
+	disk.start(n, Options{})
+	f := disk.tab.peer.feeds.get(id)
+	disk.tab.peer.acknowledgeStored(f)
+	if version := f.holding.getLatest().Version; !slices.Contains(disk.tab.events, Event{Kind: EventHeld, Feed: id, Version: version}) {
+		t.Errorf("got the events %v, expected EventHeld for version %d", disk.tab.events, version)
+	}
+}

@@ -152,14 +152,15 @@ func New(options Options) (*Node, error) {
 		options.Peer.Storage = n.heldStore
 	}
 	var err error
-	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
-		return nil, err
-	}
 	if n.network, err = webrtc.NewNetwork(options.Network); err != nil {
 		return nil, err
 	}
 	if n.store, err = openStore(options.StateDirectory); err != nil {
 		return nil, err
+	}
+	options.Peer.Device = n.store.getDevice()
+	if n.peer, err = core.NewPeer(0, options.Peer, host{n}); err != nil {
+		return nil, errors.Join(err, n.store.close())
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.mutex.Lock()

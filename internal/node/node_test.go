@@ -260,3 +260,21 @@ func TestRedirectToAnotherOriginIsNotFollowed(t *testing.T) {
 		t.Errorf("got error %v", err)
 	}
 }
+
+func TestRunsOnOneStateDirectoryAreOneDevice(t *testing.T) {
+	directory := t.TempDir()
+	var devices []uint32
+	for _, name := range []string{directory, directory, t.TempDir()} {
+		opened, err := openStore(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		devices = append(devices, opened.getDevice())
+		if err := opened.close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if devices[0] == 0 || devices[0] != devices[1] || devices[0] == devices[2] {
+		t.Errorf("got the devices %v, expected two equal ones and another", devices)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,8 +20,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
-// A state directory has one bbolt database. Its bucket "meta" has the key
-// "format", and "records" maps each big-endian FeedID to core.Record.Encoded.
+// A state directory has one bbolt database. Its bucket "meta" has the keys "format" and
+// "device", which is the big-endian core.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
 // "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
 // maps an id of release 0.1.0 to the FeedID that has taken over its record. "saved" maps
 // a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent.
@@ -34,6 +35,7 @@ const (
 var (
 	metaBucket       = []byte("meta")
 	formatKey        = []byte("format")
+	deviceKey        = []byte("device")
 	recordsBucket    = []byte("records")
 	epochsBucket     = []byte("epochs")
 	savedBucket      = []byte("saved")
@@ -54,6 +56,8 @@ type store interface {
 	load(feed, format1ID core.FeedID) (storedValue, error)
 	// save returns when all records are durable.
 	save(records map[core.FeedID]storedValue) error
+	// getDevice returns core.Options.Device.
+	getDevice() uint32
 	close() error
 }
 
@@ -68,7 +72,28 @@ func openStore(directory string) (store, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("state directory %s: %w", directory, err)
 	}
-	return diskStore{database}, nil
+	device, err := loadDevice(database)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
+	}
+	return diskStore{database, device}, nil
+}
+
+// loadDevice returns the database's device id, which it draws and stores if there is none.
+func loadDevice(database *bbolt.DB) (device uint32, err error) {
+	err = database.View(func(transaction *bbolt.Tx) error {
+		if stored := transaction.Bucket(metaBucket).Get(deviceKey); len(stored) == 4 {
+			device = binary.BigEndian.Uint32(stored)
+		}
+		return nil
+	})
+	if err != nil || device != 0 {
+		return device, err
+	}
+	device = rand.Uint32() | 1
+	return device, database.Update(func(transaction *bbolt.Tx) error {
+		return transaction.Bucket(metaBucket).Put(deviceKey, binary.BigEndian.AppendUint32(nil, device))
+	})
 }
 
 func openDatabase(directory string) (*bbolt.DB, error) {
@@ -167,7 +192,12 @@ func syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-type diskStore struct{ database *bbolt.DB }
+type diskStore struct {
+	database *bbolt.DB
+	device   uint32
+}
+
+func (s diskStore) getDevice() uint32 { return s.device }
 
 func encodeKey(feed core.FeedID) []byte { return binary.BigEndian.AppendUint64(nil, uint64(feed)) }
 
@@ -233,6 +263,8 @@ type memoryStore struct {
 	mutex   sync.Mutex
 	records map[core.FeedID]storedValue
 }
+
+func (s *memoryStore) getDevice() uint32 { return 0 }
 
 func (s *memoryStore) load(feed, _ core.FeedID) (storedValue, error) {
 	s.mutex.Lock()
