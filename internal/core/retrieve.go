@@ -293,7 +293,8 @@ func (f *feed) findVersion(version uint64) (found *Record) {
 // isUpToDate reports whether the peer would know of a later epoch or revision than those that findVersion returns.
 // A former or restarted holder would not, so it answers only after the current holders have had time to.
 func (p *Peer) isUpToDate(f *feed) bool {
-	return f != nil && (f.holding == nil || p.isCurrentHolder(f.holding))
+	// A holder learns only late that it has been replaced, and a reorg can follow at once.
+	return f != nil && (f.holding == nil || p.isCurrentHolder(f.holding)) && (f.root != nil || !f.descriptor.Contract.HasReorgs)
 }
 
 // answerGet reports whether the peer has the version that m asks for.
