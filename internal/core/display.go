@@ -96,8 +96,10 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 }
 
 // isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.
+// It is also true if the next request was due before this peer started, because an earlier run may have displayed that result.
 func (p *Peer) isOutdated(f *feed) bool {
-	return f.proof == nil || p.now > max(f.notice.leaseAt, f.notice.dueAt, f.notice.checkedAt)+FreshnessBound
+	dueAt := max(f.notice.dueAt, f.notice.checkedAt)
+	return f.proof == nil || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
 }
 
 // releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
