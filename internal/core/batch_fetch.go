@@ -184,7 +184,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		}
 		batch.FailRequest(q.batch.items, answer, o.hasTimedOut)
 	}
-	e.group.table.ClosePausedVersions(answer)
+	e.group.table.CountUnseenRequests(answer)
 	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
 	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
 	p.updateCooldown(q, &o)
@@ -303,7 +303,8 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	n, _ := view.election.buildNotice(&view.descriptor.Contract)
 	if n.dueAt = dueAt; !group.isLocalGroup() {
 		item := outcome.item
-		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, requestCount: item.CountRequests(p.now), rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
+		n.requestCount = item.CountRequests(p.now)
+		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 	}
 	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {

@@ -255,6 +255,11 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 			p.steps.AddSample(p.now-announcedAt, p.transport.GetTypicalRoundTrip())
 		}
 	}
+	if c.kind == claimRequest && c.elapsed > 0 && f.descriptor.Contract.Timing != record.TimingLongPoll {
+		if e.ledger.MarkSlow(c.requestID); e.group != nil {
+			e.group.table.MarkSlow(c.requestID)
+		}
+	}
 }
 
 // noteIntent makes a member wait for another's request, unless it has declared its own with a lower ticket.

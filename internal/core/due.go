@@ -92,6 +92,10 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
+	if observed.Verdict == record.VerdictNew && previous.responseTime != 0 && o.responseTime > getHedgeDelay(previous.responseTime) {
+		// A provider that has stalled may have read the version long after the request arrived.
+		observed.ServedAt = o.servedAt
+	}
 	if o.verdict == record.VerdictHeld && current != nil && !f.descriptor.Contract.IsUnversioned {
 		observed.HeldTag = schedule.ComputeVersionTag(o.evidence.History.GetHeldVersion())
 	}

@@ -26,18 +26,16 @@ type groupNotice struct {
 	// level is that of the feed's group, or zero if unknown.
 	level     uint8
 	itemError ItemError
-	// requestCount is the batch.Count of the version.
-	requestCount uint8
 	// rootTag and popularity stand for the batch.Tree that the fetcher knew.
 	rootTag, popularity uint8
 }
 
 func (n *groupNotice) encode(w *wire.Writer) {
-	w.PutRaw([]byte{n.level, byte(n.itemError), n.requestCount, n.rootTag, n.popularity})
+	w.PutRaw([]byte{n.level, byte(n.itemError), n.rootTag, n.popularity})
 }
 
 func decodeGroupNotice(r *wire.Reader) groupNotice {
-	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte(), r.GetByte(), r.GetByte()}
+	n := groupNotice{r.GetByte(), ItemError(r.GetByte()), r.GetByte(), r.GetByte()}
 	if n.level > batch.MaxLevel || n.itemError > ItemErrorInvalid {
 		r.Fail()
 		return groupNotice{}
@@ -98,7 +96,7 @@ func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.id))
 	if w.PutByte(uint8(bits.Len32(f.sumWeights()))); latest != nil {
-		n.group.encode(&w)
+		w.PutRaw([]byte{n.group.level, n.requestCount})
 		w.PutDuration(p.now - n.checkedAt)
 		w.PutRaw(latest.Announcement)
 	}
@@ -178,13 +176,13 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		p.sendItemMessage(group, id, itemMessage{})
 	}
 	if item != nil && len(state.Bytes) > 0 {
-		last, checkedAt := decodeGroupNotice(&state), m.stamp-max(state.GetDuration(), 0)
+		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.stamp - max(state.GetDuration(), 0)}
 		if displayed, err := p.options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
-			if last.level == level {
-				last.level = 0
+			if lastLevel == level {
+				lastLevel = 0
 			}
 			hasChanged = item.Adopt(displayed, descriptor.IsSigned()) || hasChanged
-			item.Inherit(displayed, batch.Count{RequestCount: last.requestCount, At: checkedAt}, last.level)
+			item.Inherit(displayed, count, lastLevel)
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.now)
 		}
 	}

@@ -27,6 +27,7 @@ type feed struct {
 	subscription
 	display
 	publications publications
+	childPull    childPull
 
 	election   *electionState // Set on the feed's members and holders.
 	membership *membership    // Set on the feed's shortlist.
@@ -127,7 +128,7 @@ func putDescriptor(w *wire.Writer, descriptor *Descriptor) {
 
 // scheduleFeed recomputes the earliest of f's timers. It follows every change to one.
 func (p *Peer) scheduleFeed(f *feed) {
-	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never))
+	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
 	if f.membership != nil {
 		deadline = min(deadline, f.membership.actAt)
 	}
@@ -169,6 +170,9 @@ func (p *Peer) runFeedTimers() {
 		}
 		if f.repairAt != 0 && p.now >= f.repairAt {
 			p.repairFeed(f)
+		}
+		if f.childPull.at != 0 && p.now >= f.childPull.at {
+			p.pullFromChild(f)
 		}
 		if f.election != nil && p.now >= f.election.actAt {
 			p.runElectionTimer(f)

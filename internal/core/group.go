@@ -157,6 +157,12 @@ func (f *feed) lacksTable() bool {
 	return f.getTable() != nil && f.getTable().GetLastAnswerTime() < f.election.answeredAt-confirmationSpacing
 }
 
+// isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
+func (p *Peer) isGroupIdle(f *feed) bool {
+	return f.hasWatchedItems() && !f.lacksTable() &&
+		f.getTable().Select(&batch.Request{SentAt: p.now, ArrivesAt: p.now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}) == nil
+}
+
 // reviewGroup moves the round's due time forward if the table calls for an earlier request.
 func (p *Peer) reviewGroup(group *feed) {
 	if !group.lacksTable() {

@@ -277,6 +277,11 @@ func (p *Peer) runAttempt(f *feed) Time {
 			own.hasRead, own.isIdle = own.hasRead && !f.lacksTable(), true
 			return p.now + max(timing.Step/2, gatherDelay)
 		}
+		if own.isIdle && !own.isAlone && !e.shortlist.IsFirst(p.id) {
+			// The attempts of several members may have passed, and they must still be a step apart.
+			own.isIdle, e.blockedUntil = false, p.now
+			return p.now + time.Millisecond
+		}
 	}
 	isNearLimit := e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))
 	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
@@ -323,12 +328,17 @@ func (p *Peer) restartFromTree(f *feed) {
 	// Somebody has paid for that version.
 	id := f.computeStandInID(f.record)
 	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})
+	f.election.ledger.AddStandIns(id, int(f.notice.requestCount)-p.countRequests(f))
 	p.sendVersion(f, f.notice, true, true)
 }
 
 // computeStandInID returns the id under which all peers count an unknown request that found version.
 func (f *feed) computeStandInID(version *Record) uint32 {
 	return uint32(version.Version) ^ uint32(f.id)
+}
+
+func getHedgeDelay(responseTime time.Duration) time.Duration {
+	return max(minHedgeDelay, hedgeFactor*responseTime)
 }
 
 // announceRequest tells the members and the holders that a request is open, and for how long they should wait.
@@ -342,7 +352,7 @@ func (p *Peer) announceRequest(f *feed) {
 	elapsed := p.now - q.sentAt
 	wait := max(usual*3/2, elapsed/2, p.getStep()/2)
 	own.progressAt = p.now + wait
-	switch limit := max(minHedgeDelay, hedgeFactor*usual); {
+	switch limit := getHedgeDelay(usual); {
 	case q.isLongPoll && q.heartbeatAt != 0:
 		own.progressAt = never
 		return

@@ -42,6 +42,8 @@ func (p *Peer) dispatchMessage(from *link, kind wire.MessageType, body []byte) {
 		p.handleUpdate(from, r)
 	case wire.MsgPull:
 		p.handlePull(from, r)
+	case wire.MsgChildUpdate:
+		p.handleChildUpdate(from, r)
 	case wire.MsgCall:
 		p.handleCall(from, r)
 	case wire.MsgStore:

@@ -327,6 +327,11 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 			p.sendUpdate(f, l, p.buildCatchUp(f, false))
 		}
 	}
+	if hasRecord && hasProof {
+		p.noteChildPosition(f, l.peer, &known)
+	} else if !hasRecord {
+		p.noteChildPosition(f, l.peer, nil)
+	}
 	f.bypassed = bypassed
 	p.noteChildChange(f)
 	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {

@@ -32,6 +32,11 @@ func (p *Peer) countRemainingRequests(f *feed) int {
 	return f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, p.getElectionShare(f))
 }
 
+// countRequests returns the number of requests that count toward the limit of f's version.
+func (p *Peer) countRequests(f *feed) int {
+	return schedule.MaxRequestsPerVersion - f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, 1)
+}
+
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.
 // Each of the other members may then be doing the same.
 func (p *Peer) needsConfirmation(f *feed) bool {
@@ -39,8 +44,7 @@ func (p *Peer) needsConfirmation(f *feed) bool {
 		return false
 	}
 	memberCount := min(max(int(f.countWatchers()), len(f.election.shortlist.ListMembers())), election.ShortlistSize)
-	ownCount := schedule.MaxRequestsPerVersion - f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, 1)
-	return (memberCount-1)*(ownCount+1) >= p.countRemainingRequests(f)
+	return (memberCount-1)*(p.countRequests(f)+1) >= p.countRemainingRequests(f)
 }
 
 // awaitConfirmation reads the holders once the confirmation is late, and returns when to do so again.
@@ -69,6 +73,8 @@ func (p *Peer) mergeLedger(f *feed, other *schedule.Ledger) {
 	ledger := &f.election.ledger
 	// The ledger of a group or of a sampled feed may be about an earlier answer.
 	if ledger.Merge(other, p.now); !f.isGroup() && f.descriptor.Contract.Timing != record.TimingSampled {
-		ledger.AddAnswers(other, p.now)
+		if ledger.AddAnswers(other, p.now); f.election.record != nil {
+			ledger.RemoveStandIns(f.computeStandInID(f.election.record))
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -33,7 +34,9 @@ type notice struct {
 	failure Status
 	// callLevel encodes the ticket threshold for volunteers; zero means no vacancy.
 	callLevel election.CallLevel
-	group     groupNotice
+	// requestCount is the number of requests that may have returned the version. It outlasts the loss of all ledgers, as on a side of a split.
+	requestCount uint8
+	group        groupNotice
 }
 
 func putNotice(w *wire.Writer, n *notice) {
@@ -44,6 +47,7 @@ func putNotice(w *wire.Writer, n *notice) {
 		n.group.encode(w)
 	}
 	w.PutByte(byte(n.failure))
+	w.PutByte(n.requestCount)
 	w.PutByte(byte(n.callLevel))
 }
 
@@ -57,7 +61,7 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	if r.GetFlags(&n.isEarly, &hasGroup); hasGroup {
 		n.group = decodeGroupNotice(r)
 	}
-	n.failure, n.callLevel = getFailure(r), election.CallLevel(r.GetByte())
+	n.failure, n.requestCount, n.callLevel = getFailure(r), min(r.GetByte(), schedule.MaxRequestsPerVersion), election.CallLevel(r.GetByte())
 	return n
 }
 
@@ -193,11 +197,8 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		p.noteDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {
-		w := wire.Writer{}
-		w.PutUint64(uint64(id))
-		w.PutRaw(record.Hash[:])
 		if !p.isDirect(f) || p.isLiteral() || f.isStarved(p.now) {
-			p.send(l, message{kind: wire.MsgPull, head: w.Bytes})
+			p.sendPull(f, l, record)
 		}
 		f.repairAt = p.now + 2*p.getBackupDelay()
 		p.scheduleFeed(f)
@@ -223,10 +224,21 @@ func (p *Peer) noteHop(f *feed, last hop, isSample bool) {
 	p.scheduleReview(f, p.now+reportDelay)
 }
 
+func (p *Peer) sendPull(f *feed, l *link, announced *Record) {
+	w := wire.Writer{}
+	w.PutUint64(uint64(f.id))
+	w.PutRaw(announced.Hash[:])
+	p.send(l, message{kind: wire.MsgPull, head: w.Bytes})
+}
+
 // handlePull sends the content with the requested hash, or the newer one that replaced it.
 func (p *Peer) handlePull(l *link, r *wire.Reader) {
 	f := p.feeds.getPublic(FeedID(r.GetUint64()))
-	if r.GetRaw(len(Record{}.Hash)); !r.HasFailed && f != nil && f.proof != nil && !p.transport.IsUpdatePending(&l.Link, f.id) {
+	switch r.GetRaw(len(Record{}.Hash)); {
+	case r.HasFailed || f == nil || f.proof == nil:
+	case (l == f.parent || l == f.backup) && f.node.FindChild(l) == nil:
+		p.sendToParent(f, l)
+	case !p.transport.IsUpdatePending(&l.Link, f.id):
 		p.sendUpdate(f, l, p.buildCatchUp(f, true))
 	}
 }
@@ -248,8 +260,11 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil || f.notice.dueAt == 0) &&
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
 		(source == nil || f.notice.dueAt == 0 || record.AsOf == 0 || n.failure != StatusLive || p.now < f.notice.dueAt):
-		f.notice.leaseAt = max(f.notice.leaseAt, n.leaseAt)
+		f.notice.leaseAt, f.notice.requestCount = max(f.notice.leaseAt, n.leaseAt), n.requestCount
 		f.notice.dueAt, f.notice.failure, f.notice.callLevel, f.notice.group = n.dueAt, n.failure, n.callLevel, n.group
+	case n.requestCount > f.notice.requestCount && p.now > f.notice.dueAt:
+		// A provider that is stuck repeats its statement.
+		f.notice.requestCount = n.requestCount
 	default:
 		return
 	}

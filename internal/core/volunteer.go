@@ -185,7 +185,9 @@ func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 	if overdueAt = list.GetAttemptTime(0, p.getTiming(f)); p.now < overdueAt {
 		return overdueAt
 	}
-	list.RemoveAvailable(p.id, p.now)
+	if !p.isGroupIdle(f) {
+		list.RemoveAvailable(p.id, p.now)
+	}
 	return p.now + tickInterval
 }
 

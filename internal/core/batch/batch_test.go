@@ -98,7 +98,7 @@ func (m *model) answer(items []*Item, id uint32) {
 		item.Succeed(a, o.Verdict)
 		item.SetKnown(current)
 	}
-	m.table.ClosePausedVersions(a)
+	m.table.CountUnseenRequests(a)
 	m.ledger.SettleBatch(id, m.now, updateCount, time.Second)
 }
 

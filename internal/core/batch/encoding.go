@@ -97,8 +97,8 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w = &sections[1]
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasSplit)
-	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount})
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory)
+	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount, i.unseenCount<<4 | i.addedCount})
 	w.PutUint32(i.requestID)
 	w.PutUint64(uint64(i.Tree.Root))
 	w.PutByte(i.Tree.Popularity)
@@ -127,8 +127,10 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasSplit)
-	i.answerCount, i.inherited.RequestCount, i.requestID = min(r.GetByte(), settledAnswerCount+1), r.GetByte(), r.GetUint32()
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory)
+	i.answerCount, i.inherited.RequestCount = min(r.GetByte(), settledAnswerCount+1), r.GetByte()
+	counts := r.GetByte()
+	i.unseenCount, i.addedCount, i.requestID = counts>>4, min(counts&15, counts>>4), r.GetUint32()
 	i.Tree.Root, i.Tree.Popularity = wire.PeerID(r.GetUint64()), r.GetByte()
 	for _, t := range i.listTimes() {
 		*t = stamp + min(max(r.GetDuration(), -2*limitWindow), record.MaxContractDuration)

@@ -68,8 +68,8 @@ type State struct {
 	hasFailed    bool
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
 	hasPaused bool
-	// wasSplit means that the mesh has been split since the known version was found.
-	wasSplit bool
+	// unseenCount bounds the requests for the known version on the other sides of a split. inherited has addedCount of them.
+	unseenCount, addedCount uint8
 	// hasHistory means that the group has seen a version replaced since the feed was enrolled, and since another group last requested it.
 	hasHistory bool
 }
@@ -201,7 +201,8 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
 	i.hasHistory = i.hasHistory || mayPollOften
 	if isAccepted && verdict != record.VerdictSame {
-		i.inherited, i.wasSplit = Count{}, false
+		i.inherited, i.unseenCount, i.addedCount = Count{}, 0, 0
+		i.removeEarlierRequests()
 		i.assumeEarlierRequests(a)
 	}
 	i.noteAnswer(a)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -45,29 +46,49 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 	}
 }
 
+// isPausedAt reports whether the known version is more overdue at the given time than a slow or lagging response explains.
+func (i *Item) isPausedAt(at wire.Time) bool {
+	return i.Plan.GetOverdueTime() <= at-min(i.getLongestInterval(), lease.FreshnessBound)
+}
+
+// removeEarlierRequests keeps the requests for earlier versions from counting toward the known one.
+// A holder that gets no tables lists every announced request without its answer.
+func (i *Item) removeEarlierRequests() {
+	if !i.isPausedAt(i.Ledger.GetFoundTime()) {
+		i.Ledger.RemoveEarlierRequests(&i.Contract)
+	}
+}
+
 // assumeEarlierRequests follows the first answer with a version on a side of a split. The other sides may count on this one
-// knowing the requests from before the split. An overdue version may have had any number, and a blind one all its early polls.
+// knowing the requests from before the split. A paused version may have had any number, and a blind one all its early polls.
 func (i *Item) assumeEarlierRequests(a *Answer) {
 	switch limit := uint8(a.Share * schedule.MaxRequestsPerVersion); {
 	case limit == schedule.MaxRequestsPerVersion:
-	case i.Plan.GetOverdueTime() <= a.At:
+	case i.isPausedAt(a.At):
 		i.inherited = Count{limit, a.ServedAt}
 	case i.Contract.Timing == record.TimingNone && i.answerCount == 0 && limit > 1:
 		i.inherited = Count{limit - 1, a.ServedAt}
 	}
 }
 
-// ClosePausedVersions follows each answer. It takes a version that has both paused and seen a split to have had all its requests,
-// because the share can return without the other sides' count. One that a lagging replica or a missed slot explains stays open.
-func (t *Table) ClosePausedVersions(a *Answer) {
+// CountUnseenRequests follows each answer. It adds to a version that has both paused and seen a split all the requests that the
+// other sides can have made, because the share can return without their count. One that a lagging replica or a missed slot explains gets none.
+func (t *Table) CountUnseenRequests(a *Answer) {
 	for _, i := range t.items {
-		if i.known == nil || (i.inherited.RequestCount == schedule.MaxRequestsPerVersion && i.answeredAt <= i.inherited.At) {
+		if i.known == nil {
 			continue
 		}
-		i.wasSplit = i.wasSplit || a.Share < SplitShare
-		if overdueAt := i.Plan.GetOverdueTime(); i.wasSplit && !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt &&
+		if a.Share < SplitShare {
+			i.unseenCount = max(i.unseenCount, uint8(i.Ledger.CountOtherSidesRequests(a.At, &i.Contract, a.Share)))
+		}
+		if overdueAt := i.Plan.GetOverdueTime(); i.unseenCount > i.addedCount && !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt &&
 			(i.Evidence.CheckedAt > overdueAt+i.getLongestInterval() || i.countRemainingRequests(a.At, 1) <= spareCount) {
-			i.inherited, i.wasSplit = Count{schedule.MaxRequestsPerVersion, a.ServedAt + TimeTolerance}, false
+			count := min(i.CountRequests(a.At)+i.unseenCount-i.addedCount, schedule.MaxRequestsPerVersion)
+			i.inherited, i.addedCount = Count{count, a.ServedAt + TimeTolerance}, i.unseenCount
+		}
+		if a.Share >= SplitShare && i.addedCount == i.unseenCount {
+			// The next split has its own requests.
+			i.unseenCount, i.addedCount = 0, 0
 		}
 	}
 }

@@ -88,6 +88,13 @@ func (t *Table) AddRequest(id uint32, tags []Tag, at wire.Time, share float64) {
 	}
 }
 
+// MarkSlow applies schedule.Ledger.MarkSlow to each feed that request id names.
+func (t *Table) MarkSlow(id uint32) {
+	for _, i := range t.items {
+		i.Ledger.MarkSlow(id)
+	}
+}
+
 // FailRequest takes in that the request for items failed as a whole. One that has timed out may still have returned versions.
 func FailRequest(items []*Item, a *Answer, hasTimedOut bool) {
 	for _, i := range items {
@@ -131,6 +138,7 @@ func (i *Item) merge(other *Item, now wire.Time) {
 	}
 	i.SetTree(other.Tree)
 	i.Ledger.MergeEntries(&other.Ledger, isSameVersion, now)
+	i.removeEarlierRequests()
 	if other.generation > i.generation {
 		i.generation, i.changedAt = other.generation, now
 	}

@@ -17,6 +17,8 @@ const (
 	maxCoveredWindow = FreshnessBound - time.Second
 	// resolution is that of the Age and Date headers and of block timestamps.
 	resolution = time.Second
+	// A response has stalled if it takes over minStallTime, and stallFactor times as long as the previous one.
+	minStallTime, stallFactor = 1300 * time.Millisecond, 3
 	// unknownAge dates a bound for which there is no evidence.
 	unknownAge = 30 * 24 * time.Hour
 )
@@ -85,14 +87,19 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.SentAt-contract.MaxLag > e.CheckedAt+contract.MaxLag+e.roundTrip {
 		e.LagSeenAt = o.ReceivedAt
 	}
+	hit := *o
 	if !o.IsHeld {
+		if e.roundTrip != 0 && o.ReceivedAt-o.SentAt > max(minStallTime, stallFactor*e.roundTrip) {
+			// The version may have been published long after SentAt.
+			hit.SentAt = o.ReceivedAt
+		}
 		e.roundTrip = o.ReceivedAt - o.SentAt
 	}
 	if !verdict.IsAccepted() {
 		return verdict
 	}
 	e.CheckedAt = response.GeneratedAfter
-	e.carryBounds(contract, known, fetched, verdict, o)
+	e.carryBounds(contract, known, fetched, verdict, &hit)
 	if fetched.AsOf == 0 {
 		e.extendByRequest(contract, fetched, o)
 	} else {

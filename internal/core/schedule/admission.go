@@ -66,10 +66,17 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 			lateCount++
 		}
 	}
+	updateCount := time.Duration(1)
+	if computeCost(share) > updateIncome {
+		// The sides of a split together make one such request per update.
+		updateCount = time.Duration((computeCost(share) + requestCost - 1) / requestCost)
+		interval = min(max(interval, updateCount*l.getMeanInterval()), costWindow)
+		firstAt = l.foundAt + interval
+	}
 	// Only requests double the interval. Time in which a split allowed none does not.
 	coveredAt := lastAt + max(interval*3/2, min(lastAt-l.foundAt, maxCoveredDelay, (interval*3/4)<<min(l.recentCount, maxDoublingCount)))
 	switch {
-	case computeCost(share) > updateIncome:
+	case updateCount > 1 && (hasStopped || longest == 0):
 		return wire.Never
 	case hasStopped && longest == 0:
 		coveredAt = lastAt + max(interval*3/2, maxCoveredDelay)
@@ -81,7 +88,7 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 	}
 	if l.isWoken || l.needsConfirmation() {
 		// One request per update repays a debt as fast as a surplus can leave the window.
-		return min(coveredAt, l.foundAt+time.Duration(l.recentCount+1)*min(interval, l.getMeanInterval()))
+		return min(coveredAt, l.foundAt+time.Duration(l.recentCount+1)*min(interval, updateCount*l.getMeanInterval()))
 	}
 	return coveredAt
 }

@@ -95,6 +95,14 @@ func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract
 	return l.getQuota(now, contract, l.getVersionShare(contract, share)).remainingCount
 }
 
+// CountOtherSidesRequests returns how many requests for the current version the other sides of a split can make, if this one has share.
+// It is at least 1, because a side that lacks the version's count finds it with a request.
+func (l *Ledger) CountOtherSidesRequests(now wire.Time, contract *record.Contract, share float64) int {
+	common := *l
+	common.removeEntries(func(e entry) bool { return e.cost != requestCost })
+	return max(common.CountRemainingRequests(now, contract, min(2*majorityShare-share, 1)), 1)
+}
+
 // GetFoundTime returns when the current version was found, or the first request was made.
 func (l *Ledger) GetFoundTime() wire.Time { return l.foundAt }
 
@@ -102,7 +110,7 @@ func (l *Ledger) GetFoundTime() wire.Time { return l.foundAt }
 func (l *Ledger) MergeEntries(other *Ledger, isSameVersion bool, now wire.Time) {
 	for _, e := range other.entries[:other.entryCount] {
 		if own := l.findEntry(e.id); isSameVersion && own != nil && own.kind == unsettled {
-			own.kind, own.heldTag = e.kind, e.heldTag
+			own.kind, own.heldTag, own.isSlow = e.kind, e.heldTag, own.isSlow && e.kind == unsettled
 		} else if isSameVersion && own == nil && e.kind != unsettled && l.entryCount == maxEntryCount {
 			// A peer that has had no table for long lists many requests of earlier versions, which must not keep this one out.
 			l.addEntry(e)
@@ -110,6 +118,13 @@ func (l *Ledger) MergeEntries(other *Ledger, isSameVersion bool, now wire.Time) 
 			l.start(e.at)
 			l.mergeEntry(e, now)
 		}
+	}
+}
+
+// RemoveEarlierRequests forgets the unanswered requests that, by the contract, preceded the current version's publication.
+func (l *Ledger) RemoveEarlierRequests(contract *record.Contract) {
+	if longest := getLongestInterval(contract); longest != 0 && l.sampleCount > 0 {
+		l.removeEntries(func(e entry) bool { return e.kind == unsettled && e.at < l.foundAt-longest-timeTolerance })
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	maxIntervalSamples  = 32
 	maxRecentCount      = 100
 	maxUpdateCount      = 1 << 12
+	// standInStep separates the ids of the entries that stand for one version's unknown requests.
+	standInStep = 1 << 28
 )
 
 // AnswerKind is what a request returned.
@@ -76,6 +78,8 @@ type entry struct {
 	kind AnswerKind
 	// heldTag is nonzero if the request returned a version that is not accepted yet. It counts toward that version's limit.
 	heldTag VersionTag
+	// isSlow means that its fetcher was still waiting after the usual response time, and that no request has had an answer since.
+	isSlow bool
 }
 
 // Ledger counts one feed's requests and updates. The zero value is that of a new feed.
@@ -126,6 +130,13 @@ func (l *Ledger) AddRequest(id uint32, at wire.Time, share float64) {
 		l.recentCount = min(l.recentCount+1, maxRecentCount)
 		l.addEntry(entry{at: at, id: id, cost: computeCost(share)})
 		l.isWoken, l.hasWokenRequest = false, l.hasWokenRequest || l.isWoken
+	}
+}
+
+// MarkSlow takes in that the fetcher of request id is still waiting. The provider may yet answer it with any later version.
+func (l *Ledger) MarkSlow(id uint32) {
+	if e := l.findEntry(id); e != nil {
+		e.isSlow = e.kind == unsettled
 	}
 }
 
@@ -188,14 +199,19 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if e.kind != unsettled {
 		return
 	}
-	if e.at, e.kind = at, answer.Kind; answer.Kind == AnswerSame {
+	defer l.clearSlowMarks()
+	if e.at, e.kind, e.isSlow = at, answer.Kind, false; answer.Kind == AnswerSame {
 		e.heldTag = answer.Tag
 	}
 	if answer.Kind != AnswerNew {
 		return
 	}
 	l.previousCount, l.recentCount, l.isWoken, l.hasWokenRequest = 0, 0, false, false
-	for _, other := range l.entries[:l.entryCount] {
+	for index, other := range l.entries[:l.entryCount] {
+		if other.isSlow {
+			// It may have been answered together with this one.
+			l.entries[index].at = max(other.at, at)
+		}
 		if other.id != id && other.heldTag == 0 && other.kind != AnswerFailed && other.kind != AnswerOlder && at-other.at < entryLifetime {
 			l.previousCount++
 		}
@@ -206,7 +222,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		}
 		return other.id != id && (other.kind != unsettled || other.at < answer.PublishedAfter-timeTolerance-time.Second)
 	})
-	l.recentCount = l.clearHeldTags()
+	l.recentCount = l.clearHeldTags() + l.listSlowRequests().count
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
 	l.window.add(at, bucket{income: cost(math.Round(transfer * float64(requestCost)))})
@@ -223,6 +239,12 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		l.meanInterval += (max(at-l.foundAt, 0) - time.Duration(updateCount)*l.meanInterval) / time.Duration(l.sampleCount)
 	}
 	l.foundAt, l.sampleCount = at, min(max(l.sampleCount, 1), maxIntervalSamples)
+}
+
+func (l *Ledger) clearSlowMarks() {
+	for index := range l.entries[:l.entryCount] {
+		l.entries[index].isSlow = false
+	}
 }
 
 // clearHeldTags counts the requests that returned held versions toward the current one, and returns their number.
@@ -268,6 +290,28 @@ func (l *Ledger) AddAnswers(other *Ledger, now wire.Time) {
 			e.at = min(e.at, now)
 			l.addEntry(e)
 		}
+	}
+}
+
+// AddStandIns adds count requests that returned the current version before the one with id, which stands for an unknown request.
+func (l *Ledger) AddStandIns(id uint32, count int) {
+	if last := l.findEntry(id); last != nil {
+		added := entry{at: last.at, id: id, cost: requestCost, kind: AnswerSame}
+		for range min(count, MaxRequestsPerVersion-1) {
+			if added.id += standInStep; !l.HasRequest(added.id) {
+				l.addEntry(added)
+			}
+		}
+	}
+}
+
+// RemoveStandIns removes the entry with id and those of AddStandIns, once another ledger has supplied the request at their time.
+func (l *Ledger) RemoveStandIns(id uint32) {
+	last, isStandIn := l.findEntry(id), func(e entry) bool { return (e.id-id)%standInStep == 0 }
+	if last != nil && slices.ContainsFunc(l.entries[:l.entryCount], func(e entry) bool {
+		return !isStandIn(e) && (e.kind == AnswerNew || e.kind == AnswerSame) && (e.at-last.at).Abs() <= 3*timeTolerance
+	}) {
+		l.removeEntries(isStandIn)
 	}
 }
 

@@ -7,8 +7,12 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// encodedTaggedKind is the wire form of AnswerSame with a tag, which follows it.
-const encodedTaggedKind = AnswerFailed + 1
+const (
+	// encodedTaggedKind is the wire form of AnswerSame with a tag, which follows it.
+	encodedTaggedKind = AnswerFailed + 1 + iota
+	// encodedSlowKind is that of an entry with isSlow.
+	encodedSlowKind
+)
 
 // Encode writes l with its times relative to stamp.
 func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
@@ -28,6 +32,8 @@ func (l *Ledger) encodeEntries(w *wire.Writer, stamp wire.Time) {
 		w.PutDuration(stamp - e.at)
 		if e.heldTag != 0 {
 			e.kind = encodedTaggedKind
+		} else if e.isSlow {
+			e.kind = encodedSlowKind
 		}
 		if w.PutUvarint(uint64(e.cost-requestCost)<<3 | uint64(e.kind)); e.heldTag != 0 {
 			w.PutByte(byte(e.heldTag))
@@ -53,6 +59,8 @@ func (l *Ledger) decodeEntries(r *wire.Reader, stamp wire.Time) {
 		l.entries[index] = entry{at: at, id: id, cost: requestCost + cost(packed>>3), kind: min(AnswerKind(packed&7), AnswerFailed)}
 		if AnswerKind(packed&7) == encodedTaggedKind {
 			l.entries[index].kind, l.entries[index].heldTag = AnswerSame, VersionTag(r.GetByte())
+		} else if AnswerKind(packed&7) == encodedSlowKind {
+			l.entries[index].kind, l.entries[index].isSlow = unsettled, true
 		}
 	}
 }

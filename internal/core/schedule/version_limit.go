@@ -8,8 +8,13 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
-const maxDuplicateDelay = 2 * time.Second
+const (
+	// maxDuplicateDelay is how much later than the first a second member's request for one round can start.
+	maxDuplicateDelay = 2 * time.Second
+	// After hedgedCount slow requests the next waits for firstStallDelay, which doubles with each further one up to maxStallDelay.
+	hedgedCount                    = 3
+	firstStallDelay, maxStallDelay = 8 * time.Second, 32 * time.Second
+)
 
 func computeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
 
@@ -61,7 +66,7 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldTag VersionTag) (current, older expiries) {
 	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
 	for _, e := range l.entries[:l.entryCount] {
-		if e.kind == AnswerNew || e.kind == AnswerSame {
+		if (e.kind == AnswerNew || e.kind == AnswerSame) && e.heldTag == heldTag {
 			confirmedAt = max(confirmedAt, e.at)
 		}
 	}
@@ -92,7 +97,7 @@ func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldT
 
 // IsNearVersionLimit reports whether three requests at once would exceed the limit of the current version.
 func (l *Ledger) IsNearVersionLimit(now wire.Time, contract *record.Contract) bool {
-	return l.getQuota(now, contract, 1).remainingCount <= 2
+	return l.getQuota(now, contract, 1).remainingCount <= 2 || l.listSlowRequests().count > hedgedCount
 }
 
 // getVersionLimitEnd returns the time from which fewer than limit requests can have returned any one version.
@@ -101,12 +106,12 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		limit = MaxRequestsPerVersion
 	}
 	current, older := l.listExpiries(contract, limit)
-	unsettledCount := l.CountUnsettled()
+	unsettledCount, stallEnd := l.CountUnsettled(), l.getStallEnd(limit)
 	if unsettledCount > 1 && limit > 2 {
 		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
 		limit--
 	}
-	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit), l.getCapacityEnd())
+	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit), l.getCapacityEnd(), stallEnd)
 	if older.count > 0 && 1+l.previousCount >= limit {
 		// A replica that is one version behind returns the previous one until the current one is replaced.
 		end = max(end, l.foundAt+l.getReplacementTime(contract))
@@ -116,6 +121,27 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
 	}
 	return end
+}
+
+// listSlowRequests returns the times of the requests with isSlow.
+func (l *Ledger) listSlowRequests() (slow expiries) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isSlow {
+			slow.add(e.at)
+		}
+	}
+	return slow
+}
+
+// getStallEnd returns the time from which another request may join the slow ones. A provider that
+// has stalled answers them all with one version, so they must leave some of its limit for finding the next.
+func (l *Ledger) getStallEnd(limit int) wire.Time {
+	slow := l.listSlowRequests()
+	excess := slow.count*MaxRequestsPerVersion/limit - hedgedCount
+	if excess < 0 || l.isWoken {
+		return -wire.Never
+	}
+	return slow.times[slow.count-1] + min(firstStallDelay<<min(excess, maxDoublingCount), maxStallDelay)
 }
 
 // getCapacityEnd returns the time from which addEntry need not remove an answered request that still counts.

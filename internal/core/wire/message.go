@@ -32,6 +32,7 @@ const (
 	MsgSlotOffer
 	MsgUpdate
 	MsgPull
+	MsgChildUpdate
 	MsgCall
 	MsgStore
 	MsgStoreAck
@@ -64,7 +65,7 @@ func ListMessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer",
-		"update", "pull", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
+		"update", "pull", "child_update", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry",
 	}
 }

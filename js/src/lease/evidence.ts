@@ -16,6 +16,9 @@ const MAX_COVERED_WINDOW = FRESHNESS_BOUND_MS - 1000;
 const MAX_CORRECTION = 2000;
 /** Dates a bound for which there is no evidence. */
 const UNKNOWN_AGE = 30 * 86_400_000;
+/** A response has stalled if it takes over MIN_STALL_TIME, and STALL_FACTOR times as long as the previous one. */
+const MIN_STALL_TIME = 1300;
+const STALL_FACTOR = 3;
 
 /** lease.Observation: the context of one response, in the local clock. */
 export interface Observation {
@@ -81,6 +84,8 @@ export class Evidence {
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.history.judge(this.contract, known, fetched, response);
     if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt - maxLag > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
+    // The version of a stalled response may have been published long after `sentAt`.
+    const hasStalled = this.roundTrip !== 0 && receivedAt - sentAt > Math.max(MIN_STALL_TIME, STALL_FACTOR * this.roundTrip);
     this.roundTrip = receivedAt - sentAt;
     if (!isAccepted(verdict)) return verdict;
     this.checkedAt = response.generatedAfter;
@@ -88,7 +93,7 @@ export class Evidence {
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
     const isPublishedLater = !!known?.publishedAt && fetched.publishedAt > known.publishedAt;
     if (!known || this.confirmedAt === 0 || (verdict === 'new_epoch' && !isPublishedLater) || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
-    else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, observation);
+    else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     else this.extendByRequest(fetched, observation);
     return verdict;

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Invariant: no child stays ahead of its parent. A child ignores every record that precedes its own, and each side of a split
+// counts its own epochs, so the highest record in a tree has to reach the root, and from there the fetchers.
+
+// childPull is a parent's request for the later record that a child's subscription named.
+type childPull struct {
+	// child has the record at position, or is zero. waitingChild is the last child that had no record, or zero.
+	child, waitingChild PeerID
+	position            record.Position
+	// at is when to send the request, or zero.
+	at Time
+}
+
+func (f *feed) isBehind(position record.Position) bool {
+	return f.record == nil || f.record.GetPosition().Compare(position) < 0
+}
+
+// needsChildPull is false if f has no record and nobody waits for one, as on a new root whose children can wait for the next version.
+func (f *feed) needsChildPull() bool {
+	pull := &f.childPull
+	return pull.child != 0 && f.isBehind(pull.position) && (f.record != nil || f.isWatched || pull.waitingChild != 0)
+}
+
+// noteChildPosition takes in a child's subscription. position is nil if the child has no record.
+func (p *Peer) noteChildPosition(f *feed, child PeerID, position *record.Position) {
+	pull := &f.childPull
+	if position == nil {
+		pull.waitingChild = child
+	} else if pull.waitingChild == child {
+		pull.waitingChild = 0
+	}
+	if position != nil && pull.at == 0 && f.isBehind(*position) {
+		pull.child, pull.position = child, *position
+	}
+	if pull.at == 0 && f.needsChildPull() {
+		// The record may be on its way from the parent or the holders.
+		pull.at = p.now + p.getBackupDelay() + p.getTransferTime(f)
+		p.scheduleFeed(f)
+	}
+}
+
+func (p *Peer) pullFromChild(f *feed) {
+	if f.childPull.at = 0; !f.needsChildPull() {
+		return
+	}
+	if l := p.links.getUsable(f.childPull.child); l != nil && !p.isCongested() && p.takeRepairToken() {
+		p.sendPull(f, l, &Record{})
+	}
+	f.childPull.child = 0
+}
+
+// sendToParent sends f's record to l, its parent or backup. A fetcher's own result is left to resendResult.
+func (p *Peer) sendToParent(f *feed, l *link) {
+	if m := p.buildCatchUp(f, true); m.record != nil && (f.membership == nil || f.membership.outbox == nil) && !p.isCongested() && p.takeRepairToken() {
+		m.kind = wire.MsgChildUpdate
+		p.send(l, m)
+	}
+}
+
+func (p *Peer) handleChildUpdate(l *link, r *wire.Reader) {
+	id, n, _ := p.getUpdateHead(l, r)
+	f := p.feeds.getPublic(id)
+	if r.HasFailed || f == nil || f.node.FindChild(l) == nil {
+		return
+	}
+	received := p.verifyRecord(f, r.Bytes, l.peer)
+	if received == nil || !received.HasContent || received.Compare(f.record) <= 0 {
+		return
+	}
+	n.callLevel = 0
+	if p.acceptUpdate(f, received, n, l, OriginPeer, p.now-f.node.GetArrival()); f.parent != nil {
+		// The subscription names the new position.
+		p.sendSubscribe(f, f.parent)
+	}
+}

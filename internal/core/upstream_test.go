@@ -1,0 +1,98 @@
+package core
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+)
+
+// subscribeTabs subscribes tabs to the feed of s, which is batched unless batchLimit is zero.
+func (s *testSource) subscribeTabs(batchLimit int, tabs ...*testTab) (id FeedID) {
+	s.descriptor.Batch.Limit = batchLimit
+	s.network.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{s.build()}} }
+	for _, tab := range tabs {
+		id = tab.subscribe(s.descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
+	}
+	return id
+}
+
+// The watcher comes from a side of a split that has counted one more epoch.
+func TestWatcherWithAHigherEpochGetsLaterVersions(t *testing.T) {
+	t.Parallel()
+	for _, batchLimit := range []int{0, 6} {
+		n := newTestNetwork(t, 30)
+		s := newTestSource(n, 3*time.Second, "times")
+		tab := n.addTab(Options{IsReceiveOnly: true})
+		id := s.subscribeTabs(batchLimit, n.tabs...)
+		n.run(time.Minute)
+		p, f := tab.peer, tab.peer.feeds.get(id)
+		higher := &Record{Epoch: 1, Version: f.record.Version, PublishedAt: f.record.PublishedAt, HasContent: true, Content: f.record.Content, Hash: sha256.Sum256(f.record.Content)}
+		p.signRecord(f, higher)
+		tab.call(func(now Time) {
+			p.HandleTimer(now)
+			p.acceptUpdate(f, p.verifyRecord(f, higher.Encode(), p.id), f.notice, nil, OriginPeer, p.now)
+		})
+		n.run(2 * time.Second)
+		s.requireRecovery(deliveryLimit)
+	}
+}
+
+func TestNewcomerGetsTheVersionThatOnlyWatchersHave(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 30)
+	s := newTestSource(n, 2*time.Minute, "times")
+	id := s.subscribeTabs(6, n.tabs[:3]...)
+	n.run(20 * time.Second)
+	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+	for _, tab := range n.tabs[3:] {
+		tab.isStopped = tab.peer.feeds.get(id) != nil
+	}
+	n.run(25 * time.Second)
+	tab := n.addTab(Options{IsReceiveOnly: true})
+	tab.subscribe(s.descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return s.descriptor }})
+	if n.run(catchUpTimeout); tab.values[id].Record == nil {
+		t.Errorf("the newcomer has no value after %v", catchUpTimeout)
+	}
+}
+
+// A former relay still has the previous version. The restarted tab may have displayed the current one.
+func TestFirstValueIsNotFromBeforeARequestThatPrecededTheStart(t *testing.T) {
+	t.Parallel()
+	for _, period := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			n := newTestNetwork(t, 8)
+			s := newTestSource(n, period, "times")
+			id := n.subscribeAll(s.descriptor)
+			n.run(time.Minute - n.now%period - period/4)
+			previous := n.tabs[0].values[id].Record
+			n.run(period/4 + time.Second)
+			tab := n.addTab(Options{})
+			tab.subscribe(s.descriptor, SubscribeOptions{})
+			p, dueAt := tab.peer, tab.peer.now-time.Second
+			p.acceptUpdate(p.feeds.get(id), previous, notice{checkedAt: dueAt - period, leaseAt: dueAt, dueAt: dueAt}, nil, OriginPeer, p.now)
+			if first := tab.values[id].Record; first != nil {
+				t.Errorf("the first value is version %d, expected %d", first.Version, s.getVersion())
+			}
+			s.requireRecovery(catchUpTimeout)
+		})
+	}
+}
+
+func TestCountOfAPausedVersionOutlastsItsMembersAndHolders(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 120)
+	s := newTestSource(n, 2*time.Second, "times")
+	id := n.subscribeAll(s.descriptor)
+	n.run(time.Minute - n.now%(2*time.Second))
+	paused, previousCount := s.build(), len(n.requestTimes)
+	n.respond = func(*Descriptor) FetchResult { return paused }
+	n.run(40 * time.Second)
+	for _, tab := range n.tabs {
+		tab.isStopped = tab.peer.feeds.get(id).election.hasRound()
+	}
+	n.run(9 * time.Minute)
+	if count := len(n.requestTimes) - previousCount; count < 7 || count > 8 {
+		t.Errorf("the version was requested %d times, expected 7 or 8", count)
+	}
+}
