@@ -13,7 +13,7 @@ const (
 	rootProbeRetry     = 600 * time.Millisecond
 	burstProbeInterval = 2500 * time.Millisecond
 	rootProbeInterval  = 20 * time.Second
-	// splitRepairTime, times the share that a component lacks, is how long its routers may need to replace their lost links.
+	// splitRepairTime bounds the time in which the routers of a split's side replace their lost links.
 	splitRepairTime = 16 * time.Second
 )
 
@@ -80,7 +80,7 @@ func (p *Peer) mayListFirst(f *feed) bool {
 // mayHaveCompetingRoot reports whether a root of a split, merging or fast-growing mesh, in which
 // many tables have gaps, has a reason of its own to expect a closer router.
 func (p *Peer) mayHaveCompetingRoot(f *feed) bool {
-	if !f.root.wasHolder && p.now-f.root.startedAt < time.Duration((1-p.getRecordedShare())*float64(splitRepairTime)) {
+	if !f.root.wasHolder && p.now-f.root.startedAt < splitRepairTime && p.isOverlayDamaged() {
 		// Lookups end at several routers, and each one's shortlist would spend the whole share. The former holders have links to each other.
 		return true
 	}

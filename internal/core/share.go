@@ -18,6 +18,8 @@ const (
 	shareExchangeInterval = 100 * time.Millisecond
 	// shareStep is the least change that is passed on to the neighbors that are no routers.
 	shareStep = 1.0 / 16
+	// repairDecay is the factor per tick of shareState.tableShare. Routers need about 6 s to replace half of their links.
+	repairDecay = 0.89
 )
 
 // linkShare is what a link holds for the share.
@@ -44,6 +46,8 @@ type shareState struct {
 	exchangeAt    Time
 	// announced is the share last sent to the neighbors that are no routers.
 	announced float64
+	// tableShare is the share of the component for which the routing tables were built. It follows a falling share by repairDecay.
+	tableShare float64
 	// wholeRouterCount is the estimate of the number of routers when the share was last 1.
 	wholeRouterCount float64
 	// unreducedAt is when the share was last batch.SplitShare or more, and reducedAt when it had last been less for over FreshnessBound, or zero.
@@ -100,6 +104,9 @@ func (p *Peer) isJoined() bool { return p.getRecordedShare() > 0 }
 func (p *Peer) lacksWholeShare() bool {
 	return p.role == roleRouter && p.getRecordedShare() < 1
 }
+
+// isOverlayDamaged reports whether the component has lost routers faster than its tables can have been repaired.
+func (p *Peer) isOverlayDamaged() bool { return p.share.tableShare*repairDecay > p.getRecordedShare() }
 
 // forgetShare is for a peer whose neighbors have had time to claim its share.
 func (p *Peer) forgetShare() {
@@ -163,8 +170,8 @@ func (p *Peer) announceShare() {
 		p.updateAllStatuses()
 	}
 	current := p.getShare()
-	isExtreme := current == 0 || current == 1 || s.announced == 0
-	hasShareChanged := current != s.announced && (isExtreme || math.Abs(current-s.announced) >= shareStep)
+	// Each multiple of share.Min allows another request per version.
+	hasShareChanged := int(current/share.Min) != int(s.announced/share.Min) || math.Abs(current-s.announced) >= shareStep
 	if !hasStatusChanged && (!hasShareChanged || p.role != roleRouter) {
 		return
 	}
@@ -341,6 +348,10 @@ func (p *Peer) tickShare() {
 	}
 	if p.getShare() == 1 {
 		s.wholeRouterCount = p.estimatePeerCount()
+	}
+	if s.tableShare = max(s.tableShare*repairDecay, p.getRecordedShare()); !s.wasJoined {
+		// A newcomer does not know when the share fell.
+		s.tableShare = 1
 	}
 	if !s.wasJoined || p.getShare() >= batch.SplitShare {
 		s.unreducedAt = p.now
