@@ -6,12 +6,16 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // electionLifetime keeps the ledger of a feed that nobody requests for as long as its window.
 const electionLifetime = 11 * time.Minute
+
+// minLeadShare allows a third request per version. Under it, a request that comes too early would stop the feed.
+const minLeadShare = 3 * share.Min
 
 // holderView is what the holders know better than the members.
 type holderView struct {
@@ -139,8 +143,12 @@ func (p *Peer) getElectionShare(f *feed) float64 {
 // getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
 func (p *Peer) getTiming(f *feed) election.Timing {
 	e := f.election
-	startAt := max(e.getDueTime(), p.getEarliestUsefulTime(f)) - p.getLead(f)
-	if allowedAt := p.getAllowedTime(f); allowedAt > p.now {
+	startAt := max(e.getDueTime(), p.getEarliestUsefulTime(f))
+	if p.getElectionShare(f) >= minLeadShare {
+		startAt -= p.getLead(f)
+	}
+	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
+	if allowedAt := p.getAllowedTime(f); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
 	}

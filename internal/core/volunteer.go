@@ -182,7 +182,12 @@ func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 		list.Remove(p.id, p.now, p.now)
 	}
 	list.RemoveSilent(p.id, p.now)
-	if overdueAt = list.GetAttemptTime(0, p.getTiming(f)); p.now < overdueAt {
+	timing := p.getTiming(f)
+	if !list.HasRenewedMember(p.now) {
+		// Members that wait for the ledger still renew. These names and the ledger may be from a former holder.
+		timing.StartAt = min(timing.StartAt, f.election.getDueTime())
+	}
+	if overdueAt = list.GetAttemptTime(0, timing); p.now < overdueAt {
 		return overdueAt
 	}
 	if !p.isGroupIdle(f) {

@@ -117,6 +117,11 @@ func (s *Shortlist) CountAvailable(now wire.Time) (count int) {
 	return count
 }
 
+// HasRenewedMember reports whether some member has itself sent a message within RenewalInterval.
+func (s *Shortlist) HasRenewedMember(now wire.Time) bool {
+	return slices.ContainsFunc(s.members, func(m Member) bool { return m.isHeard && now-m.heardAt <= RenewalInterval })
+}
+
 // IsOverfullWithout reports whether more than ShortlistSize members are available, and peer is no member.
 func (s *Shortlist) IsOverfullWithout(peer wire.PeerID, now wire.Time) bool {
 	return s.CountAvailable(now) > ShortlistSize && !s.Contains(peer)
