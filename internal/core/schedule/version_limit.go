@@ -78,7 +78,7 @@ func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldT
 		case e.kind == AnswerOlder:
 			older.add(e.at + entryLifetime)
 		case e.kind != unsettled && e.heldTag != heldTag:
-		case (e.kind != AnswerNew || index != firstNewIndex) && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit >= 2 && limit < MaxRequestsPerVersion/2:
+		case (e.kind != AnswerNew || index != firstNewIndex) && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit == 2:
 			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
 			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
 			current.add(l.foundAt + min(longest, entryLifetime))
