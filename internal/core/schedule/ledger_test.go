@@ -194,3 +194,17 @@ func TestAddAnswersCountsTheRequestWithWhichAnotherSideFoundTheVersion(t *testin
 		}
 	}
 }
+
+func TestMergedDuplicateIsForgivenOnlyAtALimitOfTwo(t *testing.T) {
+	const foundAt = time.Hour
+	var first, second Ledger
+	first.Settle(1, foundAt, Answer{Kind: AnswerNew, UpdateCount: 1})
+	second.Settle(2, foundAt+300*time.Millisecond, Answer{Kind: AnswerNew, UpdateCount: 1})
+	first.Merge(&second, foundAt+time.Second)
+	first.AddAnswers(&second, foundAt+time.Second)
+	for share, expected := range map[float64]int{0.3: 1, 0.4: 1, 1: 6} {
+		if count := first.CountRemainingRequests(foundAt+2*testPeriod, &declaredContract, share); count != expected {
+			t.Errorf("%d requests remain at a share of %v, expected %d", count, share, expected)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/share"
+)
+
+func TestWaitOfNewRootsCountsFromEachSplit(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 120)
+	n.run(20 * time.Second)
+	requireWait := func(expected bool) {
+		t.Helper()
+		for _, tab := range n.tabs {
+			p := tab.peer
+			if isWaiting := p.mayHaveCompetingRoot(&feed{id: FeedID(p.id), root: &rootState{startedAt: p.now}}); isWaiting != expected {
+				t.Fatalf("mayHaveCompetingRoot is %t for tab %d with a share of %.2f at %v, expected %t", isWaiting, tab.index, p.getShare(), n.now, expected)
+			}
+		}
+	}
+	for _, sideCount := range []int{2, 4} {
+		n.partition(func(tab *testTab) int { return tab.index % sideCount })
+		for _, tab := range n.tabs {
+			tab.call(func(now Time) {
+				tab.peer.beginCall(now)
+				tab.peer.openSample()
+				tab.peer.finishCall()
+			})
+		}
+		n.run(5 * time.Second)
+		requireWait(true)
+		n.run(20 * time.Second)
+		requireWait(false)
+	}
+}
+
+func TestExhaustedLedgerOfAReplacedVersionDoesNotStopAFeed(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, 60), newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	root := n.listRoots(id)[0]
+	outdated := root.peer.feeds.get(id).election.record
+	n.run(20*time.Second - n.now%descriptor.Contract.Period + descriptor.Contract.Period*3/4)
+	var names []election.Member
+	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil }) {
+		tab.isStopped = true
+		// No holder has a link to these ids, so only a timeout removes them.
+		names = append(names, election.Member{Address: address{Peer: tab.peer.id + 2, Gateway: tab.peer.id}, IsRanked: true})
+	}
+	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.election != nil }) {
+		p, e := tab.peer, tab.peer.feeds.get(id).election
+		e.record, e.ledger, e.shortlist = outdated, schedule.Ledger{}, election.Shortlist{}
+		p.startRound(p.feeds.get(id), e.round)
+		e.shortlist.Merge(names, false, p.now)
+		for index := range uint32(schedule.MaxRequestsPerVersion) {
+			e.ledger.Settle(index+1, p.now-20*time.Second, schedule.Answer{Kind: min(schedule.AnswerNew+schedule.AnswerKind(index), schedule.AnswerSame), UpdateCount: 1})
+		}
+	}
+	n.run(20 * time.Second)
+	n.requireLive(n.listRunning(), descriptor)
+}
+
+func TestLeafLearnsOfASmallRiseThatAllowsAnotherRequest(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 12)
+	leaf := n.addTab(Options{IsMobile: true})
+	n.run(20 * time.Second)
+	n.stopTracker()
+	n.loss = 0
+	for _, deficit := range []float64{1.42, 1.35} {
+		for _, tab := range slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab == leaf }) {
+			tab.call(func(now Time) {
+				p := tab.peer
+				p.beginCall(now)
+				p.share.account.Inherit(p.now, share.State{Grant: 1, Deficit: deficit}, share.Limit{})
+				p.announceShare()
+				p.finishCall()
+			})
+		}
+		n.run(2 * testLatency)
+	}
+	n.requireShare([]*testTab{leaf}, 0.25, 0.26)
+}
+
+func TestReplyPostponesADueRequestOnceForMissedFailures(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 3)
+	id := n.subscribeAll(newTestDescriptor("eth"))
+	n.run(20 * time.Second)
+	p := n.listRoots(id)[0].peer
+	f := p.feeds.get(id)
+	e := f.election
+	e.failures.Add(election.Failure{Device: 1, IsProven: true})
+	e.answeredAt = p.now
+	e.plan.SetDueTime(p.now)
+	reply, expected := roundReply{hasState: true, hasRound: true, round: e.round}, p.now+5*time.Second
+	reply.round.failure = StatusProviderFailed
+	for index := range 2 {
+		reply.round.plan.SetDueTime(p.now + 5*time.Second)
+		if p.mergeReply(f, &reply); e.getDueTime() != expected {
+			t.Fatalf("the due time after reply %d differs by %v from that of the first, expected 0", index+1, e.getDueTime()-expected)
+		}
+		p.now = expected
+	}
+}
