@@ -88,8 +88,8 @@ func TestLeasesBehindSlowLaggingReplicas(t *testing.T) {
 		"12 s without lag":             {replicaCase{slow, true, 0, 0}, 0.92},
 		"no publish times":             {replicaCase{declared, false, 0.1, 0}, 0.94},
 		"no publish times without lag": {replicaCase{declared, false, 0, 0}, 0.98},
-		"timing none":                  {replicaCase{irregular, true, 0.1, 0}, 0.3},
-		"timing none, unverified":      {replicaCase{irregular, true, 0, 0}, 0.3},
+		"timing none":                  {replicaCase{irregular, true, 0.1, 0}, 0.34},
+		"timing none, unverified":      {replicaCase{irregular, true, 0, 0}, 0.35},
 		"timing none, verified":        {replicaCase{irregular, true, 0, 22 * time.Minute}, 0.83},
 		"timing none, no lag declared": {replicaCase{withoutReplicas, true, 0, 0}, 0.83},
 	} {

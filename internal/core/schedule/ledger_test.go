@@ -203,7 +203,7 @@ func TestMergedDuplicateIsForgivenOnlyAtALimitOfTwo(t *testing.T) {
 	first.Merge(&second, foundAt+time.Second)
 	first.AddAnswers(&second, foundAt+time.Second)
 	for share, expected := range map[float64]int{0.3: 1, 0.4: 1, 1: 6} {
-		if count := first.CountRemainingRequests(foundAt+2*testPeriod, &declaredContract, share); count != expected {
+		if count := first.getQuota(foundAt+2*testPeriod, &declaredContract, share).remainingCount; count != expected {
 			t.Errorf("%d requests remain at a share of %v, expected %d", count, share, expected)
 		}
 	}
