@@ -109,3 +109,23 @@ func TestReplyPostponesADueRequestOnceForMissedFailures(t *testing.T) {
 		p.now = expected
 	}
 }
+
+func TestCountOfAQuietVersionOutlastsAllItsLedgers(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, 60), newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20*time.Second - n.now%descriptor.Contract.Period)
+	version, publishedAt, requestCount := n.getVersion(descriptor), n.now, 0
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		requestCount++
+		return n.signResponse(descriptor, version, publishedAt)
+	}
+	n.run(30 * time.Second)
+	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.election != nil && f.election.record.Compare(f.record) == 0 }) {
+		tab.isStopped = true
+	}
+	earlierCount := requestCount
+	if n.run(8 * time.Minute); requestCount == earlierCount || requestCount > schedule.MaxRequestsPerVersion {
+		t.Errorf("the version had %d requests, expected %d to %d", requestCount, earlierCount+1, schedule.MaxRequestsPerVersion)
+	}
+}

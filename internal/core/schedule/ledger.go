@@ -286,7 +286,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 // AddAnswers follows Merge. It lists the requests that returned the current version to other before l found it, as on the other side of a split.
 func (l *Ledger) AddAnswers(other *Ledger, now wire.Time) {
 	for _, e := range other.entries[:other.entryCount] {
-		if (e.kind == AnswerNew || e.kind == AnswerSame) && e.heldTag == 0 && now-e.at < entryLifetime && l.entryCount < maxEntryCount && !l.HasRequest(e.id) {
+		if e.isAnswerOfCurrentVersion() && now-e.at < entryLifetime && l.entryCount < maxEntryCount && !l.HasRequest(e.id) {
 			e.at = min(e.at, now)
 			l.addEntry(e)
 		}
@@ -338,6 +338,20 @@ func (l *Ledger) HasRequestBesides(other *Ledger) bool {
 
 // HasRepeatedRequest reports whether a request has followed the one that found the current version.
 func (l *Ledger) HasRepeatedRequest() bool { return l.recentCount > 0 }
+
+func (e *entry) isAnswerOfCurrentVersion() bool {
+	return (e.kind == AnswerNew || e.kind == AnswerSame) && e.heldTag == 0
+}
+
+// CountAnswers returns the number of requests that are known to have returned the current version in the last 10 minutes.
+func (l *Ledger) CountAnswers(now wire.Time) (count int) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isAnswerOfCurrentVersion() && now-e.at < entryLifetime {
+			count++
+		}
+	}
+	return count
+}
 
 // CountUnsettled returns the number of listed requests that have no answer.
 func (l *Ledger) CountUnsettled() (count int) {

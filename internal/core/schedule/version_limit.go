@@ -72,16 +72,18 @@ func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldT
 	}
 	// After a merge, the requests of two members that each found the version are both AnswerNew.
 	firstNewIndex := slices.IndexFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind == AnswerNew })
+	allowsDuplicate := limit == 2
 	for index, e := range l.entries[:l.entryCount] {
 		switch {
 		case e.kind == AnswerFailed:
 		case e.kind == AnswerOlder:
 			older.add(e.at + entryLifetime)
 		case e.kind != unsettled && e.heldTag != heldTag:
-		case (e.kind != AnswerNew || index != firstNewIndex) && e.at < l.foundAt+min(longest/2, maxDuplicateDelay) && longest != 0 && limit == 2:
+		case allowsDuplicate && index != firstNewIndex && (e.at-l.foundAt).Abs() < min(longest/2, maxDuplicateDelay):
 			// Two members that start together would stop the feed on a split's small side for 10 minutes. If the feed
 			// stalls at just that version, the excess is the request that rounding the sides' limits down leaves over.
 			current.add(l.foundAt + min(longest, entryLifetime))
+			allowsDuplicate = e.kind == unsettled
 		case e.kind == unsettled && longest != 0 && confirmedAt <= l.foundAt+longest:
 			current.add(max(e.at, l.foundAt) + min(longest+timeTolerance, entryLifetime))
 		default:
