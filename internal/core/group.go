@@ -185,6 +185,10 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 	e, contract, share := f.election, &f.descriptor.Contract, p.getElectionShare(f)
 	allowedAt := e.ledger.GetNextRequestTime(p.now, contract, share)
 	if e.group == nil {
+		if allowedAt <= p.now && e.answeredAt > e.plan.GetOverdueTime() && e.ledger.CountAnswers(p.now) >= p.getVersionLimit(f) {
+			// The ledger forgives a duplicate because it expects the version to be replaced on time, which an answer has refuted.
+			return p.now + electionLifetime
+		}
 		return allowedAt
 	}
 	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance && !f.lacksTable() {

@@ -14,9 +14,6 @@ import (
 // electionLifetime keeps the ledger of a feed that nobody requests for as long as its window.
 const electionLifetime = 11 * time.Minute
 
-// minLeadShare allows a third request per version. Under it, a request that comes too early would stop the feed.
-const minLeadShare = 3 * share.Min
-
 // holderView is what the holders know better than the members.
 type holderView struct {
 	holders             []PeerID // The closest first.
@@ -140,11 +137,15 @@ func (p *Peer) getElectionShare(f *feed) float64 {
 	return p.getShare()
 }
 
+// getVersionLimit returns the number of requests for one version of f that this peer's component may make.
+func (p *Peer) getVersionLimit(f *feed) int { return int(p.getElectionShare(f) / share.Min) }
+
 // getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
 func (p *Peer) getTiming(f *feed) election.Timing {
 	e := f.election
 	startAt := max(e.getDueTime(), p.getEarliestUsefulTime(f))
-	if p.getElectionShare(f) >= minLeadShare {
+	// Without a third request per version, one that came too early would stop the feed.
+	if p.getVersionLimit(f) > 2 {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
