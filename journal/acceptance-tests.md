@@ -77,3 +77,33 @@ average and `Get` probes fail, so we suspect overloaded roots; we did not trace 
 | epoch, join, retrieve, resume and share tests | As strict: additions, new signatures and corrected preconditions |
 | `overspend` (dfa27f9) | **Weaker in part**: it replays a real request id instead of inventing one, not in addition. The two overspending tests of the core pass with the old fault. The scenarios no longer send invented ids |
 | crash tokens (5ac12e9) | Stricter: more winners crash. A window can exceed 0.5% of the tabs per second, and later ones repay that |
+
+## Model review of the test changes from b14810c to 8e327f7
+
+| change | verdict |
+| --- | --- |
+| `TestLeasesBehindSlowLaggingReplicas`, late versions (b11e7e1) | Stricter: 11 and 110 became 0, and a lease that is too long counts even if the next update hides it |
+| the same, live time with the timing `none` | **Weaker, with cause.** 0.6 became 0.3 for a result of 0.359. The old figure needed the 110 late versions, which break the freshness promise ([leases.md](leases.md), "What no response shows"). The limit is now 0.34 |
+| the same, without lag | **Weaker, in part without cause.** The limit of 0.83 stayed, but now applies after 22 minutes or with `maxLagMs`. The first 10 minutes fell to 0.373 and had no limit at all. That workload is back, with a limit of 0.35 |
+| `TestOlderRecordOfAHigherOrderIsNotDisplayed` | Stricter: one more case, and the precondition compares the whole position |
+| `link_test.go`, `resume_test.go`, and the tests of batches, trees, schedules, claims and the checker | As strict: additions and renamed identifiers |
+| `TestSilentLinkIsAbandonedWithinRoundTripsAndClosedLate` | Follows a deliberate change of the link timeout. The accepted range narrowed from 20-30 s to 34-40 s |
+| exemption of `Get` calls without a path | As strict: it keeps 25 s, which was the link timeout |
+| pion's minimum window (b71ffcb) | **Smaller workload, with cause:** 4 packets in place of 128, as the window was lowered on purpose. It now provokes the timeout that shrinks the default window |
+| preconnect | Stricter: TLS, HTTP/2 and four open requests |
+| `audit/check_test.go` | Stricter: four counts that failed no run are now checks. The fifth, a `Get` of 10 to 30 s near a partition, is no longer counted; the promise allows it |
+| `Retry-After` in `mergeReply` (83358c2) | Correct: the reply sets the round's failure, so it can postpone a due request only once. It had no test; `TestReplyPostponesADueRequestOnceForMissedFailures` is one |
+
+## 200 random split schedules
+
+At 8e327f7, seeds 1 to 200 of `TestRandomSplits` keep both cost limits, and 17 and 66 fail. With the first five changes of [unseen-requests.md](unseen-requests.md), the new seeds 201 to 400 keep them too,
+and seven fail. No limit or exemption was changed for these.
+
+| seeds | failure | cause |
+| --- | --- | --- |
+| 66; by their schedules 208 and 284 | 11 to 30 `Get` calls fail | 30 s into one partition, the link model fails every cut link, also those of an overlapping one that lasts under 25 s. The tracker is down, so nothing can join those sides when it ends. The exemption judges each partition alone |
+| 17 | one `Get` fails | A leaf's only router on its side closes 1.3 s into the partition, while the tracker is down |
+| 371 | one `Get` fails | A partition takes both links of a newcomer behind a symmetric NAT, 3 s before a tracker outage |
+| 312 | a tab is not joined for 2 s | Both routers of a phone fall silent within a second, long after the faults |
+| 235, 285 | 98% on time | In 285 the most popular feed is blind, and twice goes stale between polls. Both runs have lagging replicas; 235 was not traced |
+| 385 | 3.7% stale, 96% on time | **A defect.** One of 30 tabs watches 162 feeds and is on 75 shortlists, which fills its uplink: the run is 1.9% stale before any fault. A congested tab repeats no subscription, so some of its feeds never recover |

@@ -69,4 +69,42 @@ The shifted traces then failed a split test with 9 requests. A merge of ledgers 
 and so looked like one of an earlier version. Answered requests of the same version are now always taken over.
 
 A trace of the worst seed showed popular feeds without a request for 23 s: each new root, as the side repaired its tables, started the wait again. Counting the wait from the time at which the share fell under 0.75
-gave at most 4.5% on six seeds, but skips the wait in a second split. Counting it from each fall gave 3.0, 4.8 and 5.9%. Neither was kept, and at 49872de seed 3 misses the target with 6.3%.
+gave at most 4.5% on six seeds, but skips the wait in a second split. Counting it from each fall gave 3.0, 4.8 and 5.9%. Neither was kept, and at 49872de seed 3 missed the target with 6.3%.
+
+We then printed the root and members of the most stale feeds, once a second. The restarted wait was one of five causes, which is why no single rule had moved the figure:
+
+| cause | change |
+| --- | --- |
+| The side promotes routers, and each that became a root waited 12 s from then | The wait follows the damage: 6 s per halving of the share, from each fall. Alone with the next row, seed 3 had under 3% |
+| Leaves kept a share of 0.23 or 0.24, and so a limit of 1, while their routers had 0.28. Only changes of 1/16 were sent | A router reports each change of the limit |
+| A router that had been a holder 100 s earlier gave a new root its old shortlist and ledger. That ledger's version had had 2 requests, so nobody seemed overdue for 8 minutes | The ledger of a replaced version blocks nothing, and excuses only members that still renew |
+| Two members found one version, and after a merge neither request counted as the duplicate | One of them does |
+| One slow response made a member send 0.4 s early, which used the version's second request | No lead at a limit of 2 |
+
+The last three were measured only together. With all of this page, the worst 10 s on seeds 1 to 5, 7 and 8 are 2.3, 1.5, 2.5, 1.3, 1.9, 1.5 and 1.9% stale, and from 120 s on at most 0.5%.
+
+## Quiet feeds in nested splits
+
+The random schedules seldom have a quiet feed in a split, and at 200 tabs every side keeps some holder. So we checked the shorter wait with this scenario, in which two thirds of the feeds stop:
+
+    {warmup: 60s, duration: 75s, tabs: {count: 1500},
+     feeds: {groups: [{name: prices, count: 300, payload_bytes: {median: 350, p99: 900, max: 1000}}]},
+     events: [{at: 5s, type: partition, fractions: [0.7, 0.3], for: 70s}, {at: 35s, type: partition, fractions: [0.55, 0.45], for: 40s},
+      {at: 6s, type: feed_quiet, feed_fraction: 0.2, for: 69s}, {at: 20s, type: feed_quiet, feed_fraction: 0.2, for: 55s},
+      {at: 36s, type: feed_quiet, feed_fraction: 0.3, for: 39s}, {at: 46s, type: feed_quiet, feed_fraction: 0.3, for: 29s}]}
+
+It broke the limit of 8 with the old wait too. Each row adds to the one above:
+
+| change | runs with over 8 requests for a version | most requests |
+| --- | --- | --- |
+| c9632d0 | 2 of 4 | 10 |
+| the five changes above, and no forgiven duplicate at a limit of 3 | 3 of 4 | 11 |
+| the notice carries the version's count. A shortlist that restarted from the tree had counted one request, where the side had made five. Only a request within 2 s of the first is a duplicate; any earlier one had been | 1 of 7 | 11 |
+| a side declares its last request ahead, and forgives one duplicate, not all | 1 of 7 | 9 |
+| no duplicate is forgiven once an answer has shown the version to be overdue | 0 of 7 | 8 |
+
+Seed 2 is in every row, and is the failure of the third and fourth. The last row has three of the first four seeds, and four new ones. The count costs one byte, and only from a version's second request.
+Its stand-ins are removed when a merge brings the real requests, or a healed mesh would count them twice and stop the feed.
+
+The limit is still not proved in a split. In seed 2 a former holder started a second shortlist beside a surviving member, and the requests that the sides' limits leave over absorbed that.
+The count is unsigned: a parent that raises it can stop a feed for 10 minutes, but only one that has just lost every ledger.
