@@ -39,7 +39,9 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 	p.lateCount = min(p.lateCount+1, 100)
 	isTimed := p.phase.isKnown && contract.Timing != record.TimingNone
 	retryDelay := p.phase.getRetryDelay(contract.Jitter)
-	if q.remainingCount > q.limit/2 || (isTimed && q.remainingCount > q.limit/4) {
+	// An answer whose own time is earlier does not show that the version is overdue.
+	isLagging := o.HasClock && !o.HasAge && o.LeaseAt < p.overdueAt-clockMargin-minRetryDelay
+	if q.remainingCount > q.limit/2 || ((isTimed || isLagging) && q.remainingCount > q.limit/4) {
 		if p.lateCount == 1 && !isTimed {
 			return o.ServedAt + retryDelay
 		}
