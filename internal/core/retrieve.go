@@ -135,10 +135,13 @@ func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID,
 	return get.id, nil
 }
 
-// retryGets completes what the peer can answer itself, and sends the due attempts, the longest overdue first.
+// retryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
+// A call that has failed often probably has no holder, and must not take the token of another's first retry.
 func (p *Peer) retryGets() {
 	p.getAt = never
-	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int { return cmp.Compare(a.retryAt, b.retryAt) })
+	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
+		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
+	})
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		f := p.feeds.get(get.feed)
 		own, age := f.findVersion(get.version), p.now-get.startedAt
