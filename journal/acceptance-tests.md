@@ -97,7 +97,7 @@ average and `Get` probes fail, so we suspect overloaded roots; we did not trace 
 ## 200 random split schedules
 
 At 8e327f7, seeds 1 to 200 of `TestRandomSplits` keep both cost limits, and 17 and 66 fail. With the first five changes of [unseen-requests.md](unseen-requests.md), the new seeds 201 to 400 keep them too,
-and seven fail. No limit or exemption was changed for these.
+and seven fail. No limit was changed and no exemption added for these.
 
 | seeds | failure | cause |
 | --- | --- | --- |
@@ -107,3 +107,11 @@ and seven fail. No limit or exemption was changed for these.
 | 312 | a tab is not joined for 2 s | Both routers of a phone fall silent within a second, long after the faults |
 | 235, 285 | 98% on time | In 285 the most popular feed is blind, and twice goes stale between polls. Both runs have lagging replicas; 235 was not traced |
 | 385 | 3.7% stale, 96% on time | **A defect.** One of 30 tabs watches 162 feeds and is on 75 shortlists, which fills its uplink: the run is 1.9% stale before any fault. A congested tab repeats no subscription, so some of its feeds never recover |
+
+The changes for quiet feeds shifted the traces, and the default seeds then showed three more faults:
+
+| case | cause | change, and its effect by itself |
+| --- | --- | --- |
+| `many-splits`, 30 tabs: a `Get` takes 10.8 s | Its first retry waited for a token behind 100 calls without a holder | The call with the fewest attempts goes first; the case passes |
+| split seed 9: 98.9% on time | A blind feed's poll at the end of its longest interval was its fourth request, so it had no quick repeat. After an answer from a lagging replica it waited 4.75 s. Seed 285 has the same trace | It is repeated if `as_of` shows the lag. With a tenth of the answers lagging (60 tabs, three seeds), blind feeds are 94.8 to 96.1% on time in place of 93.9 to 94.3%, for 1% more requests. Their p99 rose from 6.6-7.1 to 7.3-7.8 s |
+| split seed 9: a `Get` fails | **The test was wrong.** A tab joined 0.1 s before a partition took all its links, and the tracker went down 2 s later. The exemption covers that, but looked for the earlier path a second before the partition | It looks at the partition's start. A path that the mesh itself closed in that second is no longer exempt |

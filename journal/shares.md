@@ -117,4 +117,5 @@ went from 71 and 77 requests for a version to 5 and 5. The two changes were meas
 - A side spends its ledger's surplus, and the mesh inherits that debt. A feed in debt that stops changing is then asked only every 90 to 120 s.
 - If only one side loses the tracker, the other claims the whole share while the first keeps its own.
 - If the ledger of one side reaches no holder when a split ends, a quiet version can be bought 9 times: 1 of 100 seeds in the test below.
+- [unseen-requests.md](unseen-requests.md) has quiet feeds in nested splits.
 - A side with a limit of 3 stops a feed until the split ends if that version had had its 3 requests when the split began.

@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"testing"
@@ -34,7 +35,7 @@ func (s componentSample) isConnected(first, second int) bool {
 	return isFirstOpen && isSecondOpen && !s.isApart(first, second)
 }
 
-// componentHistory has a sample for each second of a run with a partition and a tracker outage. The time limits of Get
+// componentHistory has a sample for each second, and one just before each partition, of a run with a partition and a tracker outage. The time limits of Get
 // require a path of links from the caller to a holder, and only the tracker can open a link between two components.
 type componentHistory struct {
 	partitions, outages []workload.Event
@@ -47,9 +48,16 @@ func (h *componentHistory) recordSnapshot(snapshot sim.Snapshot) {
 		return slices.DeleteFunc(slices.Clone(snapshot.Workload.Events), func(event workload.Event) bool { return event.Type != eventType })
 	}
 	h.partitions, h.outages, h.slotCount = listEvents(scenario.EventPartition), listEvents(scenario.EventSignalingOutage), len(snapshot.Workload.Slots)
-	if len(h.partitions) > 0 && len(h.outages) > 0 {
-		h.samples = append(h.samples, componentSample{snapshot.Now, computeComponents(snapshot)})
+	if len(h.partitions) == 0 || len(h.outages) == 0 {
+		return
 	}
+	if slices.ContainsFunc(h.partitions, func(partition workload.Event) bool { return partition.Start == snapshot.Now }) {
+		// Links can open and close in the second before a partition.
+		previous := snapshot
+		previous.Links = snapshot.PreviousLinks
+		h.samples = append(h.samples, componentSample{snapshot.Now - time.Nanosecond, computeComponents(previous)})
+	}
+	h.samples = append(h.samples, componentSample{snapshot.Now, computeComponents(snapshot)})
 }
 
 func (h *componentHistory) isTrackerDown(at time.Duration) bool {
@@ -137,12 +145,16 @@ func TestOnlyTabsThatAPartitionCutOffDuringATrackerOutageAreSeparated(t *testing
 			{Event: scenario.Event{Type: scenario.EventPartition, Fractions: []float64{0.5, 0.5}}, Start: toTime(10), End: toTime(test.partitionEnd)},
 		}}
 		var history componentHistory
-		for now := range 60 {
+		iterateLinks := func(now int) iter.Seq2[int, int] {
 			links := map[int]int{otherSide: 0, sameSide: 0}
 			if test.cut.from <= now && now < test.cut.until {
 				clear(links)
 			}
-			history.recordSnapshot(sim.Snapshot{Now: toTime(now), Workload: source, Links: maps.All(links), Tabs: slices.Values([]sim.Tab{{ID: 0}, {ID: otherSide}, {ID: sameSide}})})
+			return maps.All(links)
+		}
+		tabs := slices.Values([]sim.Tab{{ID: 0}, {ID: otherSide}, {ID: sameSide}})
+		for now := range 60 {
+			history.recordSnapshot(sim.Snapshot{Now: toTime(now), Workload: source, Links: iterateLinks(now), PreviousLinks: iterateLinks(now - 1), Tabs: tabs})
 		}
 		if actual := history.isSeparated(0, test.holder, toTime(test.probe.from), toTime(test.probe.until)); actual != test.expected {
 			t.Errorf("%s: isSeparated is %t, expected %t", name, actual, test.expected)

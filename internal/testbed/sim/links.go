@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"iter"
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/linkhost"
 )
@@ -26,14 +28,16 @@ func (t *tab) CancelSetupTimeout(linkID uint32) {
 	slices.SortFunc(t.local, func(a, b event) int { return compareEvents(&a, &b) }) // A sorted slice is a heap.
 }
 
-// yieldLinks implements Snapshot.Links.
-func (s *simulation) yieldLinks(yield func(localID, remoteID int) bool) {
+// iterateLinks implements Snapshot.Links, with the partitions that are active at cutAt.
+func (s *simulation) iterateLinks(cutAt time.Duration) iter.Seq2[int, int] {
 	getHost := func(slot int) *linkhost.Host { return &s.getTab(slot).Host }
-	for slot := range s.slotCount {
-		t := s.getTab(slot)
-		for _, remoteSlot := range t.ListLinkedSlots(s.now, getHost) {
-			if !yield(t.GetTabID(), s.getTab(remoteSlot).GetTabID()) {
-				return
+	return func(yield func(localID, remoteID int) bool) {
+		for slot := range s.slotCount {
+			t := s.getTab(slot)
+			for _, remoteSlot := range t.ListLinkedSlots(cutAt, getHost) {
+				if !yield(t.GetTabID(), s.getTab(remoteSlot).GetTabID()) {
+					return
+				}
 			}
 		}
 	}

@@ -59,6 +59,8 @@ type Snapshot struct {
 	Tabs iter.Seq[Tab]
 	// Links yields the local and remote Tab.ID of each link of linkhost.Host.ListLinkedSlots.
 	Links iter.Seq2[int, int]
+	// PreviousLinks is Links without the effect of the partitions that start or end at Now.
+	PreviousLinks iter.Seq2[int, int]
 }
 
 // Tab is one open tab. Changing its Peer changes the results.
@@ -388,7 +390,7 @@ func (s *simulation) awaitPendingSaves() error {
 }
 
 func (s *simulation) takeSnapshot() Snapshot {
-	snapshot := Snapshot{Now: s.now, Workload: s.workload, Links: s.yieldLinks}
+	snapshot := Snapshot{Now: s.now, Workload: s.workload, Links: s.iterateLinks(s.now), PreviousLinks: s.iterateLinks(s.now - time.Nanosecond)}
 	for _, w := range s.workers {
 		snapshot.EventCount += w.eventCount
 	}
