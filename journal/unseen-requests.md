@@ -103,8 +103,8 @@ It broke the limit of 8 with the old wait too. Each row adds to the one above:
 | a side declares its last request ahead, and forgives one duplicate, not all | 1 of 7 | 9 |
 | no duplicate is forgiven once an answer has shown the version to be overdue | 0 of 7 | 8 |
 
-Seed 2 is in every row, and is the failure of the third and fourth. The last row has three of the first four seeds, and four new ones. The count costs one byte, and only from a version's second request.
-Its stand-ins are removed when a merge brings the real requests, or a healed mesh would count them twice and stop the feed.
+Seed 2 is in every row, and is the failure of the third and fourth. The last row has three of the first four seeds, and four new ones.
+The audit found the lost count at the same time. Its implementation (0d45c3e) was kept, so the rows were measured with an equivalent one.
 
 The limit is still not proved in a split. In seed 2 a former holder started a second shortlist beside a surviving member, and the requests that the sides' limits leave over absorbed that.
 The count is unsigned: a parent that raises it can stop a feed for 10 minutes, but only one that has just lost every ledger.
