@@ -782,3 +782,41 @@ which is the provider, once stopped for 19.8 s. The missed deadlines of that run
 - **Older content replaced newer on a reorg feed.** Two clients fetched version 147 one second apart, on either side of a reorg. Client 78 showed its own newer content, then the other's older content as live for 70 ms, then its own again.
 - **A feed stopped for the last 195 s after the provider's stall.** The provider answered 7 waiting requests for `staging/unsigned-2s/0` at once, all with one version. None of its 4 watchers sent another, although the feed publishes every 2 s. They showed stale.
 - **An oracle's lease ends up to 1.8 s too late** when it is counted from the next publication: 6,826 leases and 1,318 readings.
+
+## The strict checks, and six more
+
+A comparison of the docs with the checks gave `latest_content`, `restored_stale`, `majority_side`, `minority_side`, `outage_backoff` and `outage_recovery`. `small_side` now also reads `IsJoined`,
+and `Get` and the sweep also cover reorg, versionless and epoch feeds. All limits were fixed before a record was checked with them. The runs showed three faults of the audit itself:
+
+| check | fault | replacement |
+| --- | --- | --- |
+| `scope` | Only a watcher's event named a feed id. In unreliable 206 no watcher of `batch-none/2` fetched or held it, which gave 607 false violations | ids also come from `fetchmesh doctor`, which confirmed that one. An unknown id still fails |
+| `recovery` | It needed a line in the last 25 s, but `fetchmesh peer` prints only changes. In unreliable 202 one that was live for 14 of those seconds failed | a lease that reaches that time counts too. No other count of the five records with such failures changed |
+| `restored_stale` | It required a case in every scenario, but no client of split 206 showed a stored value | it runs in all, and requires a case in `restart` |
+
+Each run was made once, over real WebRTC on loopback, two at a time on a 32-core host with a load average of 19 to 122. No timer was over 124 ms late.
+The first three had no `Get` calls for `latest_content`. The counts leave out the false violations above.
+
+| scenario, seed | commit | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | counted `Get` calls, all in time |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| restart 205 | 8e327f7 | +18.4 s | none | 1.18, 1.11, 1.21 | 4 | 129 ms | 9,265 |
+| unreliable 205 | 8e327f7 | +13.4 s | `lease` 44,631, `stale_mark` 411, `recovery` 5, `progress` 5 | 0.75, 1.08, 1.17 | 7 | **-1,832 ms** | 22,583 |
+| split 206 | 8e327f7 | -9.7 s | `cost_per_version` 1, `survival` 676, `recovery` 249, `progress` 21, `majority_side` 158 | 1.21, 1.14, 1.29 | **9** | 389 ms | 16,411 |
+| churn 206 | 8e327f7 | +29.5 s | `latest_content` 2, `outage_backoff` 12 | 1.12, 1.06, 1.37 | 5 | 130 ms | 4,887 |
+| restart 206 | 8e327f7 | +13.2 s | `latest_content` 2 | 1.18, 1.11, 1.22 | 4 | 129 ms | 9,971 |
+| unreliable 206 | 8e327f7 | -9.7 s | `lease` 32,584, `stale_mark` 232, `recovery` 4, `progress` 4, `wrong_version` 3, `lost_storage` 1, `latest_content` 10 | 0.77, 1.08, 1.16 | 6 | **-1,739 ms** | 29,069 |
+| split 205 | c9632d0 | +13.4 s | `cost_per_version` 2, `survival` 770, `recovery` 81, `progress` 31, `latest_content` 3 | 1.29, 1.02, 1.17 | **10** | 129 ms | 19,335 |
+| unreliable 202 | c9632d0 | +1.4 s | `recovery` 13, `progress` 5, `wrong_version` 8, `latest_content` 20 | 0.77, 1.07, 1.17 | 8 | 131 ms | 29,635 |
+
+The causes are inferred from the records, without reading the core.
+
+- **A stall of the provider broke the limit of 8 in both `split` runs.** Up to 11 requests for one feed waited through the 20 s, and up to 10 got the same version. An unanswered request
+  stops counting when its version is due to be replaced, but it can still return a later one.
+- **Feeds stopped after that stall.** Seven waiting requests got one version, and the eighth followed before the next was published. Two feeds in each run then had no request for the last 131 to 135 s, and others none for 50 s.
+  In split 205 the reorg feeds were delivered again, but were not live at the end.
+- **Oracle leases included the sampling period.** That accounts for every violation of `lease` and `stale_mark`; no lagging or cached source had one. Both checks pass at c9632d0, which includes a31db54.
+- **A batched feed that was paused when the mesh split did not resume,** in all three `unreliable` runs. Its last version had 2 to 6 requests, and its watchers ended about 190 s behind.
+- **`Get` returned replaced content** in 37 of 14,801 calls: from before a reorg, or of an earlier epoch, after the replacement was saved.
+- **Two feeds stopped on the largest side of a split** for 53 and 74 s (unreliable 206). Two batched feeds needed 27 s to follow a lower version (unreliable 202).
+- **Smaller cases.** Feeds that failed in the first second of an outage retried after 0.3 to 4.5 s. A peer with an old state directory showed the previous version for 6 ms.
+  A cached feed without timing was delivered but not live for the last 25 s. With a provider behind its `Date` header most feeds were never live, as before.
