@@ -265,7 +265,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 		own.hasRead, own.notBefore = true, p.now+2*timing.Step
 		p.askHolders(f, claimRead, 0)
 		return own.notBefore
-	case f.record.Compare(e.record) > 0:
+	case p.isBehindTree(f):
 		// The other members rank by the round that they have, so this one keeps its attempt if the next request is already due.
 		if p.restartFromTree(f); p.getTiming(f).StartAt > p.now || e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) {
 			return p.now + time.Millisecond
@@ -320,7 +320,14 @@ func (p *Peer) isBehind(f *feed) bool {
 		// The fetchers may not know of this member.
 		return true
 	}
-	return e.pending != nil || f.lacksTable() || f.record.Compare(e.record) > 0 || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
+	return e.pending != nil || f.lacksTable() || p.isBehindTree(f) || (f.notice.checkedAt > e.answeredAt+step && f.notice.dueAt > p.now+step)
+}
+
+// isBehindTree reports whether the tree has delivered a version, or answers with the same one, that the member's ledger lacks.
+func (p *Peer) isBehindTree(f *feed) bool {
+	e := f.election
+	order := f.record.Compare(e.record)
+	return order > 0 || (order == 0 && f.notice.checkedAt > e.answeredAt+p.getStep() && int(f.notice.requestCount) > p.countRequests(f))
 }
 
 // restartFromTree continues from the displayed version when no holder has its round.
