@@ -105,6 +105,8 @@ It broke the limit of 8 with the old wait too. Each row adds to the one above:
 
 Seed 2 is in every row, and is the failure of the third and fourth. The last row has three of the first four seeds, and four new ones.
 The audit found the lost count at the same time. Its implementation (0d45c3e) was kept, so the rows were measured with an equivalent one.
+With it, 2 of 7 runs again had 9 requests for a version: a former holder's ledger was about the right version, but had one of its five requests. A later notice with a higher count now overrules such a ledger.
+Those two seeds and two new ones then had at most 8.
 
 The limit is still not proved in a split. In seed 2 a former holder started a second shortlist beside a surviving member, and the requests that the sides' limits leave over absorbed that.
 The count is unsigned: a parent that raises it can stop a feed for 10 minutes, but only one that has just lost every ledger.
