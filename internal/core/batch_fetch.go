@@ -161,7 +161,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	answer := &batch.Answer{
 		RequestID: q.ledgerID, At: o.readAt, ServedAt: o.servedAt, Share: max(q.batch.share, p.getElectionShare(group)), Spacing: batch.GetSpacing(group.descriptor), WatchedCount: e.group.table.CountWatched(),
 	}
-	answer.MayHaveDuplicates = !group.isLocalGroup() && p.now-p.share.reducedAt < mergeSettleTime
+	answer.Date, answer.MayHaveDuplicates = result.Date, !group.isLocalGroup() && p.now-p.share.reducedAt < mergeSettleTime
 	var outcomes []itemOutcome
 	ownUpdateCount := 0
 	switch {
@@ -241,7 +241,9 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
 	item.Ledger.CopyBalance(&group.election.ledger)
 	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
-	item.Evidence = o.evidence
+	if item.Evidence = o.evidence; current != previous.record {
+		item.SetKnown(current)
+	}
 	item.RetryIfEarly(answer, current, o.verdict)
 	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
 		whole.verdict = o.verdict
@@ -256,7 +258,6 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 		return itemOutcome{item: item}
 	}
 	outcome := itemOutcome{item: item, view: view, isNew: current.Compare(previous.record) > 0, isFirst: item.NeedsContent}
-	item.SetKnown(current)
 	whole.batch.asOf = max(whole.batch.asOf, current.AsOf)
 	item.NeedsContent, view.election.record, view.election.evidence = false, current, o.evidence
 	return outcome

@@ -165,6 +165,8 @@ type Answer struct {
 	// At is when the provider read the feeds, erring early, and ServedAt when it most likely answered.
 	At, ServedAt wire.Time
 	Share        float64
+	// Date is the response's Date header in Unix milliseconds, or zero.
+	Date int64
 	// Spacing is GetSpacing of the group, and WatchedCount its number of watched feeds.
 	Spacing      time.Duration
 	WatchedCount int

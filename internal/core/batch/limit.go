@@ -51,6 +51,12 @@ func (i *Item) isPausedAt(at wire.Time) bool {
 	return i.Plan.GetOverdueTime() <= at-min(i.getLongestInterval(), lease.FreshnessBound)
 }
 
+// isPausedByDate is isPausedAt by the provider's calendar, which a plan without a provider clock does not use.
+func (i *Item) isPausedByDate(date int64) bool {
+	return i.known != nil && i.known.PublishedAt != 0 && i.getLongestInterval() != 0 && i.Contract.Timing != record.TimingSampled &&
+		date-i.known.PublishedAt > (i.getLongestInterval()+i.Contract.Jitter+lease.FreshnessBound).Milliseconds()
+}
+
 // removeEarlierRequests keeps the requests for earlier versions from counting toward the known one.
 // A holder that gets no tables lists every announced request without its answer.
 func (i *Item) removeEarlierRequests() {
@@ -64,6 +70,9 @@ func (i *Item) removeEarlierRequests() {
 func (i *Item) assumeEarlierRequests(a *Answer) {
 	switch limit := uint8(a.Share * schedule.MaxRequestsPerVersion); {
 	case limit == schedule.MaxRequestsPerVersion:
+	case limit <= schedule.MaxRequestsPerVersion/2 && a.At-i.answeredAt > abandonmentDelay && i.isPausedByDate(a.Date):
+		// This side has not followed the feed, so the return of its share does not bring the count either.
+		i.inherited = Count{schedule.MaxRequestsPerVersion, a.ServedAt}
 	case i.isPausedAt(a.At):
 		i.inherited = Count{limit, a.ServedAt}
 	case i.Contract.Timing == record.TimingNone && i.answerCount == 0 && limit > 1:
