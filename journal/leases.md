@@ -178,3 +178,21 @@ The first invariant alone took the first row to 6 runs of 200; a margin of 1.5 s
 In the audit (`unreliable`, seed 203, real sockets) no lease of a lagging source was too long, against 519 before.
 
 Tying the schedule itself to the hit's send time was a wrong guess: every first request then came too early, at 1.39 requests per update in place of 1.13.
+
+## Sampled feeds
+
+A sampled lease lasted for the period plus 5 s, and the docs defined a sample as the publication. The provider publishes whenever it likes, so the audit saw 43,112 oracle leases that were up to 1.84 s too long.
+A sample now proves only its own time. The period still bounds requests. No default changed, because all of them are 2 s.
+
+| period | live, oracle | live, HTTP without times |
+| --- | --- | --- |
+| 2 s and 4 s | 100% | 100% |
+| 20 s | 23% | 23% |
+
+These are 30 simulated tabs for 5 minutes, at one phase within the second. The last row is the price: `pollIntervalMs: 20000` used to look live, and now does not. `doctor` warns from 4 s on.
+
+## A schedule that lagging replicas have moved
+
+Two audits (`unreliable` 203 and 205) had leases of the feed without publish times that were up to 689 and 231 ms too long. Lagging misses had moved its requests 2.5 to 3 s after the publication.
+Two more misses there set the bound, because the earliest hit may shorten a lease by only 2 s. In the core's test network that happens to 4 to 8 of 200 such feeds in 10 minutes. It is not fixed.
+Dropping a miss that both the earliest and the latest hit precede gave 5 of 200 against 4, so we left it out. A request at the earliest hit's phase would tell lag from a phase that has moved; we did not try it.
