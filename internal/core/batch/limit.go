@@ -60,7 +60,7 @@ func (i *Item) isPausedByDate(date int64) bool {
 // removeEarlierRequests keeps the requests for earlier versions from counting toward the known one.
 // A holder that gets no tables lists every announced request without its answer.
 func (i *Item) removeEarlierRequests() {
-	if !i.isPausedAt(i.Ledger.GetFoundTime()) {
+	if i.Plan.GetOverdueTime() == 0 || !i.isPausedAt(i.Ledger.GetFoundTime()) {
 		i.Ledger.RemoveEarlierRequests(&i.Contract)
 	}
 }

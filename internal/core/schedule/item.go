@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -123,8 +124,11 @@ func (l *Ledger) MergeEntries(other *Ledger, isSameVersion bool, now wire.Time) 
 
 // RemoveEarlierRequests forgets the unanswered requests that, by the contract, preceded the current version's publication.
 func (l *Ledger) RemoveEarlierRequests(contract *record.Contract) {
-	if longest := getLongestInterval(contract); longest != 0 && l.sampleCount > 0 {
-		l.removeEntries(func(e entry) bool { return e.kind == unsettled && e.at < l.foundAt-longest-timeTolerance })
+	// A ledger that has the request from a merge still has an earlier version's foundAt.
+	index := slices.IndexFunc(l.entries[:l.entryCount], func(e entry) bool { return e.kind == AnswerNew })
+	if longest := getLongestInterval(contract); longest != 0 && index >= 0 {
+		foundAt := l.entries[index].at
+		l.removeEntries(func(e entry) bool { return e.kind == unsettled && e.at < foundAt-longest-timeTolerance })
 	}
 }
 
