@@ -12,6 +12,8 @@ const (
 	// maxCorrection is the most by which an old hit or a Date shortens a lease. The rest lasts until the next
 	// version is delivered, so a feed whose phase has really moved stays live.
 	maxCorrection = 2 * time.Second
+	// maxSharedCorrection replaces it for a shared feed without publish times, whose schedule follows lagging misses.
+	maxSharedCorrection = 3 * time.Second
 	// hitMargin is the time before the earliest hit in which no miss counts. The search for the phase ends within 1 s of that hit.
 	hitMargin = 3 * resolution / 2
 )
@@ -92,7 +94,7 @@ func (e *Evidence) limitByHit(after wire.Time, mayLag bool, o *Observation) wire
 		return e.locatedAt
 	case o.IsShared:
 		located := max(e.locatedAt, min(after, e.locatedAt+e.getWindow()*3/4))
-		return max(min(located, limit-hitMargin), after-maxCorrection)
+		return max(min(located, limit-hitMargin), after-maxSharedCorrection)
 	case mayLag || e.publishedAfter[0] > limit:
 		// Some miss was false, so those that kept the schedule from trying earlier may be false too.
 		limit -= hitMargin
