@@ -193,6 +193,7 @@ These are 30 simulated tabs for 5 minutes, at one phase within the second. The l
 
 ## A schedule that lagging replicas have moved
 
-Two audits (`unreliable` 203 and 205) had leases of the feed without publish times that were up to 689 and 231 ms too long. Lagging misses had moved its requests 2.5 to 3 s after the publication.
-Two more misses there set the bound, because the earliest hit may shorten a lease by only 2 s. In the core's test network that happens to 4 to 8 of 200 such feeds in 10 minutes. It is not fixed.
+Three audits (`unreliable` 203 to 205) had leases of the feed without publish times that were up to 689, 220 and 231 ms too long. In the two that we traced, lagging misses had moved its requests 2.5 to 3 s after the publication.
+Two more misses there set the bound, because the earliest hit could shorten a lease by only 2 s. In the core's test network 4 to 8 of 200 such feeds had a lease that was too long in 10 minutes.
+That limit is now 3 s, which took 2 of 120 to 1. A feed whose phase has really moved pays with up to 1 s of each lease; we did not measure that.
 Dropping a miss that both the earliest and the latest hit precede gave 5 of 200 against 4, so we left it out. A request at the earliest hit's phase would tell lag from a phase that has moved; we did not try it.

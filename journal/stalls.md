@@ -22,13 +22,15 @@ Its first 12 seeds had two feeds that stopped for good, and every ledger could b
 
 ## Results (simulated)
 
-44 tabs, on seeds 100 to 111, and to 119 for stalls. Two of the fixes came from these seeds. A delay is the longest time for which a running watcher on the largest side lacked a version.
+44 tabs, on seeds 100 to 111, and to 119 for stalls. Three of the fixes came from these seeds, and "after" includes other changes to shares and ledgers. A delay is the longest time for which a running watcher on the largest side lacked a version.
 
 | faults | feeds | delay over 25 s, before | after | stopped at the end, before | after | over 8 requests, before | after |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| rolling restart and two splits, 11 kinds of source | 696 | 54 | 14 | 2 | 2 | 0 | 0 |
-| the same, and half of the feeds pause for 2 minutes | 240 | 119 | 115 | 71 | 66 | 1 | 0 |
+| rolling restart and two splits, 11 kinds of source | 696 | 54 | 31 | 2 | 0 | 0 | 0 |
+| the same, and half of the feeds pause for 2 minutes | 240 | 119 | 120 | 71 | 59 | 1 | 0 |
 | one stall of 4 to 48 s, 8 kinds of source | 800 | 305 | 1 | 269 | 0 | 397 | 0 |
+
+All 31 are batched, and 14 of them are of one seed's second split. Two earlier builds had 17 and 14, of which 1 and 2 had stopped at the end.
 
 A peer with an old or empty disk went back to an older version 9 times before, and never after. `watchlists` at 3,000 tabs costs 0.052 requests per update in place of 0.051 (4 seeds).
 
