@@ -36,6 +36,9 @@ A peer with an old or empty disk went back to an older version 9 times before, a
 
 ## Not fixed
 
+- **A paused, batched blind version was fetched 9 times** in the last audit (`unreliable` 205, real sockets): 7 times before a split, once by the small side 0.75 s after the cut, and once after the split.
+  The large side probably never saw a share under 0.75, below which it counts the other sides' requests. We did not reproduce it.
+- **`Get` can return an earlier epoch's content** of a version whose number has been used again: 10, 26 and 79 of about 6,000 calls in three audits.
 - **A batched feed whose pause overlaps a split mostly stops for 10 minutes.** It now counts what the other sides can have requested in place of all 8, which helps only if it had few requests before.
   Reading the other side's table when the share returns, as unbatched feeds read its ledger, would replace that estimate with the count.
 - **A few batched feeds still stop without a pause,** when lagging or held answers, unanswered requests and an inherited count add up to 8 for one version.
