@@ -115,3 +115,18 @@ The changes for quiet feeds shifted the traces, and the default seeds then showe
 | `many-splits`, 30 tabs: a `Get` takes 10.8 s | Its first retry waited for a token behind 100 calls without a holder | The call with the fewest attempts goes first; the case passes |
 | split seed 9: 98.9% on time | A blind feed's poll at the end of its longest interval was its fourth request, so it had no quick repeat. After an answer from a lagging replica it waited 4.75 s. Seed 285 has the same trace | It is repeated if `as_of` shows the lag. With a tenth of the answers lagging (60 tabs, three seeds), blind feeds are 94.8 to 96.1% on time in place of 93.9 to 94.3%, for 1% more requests. Their p99 rose from 6.6-7.1 to 7.3-7.8 s |
 | split seed 9: a `Get` fails | **The test was wrong.** A tab joined 0.1 s before a partition took all its links, and the tracker went down 2 s later. The exemption covers that, but looked for the earlier path a second before the partition | It looks at the partition's start. A path that the mesh itself closed in that second is no longer exempt |
+
+**At 815d712 seeds 1 to 200 keep both cost limits, and 66, 75 and 124 fail.** Seed 66 has 8 failed `Get` calls. Seed 124 has 2, and a schedule of the same kind: a partition of 15 s during a tracker outage,
+in which another reaches its 30 s. Seed 75 is 98.93% on time against 99%; it has lagging replicas, and was not traced.
+
+## Model review of the test changes from 8e327f7 to 815d712
+
+It leaves out the changes that this page describes.
+
+| change | verdict |
+| --- | --- |
+| sampled sources in `freshness.test.ts` and `lease-cases.json` (a31db54) | Stricter: the old cases required a lease beyond the promised 5 s. The old workloads stay with the shorter leases, beside new ones that must be live |
+| the audit's `recovery` check (bba16eb) | The old check was wrong for a peer that prints only changes. A lease that reaches into the last 25 s now counts, and two cases pin that bound |
+| the audit's feed ids (c0fa756) | As strict: an unknown id still fails, and has a case |
+| other changes of the audit | Stricter: six more checks, each with a failing case |
+| Go tests of the core and the node | As strict: additions and one renamed method |

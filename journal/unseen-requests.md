@@ -108,5 +108,8 @@ The audit found the lost count at the same time. Its implementation (0d45c3e) wa
 With it, 2 of 7 runs again had 9 requests for a version: a former holder's ledger was about the right version, but had one of its five requests. A later notice with a higher count now overrules such a ledger.
 Those two seeds and two new ones then had at most 8.
 
-The limit is still not proved in a split. In seed 2 a former holder started a second shortlist beside a surviving member, and the requests that the sides' limits leave over absorbed that.
+**At 815d712 one of 14 new seeds (31 to 44) still has a version with 9 requests.** In seed 41 three new members on the 30% side, with their lists in different orders, paid within 0.2 s.
+Two of those requests stayed without an answer in a fourth member's ledger and expired, so it paid too. `long-split.yaml` is 0.8 to 1.9% stale on seeds 1 to 5.
+
+So the limit does not always hold in a split. In seed 2 a former holder started a second shortlist beside a surviving member, and the requests that the sides' limits leave over absorbed that.
 The count is unsigned: a parent that raises it can stop a feed for 10 minutes, but only one that has just lost every ledger.
