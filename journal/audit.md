@@ -820,3 +820,27 @@ The causes are inferred from the records, without reading the core.
 - **Two feeds stopped on the largest side of a split** for 53 and 74 s (unreliable 206). Two batched feeds needed 27 s to follow a lower version (unreliable 202).
 - **Smaller cases.** Feeds that failed in the first second of an outage retried after 0.3 to 4.5 s. A peer with an old state directory showed the previous version for 6 ms.
   A cached feed without timing was delivered but not live for the last 25 s. With a provider behind its `Date` header most feeds were never live, as before.
+
+## After the fixes for stalls and splits
+
+**Each of the four scenarios failed at least one check.** The checks of integrity, of retrieval and loss, of stale marks and leases, and of both cost limits passed in every run.
+
+The product and the audit were at 815d712. Each run was made once, on a new seed, two at a time, with a load average of 20 to 93 on 32 cores.
+The last two were added with `--provider-date`, because a provider behind its `Date` header hides every other cause of a stale feed. They do not replace the first runs.
+
+| scenario, seed | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | counted `Get` calls, all in time; of those in the sweep | worst late timer |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| split 207 | -14.4 s | `recovery` 349 of 402, `majority_side` 188 of 206 | 1.21, 1.13, 1.31 | 5 | 1,414 ms | 18,248; 6,698 | 505 ms |
+| unreliable 208 | -27.8 s | `recovery` 5, `progress` 4, `batch_item` 7, `latest_content` 9 | 0.78, 1.07, 1.15 | 7 | 61 ms | 29,844; 17,094 | 635 ms |
+| churn 209 | +3.6 s | `outage_backoff` 20 of 68 | 1.13, 1.05, 1.34 | 5 | 130 ms | 4,895 | 64 ms |
+| restart 210 | -27.5 s | `recovery` 392 of 422 | 1.24, 1.23, 1.48 | 6 | 699 ms | 10,353; 4,156 | 88 ms |
+| split 211, `--provider-date` | +2.7 s | none | 1.27, 1.06, 1.15 | 5 | 129 ms | 19,703; 7,557 | 174 ms |
+| restart 212, `--provider-date` | -19.5 s | none | 1.17, 1.08, 1.18 | 4 | 122 ms | 10,274; 4,069 | 173 ms |
+
+- **With a provider behind its `Date` header, most feeds are never live.** That matches the failures of split 207 and restart 210. Their versions arrive, marked stale.
+- **A batched feed whose pause overlaps a split still does not resume.** `batch-12s/2` had 6 requests for its last version, the last at second 358, and its 4 watchers ended about 195 s behind.
+- **`Get` can still return an earlier epoch:** 9 of 6,049 calls in unreliable 208, all after a partition. None returned the content from before a reorg.
+- **Retries at the start of an outage are under 5 s apart,** up to a feed's fifth request. `docs/promises.md` has since gained the words "after its first few requests". The check keeps its limit, so `churn` will go on failing it.
+- **One version in a batch with a bad item took 5.0 to 6.0 s** to reach its 7 watchers. Timers were up to 635 ms late at that time, and syncs took up to 778 ms.
+- **One watcher of a cached feed without timing** got its versions but was not live in the last 25 s.
+- **Not seen again:** a ninth request or a stopped feed after the stall, in two `split` runs; a failure of `wrong_version` or `lost_storage`, which only `unreliable` had shown, in its one run. So few runs do not prove those fixes.
