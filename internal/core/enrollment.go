@@ -182,7 +182,9 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 				lastLevel = 0
 			}
 			hasChanged = item.Adopt(displayed, descriptor.IsSigned()) || hasChanged
-			item.Inherit(displayed, count, lastLevel)
+			if item.Inherit(displayed, count, lastLevel); count.At < p.share.reducedAt {
+				item.NoteSplitSince(count)
+			}
 			item.RepeatIfMissed(displayed, descriptor.IsSigned(), p.now)
 		}
 	}

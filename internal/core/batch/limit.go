@@ -46,6 +46,19 @@ func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) 
 	}
 }
 
+// NoteSplitSince follows Inherit if the mesh has been split since count.At. The table that would have counted the
+// other sides' requests may be lost, or may no longer list the feed. Repeating it changes nothing.
+func (i *Item) NoteSplitSince(count Count) {
+	if i.inherited != count || i.unseenCount > 0 {
+		return
+	}
+	i.unseenCount = uint8(i.Ledger.CountOtherSidesRequests(count.At, &i.Contract, 0.5))
+	if count.RequestCount == schedule.MaxRequestsPerVersion-1 {
+		// No request is left to show whether the version has paused.
+		i.inherited.RequestCount, i.addedCount = schedule.MaxRequestsPerVersion, i.unseenCount
+	}
+}
+
 // isPausedAt reports whether the known version is more overdue at the given time than a slow or lagging response explains.
 func (i *Item) isPausedAt(at wire.Time) bool {
 	return i.Plan.GetOverdueTime() <= at-min(i.getLongestInterval(), lease.FreshnessBound)
@@ -87,15 +100,18 @@ func (t *Table) CountUnseenRequests(a *Answer) {
 		if i.known == nil {
 			continue
 		}
-		if a.Share < SplitShare {
+		overdueAt := i.Plan.GetOverdueTime()
+		isOverdue := !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt
+		isPaused := isOverdue && i.Evidence.CheckedAt > overdueAt+i.getLongestInterval()
+		if a.Share < 1 {
+			// However small the other side is, it can make a request before it has noticed the split.
 			i.unseenCount = max(i.unseenCount, uint8(i.Ledger.CountOtherSidesRequests(a.At, &i.Contract, a.Share)))
 		}
-		if overdueAt := i.Plan.GetOverdueTime(); i.unseenCount > i.addedCount && !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt &&
-			(i.Evidence.CheckedAt > overdueAt+i.getLongestInterval() || i.countRemainingRequests(a.At, 1) <= spareCount) {
+		if i.unseenCount > i.addedCount && (isPaused || (isOverdue && i.countRemainingRequests(a.At, 1) <= spareCount)) {
 			count := min(i.CountRequests(a.At)+i.unseenCount-i.addedCount, schedule.MaxRequestsPerVersion)
 			i.inherited, i.addedCount = Count{count, a.ServedAt + TimeTolerance}, i.unseenCount
 		}
-		if a.Share >= SplitShare && i.addedCount == i.unseenCount {
+		if a.Share >= 1 && i.addedCount == i.unseenCount {
 			// The next split has its own requests.
 			i.unseenCount, i.addedCount = 0, 0
 		}

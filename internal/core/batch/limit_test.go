@@ -93,6 +93,37 @@ func TestSidesOfASplitShareTheLimitOfAPausedBlindVersion(t *testing.T) {
 	}
 }
 
+func TestLimitCoversARequestBeforeASideNoticedTheSplit(t *testing.T) {
+	for delay := 26 * time.Second; delay < 40*time.Second; delay += time.Second {
+		m, item := newBlindModel(time.Hour)
+		m.run(13*time.Second, nil)
+		m.share = 0.9
+		m.run(delay, nil)
+		m.share = 1
+		if m.run(5*time.Minute, nil); m.countRequests(item, observedVersion) >= schedule.MaxRequestsPerVersion {
+			t.Errorf("split of %v: the majority made %d requests, expected at most 7", delay, m.countRequests(item, observedVersion))
+		}
+	}
+}
+
+func TestCountFromBeforeASplitLeavesRoomForTheOtherSide(t *testing.T) {
+	for _, requestCount := range []uint8{5, 6, 7} {
+		m, item := newBlindModel(time.Hour)
+		ownCount := m.countRequests(item, observedVersion)
+		m.now += time.Minute
+		count := Count{RequestCount: requestCount, At: m.now - 45*time.Second}
+		for range 2 {
+			item.Inherit(&record.Record{Version: observedVersion}, count, 0)
+			item.NoteSplitSince(count)
+		}
+		m.run(5*time.Minute, nil)
+		laterCount := m.countRequests(item, observedVersion) - ownCount
+		if expected := min(7-int(requestCount), 1); laterCount != expected {
+			t.Errorf("count %d: got %d requests after the split, expected %d", requestCount, laterCount, expected)
+		}
+	}
+}
+
 func TestInheritedCountIsNotAddedToTheSameRequests(t *testing.T) {
 	m, item := newBlindModel(time.Hour)
 	stale := copyTable(t, &m.table, m.now)
