@@ -59,7 +59,15 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 		expectedAt := p.expectedAt + next.sincePrevious
 		var correction time.Duration
 		if hasClock && next.slack <= minProbeGain {
-			correction = p.correctPunctual(expectedAt, checkedAt-next.lateness, o.ServedAt, next)
+			deadline, foundAt := expectedAt, o.ServedAt
+			if o.Current.PublishedAt != 0 {
+				// expectedAt may rest on an earlier estimate of the clock. Its error is already corrected, and must not enter the shift too.
+				publishedAt := o.toLocal(o.Current.PublishedAt)
+				if deadline = max(expectedAt, publishedAt-next.lateness+p.shift); checkedAt < publishedAt+clockMargin {
+					foundAt = min(foundAt, checkedAt+minRetryDelay)
+				}
+			}
+			correction = p.correctPunctual(deadline, checkedAt-next.lateness, foundAt, next)
 		} else {
 			correction = p.correctByProbing(expectedAt, checkedAt-next.lateness, o.ServedAt, next, o.Phase.IsLocated)
 		}
