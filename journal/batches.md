@@ -66,3 +66,9 @@ A response of 30 feeds has about 15 TCP segments, and the link model charges eac
 
 With the events of `winner-crash`, the promises hold at 30 tabs, and at 3,000 until `crash_holders`. That event crashes 800 holders of a mesh with about 300 routers, and the mesh collapses with or without batches:
 37 and 39 probes failed in 90 s, and 94% and 66% of the last 10 s were stale. Crashing winners costs more with batches, because the winners are routers: 5% of the time is stale at 3,000 tabs.
+
+## A ninth request after a split
+
+A paused blind version had 7 requests before a split, one from the minority 0.75 s into it, and one 25 s after it. The majority's count of unseen requests was part of one group's table, and the record suggests that the feed
+then joined another group with its tree's count of 7. An enrollment whose count predates a split now gets the same allowance. The test for that found a second case: a majority with a share of 0.9 counted nothing,
+although the smallest side can make one request before it notices the split. The price is that more paused batched feeds stop for 10 minutes.

@@ -56,3 +56,19 @@ The attempts on this page changed one constant each, and none was kept. Differen
 
 It gave each crash token to one of up to 256 partitions, so at 10,000 tabs four winners in five could not crash. Since 5ac12e9 all can, and `winner-crash` at that size has a prices p99 of 2,931.
 Earlier figures for that scenario under about 50,000 tabs are too good.
+
+## After the fixes
+
+[unseen-requests.md](unseen-requests.md) and [trees.md](trees.md#subtrees-searched-from-the-root) have the causes of the failures above. Each failed scenario then ran again on a new seed, and met every target but those for speed.
+`headroom` needed two runs: seed 9321 was 1.2% stale. `cold-start` ran without the tree changes that precede 6e258f4. `mass-departure`, `winner-crash` and `field` were repeated only at 10,000 tabs.
+
+| miss | to fetch | to spread |
+| --- | --- | --- |
+| `peak` prices p99 1,154 (1,000) | 154 / 564 | 413 / 852 |
+| balances 1,121 (1,050) | 144 / 598 | 375 / 798 |
+| chain_state 1,778 (1,600) | 154 / 628 | 645 / 1,505 |
+| `headroom` prices 1,935 (1,100), with 375 dials per tab-hour | 191 / 954 | 468 / 1,414 |
+| `watchlists` (seed 9325) prices 1,765 (1,500) | 162 / 916 | 567 / 1,266 |
+| blind feeds 3,799 (2,800) | 1,351 / 3,139 | 521 / 1,153 |
+
+The limit of 8 allows a blind feed one poll in 2 s, and a batch's response takes up to 1.1 s at p99, so its fetch alone exceeds the target.

@@ -70,3 +70,12 @@ In a test of two feeds that resume together, one wakes the other within 5 s; wit
 
 Without a provider clock, a version that came 7 s early in a 12 s period was taken for the new phase. The next one was then asked for 7 s too soon, and found by the backoff 5 s late: 43% live
 in `TestEarlyPublicationShortensLaterLeases`. The slots now move only if the following version is early too. With `as_of` that rule lowered the live time from 75 to 66%, because the early request extends the lease, so it does not apply there.
+
+## A clock error that was counted twice
+
+Over real WebRTC, 400 tabs with 40 feeds were slower than 0.1.0, and the whole loss preceded the fetch. The simulator showed no difference. We suspected cold connections, and listed each request's time after its publication
+for 4 declared feeds. Two were requested 410 and 590 ms late, and gained only about 10 ms per update.
+
+The first estimate of the provider's clock was too high, so the second version was requested too early. The next response corrected the estimate. But the phase also added the distance from its old deadline to the miss,
+and forgets such a shift over 48 requests. A miss is now measured from the version's publish time by the current estimate. On the same seed, with 12 tabs in place of 30, those feeds are requested 30 to 110 ms after
+their publication, apart from one request at 773 ms.

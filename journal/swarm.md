@@ -135,3 +135,25 @@ The run showed two faults of the swarm itself. Both are fixed and have unit test
   succeeded within 18 s), and holders on the affected pairs of hosts did not count for later probes, which made that check more lenient.
 
 The machines cost 372 core-hours, of which about 140 were idle time after the run.
+
+## 150,000 tabs again (815d712)
+
+The command, the 60 tab hosts and the faults were those of the previous section, with `--seed 9341` and `GOGC=200`. We left out the 7 of 68 machines that lost the most CPU time in a short test.
+[docs/performance.md](../docs/performance.md#real-machines) has the table. An attempt between the two was interrupted, and left no report.
+
+| | 3fdcd59 | 815d712 |
+| --- | --- | --- |
+| most requests per version; per update in the worst 10 minutes | **9**; 1.281 | 7; 1.248 |
+| late stale marks | **173**, by up to 0.5 s | **10**, by up to 73 ms |
+| failed or late probes, all begun in or just after the six-way split | 16 | 19 |
+| worst stale 10 s from 60 s after a fault | **2.02%** | 1.83% |
+| tabs per core | 3,089 | 2,358 |
+
+Since the first run, a tab marks its values stale earlier by 1.5 times the longest recent delay of its timers. Both runs had other machines, so the table does not isolate that rule's gain, nor show why the CPU time rose.
+
+**Freshness is still not held.** All ten marks came 10 to 16 s into a partition, on five hosts. Each had gone from a greatest lag of under 70 ms to over 210 ms within 10 s,
+so the delay grew faster than the prediction. A larger factor would cover this run and not the next: no timer is on time on a processor that is shared by 2,500 repairing tabs. A reader that compares `LiveUntil` with its own clock is not affected,
+if the leases were right, which the record cannot show.
+
+The rehearsals were `overload.yaml` on one core (f55af6e: 1.338 requests per update, 5 per version, no violation, at most 0.17% stale in the judged intervals) and the first three faults at 40,000 simulated tabs
+(aa584b6: 6 per version, 11 failed probes, 0.6% stale a minute after the tracker's return). The machines cost 219 core-hours.
