@@ -844,3 +844,42 @@ The last two were added with `--provider-date`, because a provider behind its `D
 - **One version in a batch with a bad item took 5.0 to 6.0 s** to reach its 7 watchers. Timers were up to 635 ms late at that time, and syncs took up to 778 ms.
 - **One watcher of a cached feed without timing** got its versions but was not live in the last 25 s.
 - **Not seen again:** a ninth request or a stopped feed after the stall, in two `split` runs; a failure of `wrong_version` or `lost_storage`, which only `unreliable` had shown, in its one run. So few runs do not prove those fixes.
+
+## Four runs at 58ebaf6
+
+**Each run failed at least one check.** The checks of integrity, of loss, of stale marks and leases, and of both cost limits passed in every run.
+Each run was made once, on a new seed, two at a time, with a load average of 38 to 54 on 32 cores. No limit was changed.
+
+| scenario, seed | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | worst late timer |
+| --- | --- | --- | --- | --- | --- | --- |
+| unreliable 213 | +0.6 s | `latest_content` 6 of 5,981 | 0.77, 1.07, 1.16 | 8 | 131 ms | 159 ms |
+| split 214 | -20.2 s | `recovery` 374 of 404, `majority_side` 205 of 225 | 1.31, 1.13, 1.33 | 5 | 1,419 ms | 151 ms |
+| churn 215 | +22.6 s | `outage_backoff` 18 of 66 | 1.13, 1.07, 1.38 | 5 | 129 ms | none over 50 ms |
+| restart 216 | +18.6 s | `retrieval` 46 of 9,945, `latest_content` 1 of 1,178 | 1.13, 1.12, 1.23 | 3 | 130 ms | none over 50 ms |
+
+- **After all 44 clients restarted, each needed 8.8 to 12.8 s to join.** That is new: in restart 205, 206, 210 and 212 none needed 0.4 s. They started at seconds 208 to 212, all joined at 220.4 to 221.3,
+  and the first public request followed at 224.3. No timer was late, and the record does not show the cause. The 46 late `Get` calls all succeeded, after 10.1 to 15.0 s and within 3.2 s of the caller's joining.
+  No caller was joined at its call, so they fail the audit's limit but not the promise, which is for connected peers.
+- **`Get` returned an earlier epoch 7 times,** 3 to 95 s after the later one was saved, with its holders running and no partition in effect. `docs/promises.md` excuses that only by "among the holders that answer".
+  Two calls returned within 2 ms: call 6320 of unreliable 213, before any partition, got publication 75 of `lagging-reset/2` in place of 100, and call 5092 of restart 216 got publication 25 of `reset/0` in place of 50.
+  The other five, in the sweep of unreliable 213, each took 1.0 to 1.1 s, which suggests a timeout. Other calls retrieved the later content in those five cases, so it was not lost.
+- **With a provider behind its `Date` header, only the versionless public feeds were live** in split 214, as in split 207. `survival` and `progress` passed. That run says little about leases or a live majority in a split.
+- **Retries in an outage were 0.4 to 4.7 s apart,** for a feed's third to fifth failed request, as in churn 209.
+- **A paused batched feed did not resume, and no check fails for it.** In unreliable 213, version 42 of `batch-none/2` had 7 requests in 12 s and its eighth at second 368, so `recovery` and `progress` exempt it.
+  Its watchers ended stale, 35 versions behind. The cost promise requires that once the 8 are spent.
+
+### Review of two replaced checks
+
+Both were tested on edited copies of the record of restart 212, which passes unedited.
+
+**`scope` (c0fa756) is as strict as before, but covers only part of the promise.** Its condition is unchanged. It fails for a `held` event with an unknown id, a private feed's id, a staging id in production
+and a production id in staging. The ids now come from the product, and no check compares them with those of the watchers' events; all 222 agreed in these four runs.
+The promise is that neither the name nor the bytes of a private feed are sent to a peer. The check sees only what peers report as held or displayed, so a leak that the receiver ignores passes.
+
+**`restored_stale` (6211380) lost no violation by its replacement, but is weaker than its promise.** Outside `restart` a record without a stored value no longer fails; in `restart` it still does. The condition has two gaps:
+
+- Joining counts as confirmation, and so does a failed request, although neither confirms a value.
+- Every state with the origin `storage` counts as a case, but a public one can fail only if it is over 250 ms before the client joins. Restart 210, restart 212 and unreliable 213 had no such state; churn 215 had 11 and restart 216 had 381.
+
+With all 79 stale stored states of restart 212 changed to live for 5 s, `restored_stale` still passed. `stale_mark` failed 20 times and `lease` 48 times, so the freshness promise itself is still checked.
+A stricter check would require that a subscription's first stored state is stale. That held for all 1,581 in these runs.
