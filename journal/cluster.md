@@ -167,3 +167,89 @@ which is 94% of the tabs. A power loss drops what was not synced, and the hosts 
 - The hosts' clocks were up to 87 ms off, and drifted by up to 10 ms in a run, on the four hosts that I examined.
 
 The machines for this section and the previous one cost 137 core-hours.
+
+## Release 0.1.0 against the final core
+
+**At the sizes that one machine runs, real WebRTC shows no gain in latency over 0.1.0 (6051d33).** The commits alternated on otherwise idle virtual machines with 32 AMD EPYC cores, with one seed for each pair.
+These are all the runs, in order within each table. None had a violation, and all held the promises. Latency is in ms. "Steal" is the CPU time that the machine waited for its hypervisor,
+and "late timer" the run's longest timer delay, if over 100 ms; both include the warmup. 58ebaf6 is 815d712 with two fixes, to the request limit of batches and to a feed's phase.
+
+### 40 feeds and hundreds of tabs
+
+    e2e/isolate.sh ./fetchmesh cluster bench/scenarios/peak-40-feeds.yaml --tabs 400 --seed 9421
+
+The first three pairs searched for a size. "Fetch" is from publish to the first tab, and "spread" from there to display.
+
+| tabs | seed | commit | prices p50 / p99 | their p99, fetch; spread | chain_state p99 | upload, kbps | links | requests per update | CPU; steal, s | late timer |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 400 | 9411 | 6051d33 | 487 / 1,330 | 918; 637 | 4,065 | 61.7 | 29.1 | 1.112 | 2,094; 9 | |
+| | | c9632d0 | 526 / 1,282 | 758; 824 | 1,902 | 65.9 | 25.8 | 1.133 | 2,178; 168 | 446 |
+| 320 | 9412 | 6051d33 | 497 / 1,108 | 675; 708 | 1,255 | 59.7 | 27.3 | 1.104 | 1,606; 927 | 582 |
+| | | c9632d0 | 609 / 1,263 | 886; 672 | 1,406 | 63.3 | 25.7 | 1.126 | 1,905; 467 | |
+| 200 | 9413 | 6051d33 | 464 / 1,385 | 957; 614 | 2,028 | 60.3 | 26.2 | 1.093 | 1,126; 61 | |
+| | | c9632d0 | 500 / 1,276 | 899; 601 | 1,185 | 68.2 | 27.0 | 1.122 | 1,280; 70 | |
+| 400 | 9421 | 6051d33 | 507 / 988 | 593; 654 | 1,313 | 59.0 | 28.8 | 1.122 | 2,098; 323 | |
+| | | c9632d0 | 584 / 1,093 | 722; 668 | 1,919 | 63.3 | 26.3 | 1.176 | 2,119; 101 | |
+| | 9422 | 6051d33 | 483 / 1,166 | 865; 614 | 1,148 | 56.1 | 28.2 | 1.134 | 1,963; 40 | |
+| | | c9632d0 | 535 / 1,319 | 967; 645 | 1,410 | 61.3 | 26.3 | 1.162 | 2,122; 59 | |
+| | 9423 | 6051d33 | 513 / 1,111 | 652; 664 | 1,369 | 57.6 | 28.5 | 1.123 | 1,952; 4 | |
+| | | c9632d0 | 687 / 1,350 | 1,046; 663 | 1,369 | 63.0 | 26.2 | 1.132 | 2,162; 69 | |
+| 520 | 9431 | 6051d33 | 524 / 1,206 | 788; 716 | 2,051 | 61.3 | 29.5 | 1.124 | 2,527; 165 | 435 |
+| | | c9632d0 | 655 / 1,324 | 924; 734 | 2,217 | 67.3 | 28.1 | 1.114 | 2,749; 28 | |
+| | 9432 | 6051d33 | 517 / 1,139 | 694; 656 | 1,594 | 58.3 | 29.6 | 1.115 | 2,506; 18 | 131 |
+| | | c9632d0 | 678 / 1,297 | 869; 671 | 1,744 | 66.2 | 29.0 | 1.110 | 2,772; 19 | |
+| | 9433 | 6051d33 | 499 / 1,211 | 668; 676 | 1,159 | 54.3 | 29.2 | 1.128 | 2,377; 13 | |
+| | | c9632d0 | 551 / 1,250 | 860; 738 | 1,284 | 58.4 | 27.2 | 1.136 | 2,536; 10 | 131 |
+| 400 | 9451 | 6051d33 | 473 / 1,374 | 1,023; 604 | 1,303 | 58.8 | 28.1 | 1.107 | 2,056; 46 | |
+| | | 815d712 | 528 / 1,074 | 619; 699 | 1,799 | 66.2 | 27.0 | 1.114 | 2,243; 849 | 261 |
+| | 9452 | 6051d33 | 527 / 1,277 | 901; 722 | 1,433 | 53.7 | 28.8 | 1.140 | 2,017; 341 | 160 |
+| | | 815d712 | 652 / 1,291 | 931; 650 | 1,437 | 57.1 | 26.3 | 1.171 | 2,065; 97 | |
+| | 9453 | 6051d33 | 491 / 989 | 570; 672 | 1,278 | 58.3 | 28.8 | 1.119 | 2,013; 28 | |
+| | | 815d712 | 517 / 1,034 | 630; 658 | 1,155 | 61.7 | 26.1 | 1.139 | 2,139; 59 | |
+
+- The median of prices is higher in all 12 pairs, by 26 to 174 ms, and the p99 in 9. Upload is 6 to 14% higher, and 11 pairs have fewer links.
+- The median is lost in the fetch. With seeds 9431 to 9453 its p50 was 151 to 163 ms in 0.1.0, and 257, 349, 165, 164, 352 and 158 ms now; that of the spread was 317 to 359 against 318 to 344.
+  The simulator does not show this: with seeds 9421 to 9423 it gives 154 to 157 ms for 0.1.0 and 141 to 166 for c9632d0. The cause was not found.
+- The overlay aims for at least 300 routers, so these sizes have few leaves, where a large mesh has 90%.
+
+### 50 tabs
+
+Both scenarios ran at the same time, with `--tabs 50 --duration 90s`. No timer was late.
+
+| seed | commit | `large-content`: blocks p99 | blocks stale, % | books p99 | prices p99 | upload, kbps | `peak`: prices p50 / p99 | upload, kbps | CPU; steal, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9441 | 6051d33 | 11,359 | 3.8 | 2,957 | 888 | 541 | 184 / 837 | 111 | 1,455; 7 |
+| | 815d712 | 12,527 | 3.4 | 5,711 | 1,164 | 451 | 277 / 1,005 | 166 | 1,727; 8 |
+| 9442 | 6051d33 | 12,439 | 2.8 | 2,557 | 1,029 | 793 | 218 / 863 | 127 | 1,754; 296 |
+| | 815d712 | 11,927 | **23.6** | 3,117 | 995 | 593 | 283 / 813 | 189 | 1,827; 38 |
+| 9443 | 6051d33 | 5,135 | 0.4 | 5,671 | 1,064 | 603 | 184 / 732 | 126 | 1,452; 2 |
+| | 815d712 | 3,901 | 0 | 4,755 | 1,067 | 497 | 312 / 904 | 196 | 1,674; 7 |
+
+**The gain on blocks in [baseline.md](baseline.md), from 31 to 5 s, did not repeat.** To separate the seeds from a regression, f50feec and 58ebaf6 then ran both sets of seeds, three seeds at a time.
+A star marks a run with a timer 103 to 168 ms late.
+
+| seed | real WebRTC, f50feec: blocks; books p99 | 58ebaf6 | simulated blocks p99: 6051d33 | f50feec | 815d712 |
+| --- | --- | --- | --- | --- | --- |
+| 9441 | 4,099; 23,791 * | 7,807; 6,395 | 5,015 | 5,107 | 4,183 |
+| 9442 | 11,551; 6,007 * | 13,663; 3,269 * | 6,603 | 6,323 | 16,183 |
+| 9443 | 3,359; 3,329 | 3,721; 4,231 | 6,123 | 3,635 | 4,415 |
+| 7201 | 12,367; 3,147 | 5,023; 2,973 | 36,831 | 4,223 | 4,839 |
+| 7202 | 3,377; 2,477 * | 7,105; 2,735 | 6,267 | 3,873 | 4,971 |
+| 7203 | 5,919; 22,639 | 6,347; 11,439 | 37,311 | 4,627 | 6,031 |
+
+The seeds explain most of it: 0.1.0 stalls on the workloads of some seeds, and the new design avoids those stalls. Blocks may also have become slower since f50feec: their p99 is higher with five of six seeds,
+both real and simulated, but a run has only 28 to 89 block updates and one seed varies by a factor of 2. The 23.6% of stale time was not traced; 58ebaf6 had 4.7% with that seed, and f50feec 1.5%.
+The slowest display of a book took 88 s in f50feec (9441) and 87 s in 58ebaf6 (7203).
+
+### The defect cases and ten minutes on anvil
+
+On each commit below, all nine scripts that reproduce defects of 0.1.0 passed at the first attempt, the one with mixed NATs in 20 of 20 runs. So did `chain.test.ts` with
+`FETCHMESH_E2E_CHAIN_SECONDS=600`: no peer showed a wrong value, or an outdated one as live. The machine was shared, at a load average of 11 to 114.
+
+| commit | `FETCHMESH_E2E_SEED` | requests for 49 blocks (limit 63): block; balance | least live time in the mesh, % | longest delay in the mesh, s |
+| --- | --- | --- | --- | --- |
+| c9632d0 | 9401 | 57; 61 | 93.8; 91.6 | 3.2; 12.9 |
+| 815d712 | 9402 | 58; 60 | 95.7; 92.2 | 3.4; 4.7 |
+| 58ebaf6 | 9403 | **63; 63** | 93.1; 92.2 | 7.1; 14.8 |
+
+The last run had no margin. Its seed and its commit both differ, so either may be the cause.
