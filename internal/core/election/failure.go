@@ -35,6 +35,8 @@ type FailureLog struct {
 
 // Add records failure, and reports whether it is the feed's.
 func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
+	// Each tab knows only its own successes, so one tab's failure must not replace another's proof.
+	failure.IsProven = failure.IsProven || slices.ContainsFunc(l.failures[:l.count], func(other Failure) bool { return other.Device == failure.Device && other.IsProven })
 	kept := slices.DeleteFunc(l.failures[:l.count], func(other Failure) bool { return other.Device == failure.Device })
 	kept = slices.Delete(kept, 0, max(0, len(kept)-maxFailureCount+1))
 	kept = append(kept, failure)
