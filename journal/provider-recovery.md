@@ -60,3 +60,11 @@ only a tab that had unchanged answers during the gap reports it, because every t
 That does not help where one feed pauses alone, as in the audit: its siblings give the same responses whether it has resumed or not. The 8 requests of its last version must then cover 10 minutes.
 Evenly spaced they would leave 86 s between two, also after one missed slot. A 12 s feed has used six after 36 s, to find the next two slots on time, and the last two follow at about 110 and 280 s.
 A pause of 2 minutes thus ends 145 s late for that feed and for a blind one, and 40 s late for a 2 s feed (simulated medians). If both sides of a split spend a request meanwhile, none is left, and the feed waits for the window to pass.
+
+## Two tabs on each of two devices
+
+A browser test of an outage made 10 or 11 requests in 12 s in 3 of 9 runs, against 5 to 7 otherwise. The log of failures keeps one entry per device, but each tab knows only its own successes. A second tab's failure
+replaced the entry of the tab that the provider had served, the weight fell under the limit, and the next member went at once. The entry now keeps that proof. In a core test of 200 seeds, 28 of those in which the feed had a value
+made over 9 requests before, and none does now.
+
+Two devices that the provider has never served still back off only by their own cooldowns and the ledger: the worst seed made 19 requests in 12 s, and 27 in 10 minutes.
