@@ -118,13 +118,13 @@ func (e *Evidence) IsEarly() bool { return e.earliness > 0 }
 // IsUnbounded reports whether leaseAt, an Evidence.LeaseAt, rests on no evidence at all.
 func IsUnbounded(leaseAt, now wire.Time) bool { return now-leaseAt > unknownAge/2 }
 
-// Adopt moves e from known on to adopted, a later record that was fetched without e and has a lease from leaseAt.
+// Adopt moves e from known on to adopted, which was fetched later and without e, and has a lease from leaseAt.
 func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Record, checkedAt, leaseAt, now wire.Time) {
 	verdict := record.VerdictNew
 	if known != nil && adopted.Epoch != known.Epoch {
 		verdict = record.VerdictNewEpoch
-	} else if known != nil && contract.IsUnversioned && adopted.Hash == known.Hash {
-		// Two fetchers have numbered one publication.
+	} else if known != nil && (adopted.Version == known.Version || (contract.IsUnversioned && adopted.Hash == known.Hash)) {
+		// It is the same publication, which two fetchers may have numbered. The requests that found it are not misses.
 		verdict = record.VerdictSame
 	}
 	e.carryBounds(contract, known, adopted, verdict, &Observation{ReceivedAt: now})

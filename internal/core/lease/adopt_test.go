@@ -1,0 +1,23 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+func TestAdoptingTheKnownVersionKeepsItsBounds(t *testing.T) {
+	const foundAt = 1000 * time.Hour
+	contract := &record.Contract{Timing: record.TimingNone, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}
+	known := &record.Record{Version: 7, PublishedAt: 1_800_000_000_123}
+	for _, confirmedAt := range []time.Duration{foundAt - 200*time.Millisecond, foundAt + 4*time.Second} {
+		var e Evidence
+		e.forgetPhase(contract, &Observation{ReceivedAt: foundAt})
+		e.confirmedAt = confirmedAt
+		expected := e.publishedAfter
+		if e.Adopt(contract, known, known, foundAt+8*time.Second, 0, foundAt+9*time.Second); e.publishedAfter != expected || e.LagSeenAt != 0 {
+			t.Errorf("confirmed at %v: got bounds %v and lag at %v, expected %v and none", confirmedAt, e.publishedAfter, e.LagSeenAt, expected)
+		}
+	}
+}
