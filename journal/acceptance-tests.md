@@ -130,3 +130,5 @@ It leaves out the changes that this page describes.
 | the audit's feed ids (c0fa756) | As strict: an unknown id still fails, and has a case |
 | other changes of the audit | Stricter: six more checks, each with a failing case |
 | Go tests of the core and the node | As strict: additions and one renamed method |
+
+At 58ebaf6 the 200 split schedules again kept both cost limits, and four failed: seeds 66 and 100 with 17 and 1 failed `Get` calls, seed 69 with 98.99% on time, and seed 13 with 2.14% stale.

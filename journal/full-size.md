@@ -72,3 +72,7 @@ Earlier figures for that scenario under about 50,000 tabs are too good.
 | blind feeds 3,799 (2,800) | 1,351 / 3,139 | 521 / 1,153 |
 
 The limit of 8 allows a blind feed one poll in 2 s, and a batch's response takes up to 1.1 s at p99, so its fetch alone exceeds the target.
+
+**`watchlists` then missed a target at 58ebaf6.** Seed 9333 is 99.84% on time, against 99.9%; seed 9325 had 99.96%. In both, about 36 of the 60 intervals of 10 s have a feed that is under 60% on time, and nearly all the loss is on blind feeds.
+Those have 21% of the deliveries in seed 9333 and 13% in 9325. It does not look like a regression: at 10,000 tabs for 2 minutes the two seeds give 99.99 and 99.87% at 8e327f7, and 99.99% twice at 58ebaf6.
+In all four of those runs the longest delay of a blind feed is 19 s, which suggests one cause. It is not traced.

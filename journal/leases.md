@@ -197,3 +197,10 @@ Three audits (`unreliable` 203 to 205) had leases of the feed without publish ti
 Two more misses there set the bound, because the earliest hit could shorten a lease by only 2 s. In the core's test network 4 to 8 of 200 such feeds had a lease that was too long in 10 minutes.
 That limit is now 3 s, which took 2 of 120 to 1. A feed whose phase has really moved pays with up to 1 s of each lease; we did not measure that.
 Dropping a miss that both the earliest and the latest hit precede gave 5 of 200 against 4, so we left it out. A request at the earliest hit's phase would tell lag from a phase that has moved; we did not try it.
+
+## A false proof of lag
+
+At 58ebaf6 `plain-rpc.yaml` with 10,000 tabs was 8.8% stale, against 0.7% at f55af6e, although its provider never lags. We suspected the new rule for stalled responses. A trace showed two proofs of lag in warmup,
+which gossip applied to the whole mesh for 10 minutes. Since 97f8f7d a member also restarts from the tree for a version that it already has, and `Adopt` took that for a new publication.
+The request that had found the version then counted as a miss, so one feed's bound was 1 s too late. With that fixed the run is 6.1% stale, and three seeds have no proof of lag in their first 100 s.
+One false proof still costs every blind feed of an endpoint 10 minutes of short leases.
