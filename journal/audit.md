@@ -883,3 +883,26 @@ The promise is that neither the name nor the bytes of a private feed are sent to
 
 With all 79 stale stored states of restart 212 changed to live for 5 s, `restored_stale` still passed. `stale_mark` failed 20 times and `lease` 48 times, so the freshness promise itself is still checked.
 A stricter check would require that a subscription's first stored state is stale. That held for all 1,581 in these runs.
+
+## Four runs at 6852a28
+
+**`split` passed, and the other three runs failed.** The checks of integrity, of loss, of stale marks and leases, and of the limit of 8 passed in every run.
+Each run was made once, on a new seed, all four at once, with a five-minute load average of up to about 80 on 32 cores. No limit was changed.
+
+| scenario, seed | provider's clock | failed checks | requests per update (production, staging, lone) | most per version | smallest lease margin | worst late timer |
+| --- | --- | --- | --- | --- | --- | --- |
+| unreliable 217 | -25.4 s | `recovery` 7 of 882, `progress` 7 of 882, `latest_content` 4 of 5,803 | 0.75, 1.10, 1.16 | 7 | 131 ms | 195 ms |
+| split 218 | +22.8 s | none | 1.28, 1.08, 1.21 | 5 | 129 ms | 187 ms |
+| churn 219 | -28.4 s | `cost_per_update` 1 of 4, `recovery` 372 of 402, `outage_backoff` 19 of 57 | 1.20, 1.20, 1.58 | 5 | 1,489 ms | 128 ms |
+| restart 220 | +9.7 s | `retrieval` 24 of 9,755, `latest_content` 3 of 1,127 | 1.13, 1.11, 1.25 | 4 | 130 ms | 151 ms |
+
+- **The lone client exceeded 1.5 requests per update** in churn 219: 238 for 151, of which 35 got a 503 or 429. The run lasts 4 minutes and the promise's window 10,
+  and the excess of 12 requests is within the allowance of 8 for each of its 4 new feeds. The check fails, but the run does not show a violation of the promise.
+- **A paused batched feed did not resume before the run ended.** In unreliable 217, `batch-none/2` published nothing from second 277 to 403. Version 42 had 7 requests, the last at second 365.
+  Its 7 watchers ended stale, 31 versions and 197 s behind, which accounts for `recovery` and `progress`. That is over the "about as long again" of `docs/promises.md`; the run ended before its maximum of 5 minutes.
+- **`Get` returned an earlier epoch 7 times.** The 4 calls in unreliable 217 were by joined clients and returned within 2 ms, 5 to 58 s after the later publication. Call 3350 preceded every partition; the others followed one by 2 to 47 s.
+  The 3 in restart 220 returned within 1.3 s of the caller's joining, after all clients had restarted.
+- **After all 44 clients restarted, each needed 7.5 to 12.1 s to join,** as in restart 216. 51 `Get` calls took 10.0 to 13.5 s, of which 24 count and 27 had no holder running throughout.
+  All succeeded, and no caller was joined at its call, so they fail the audit's limit but not the promise.
+- **With a provider behind its `Date` header, only the versionless public feeds were live** in churn 219. `survival` and `progress` passed. That run says little about leases.
+- **Retries at the start of an outage were as little as 0.3 s apart** in churn 219.
