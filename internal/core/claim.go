@@ -347,6 +347,7 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 		if reply.round.record = p.verifyRecord(f, m.record, m.origin.Peer); reply.round.record == nil {
 			return
 		}
+		reply.round.evidence.AllowForTransit(reply.round.record, p.now-m.getUnbiasedStamp())
 	}
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership

@@ -213,6 +213,8 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		if received.round.record = p.verifyRecord(f, m.record, m.origin.Peer); received.round.record == nil {
 			return
 		}
+		received.round.evidence.AllowForTransit(received.round.record, p.now-m.getUnbiasedStamp())
+		received.evidence = received.round.evidence
 	}
 	defer p.reviewElection(f)
 	e, current := f.election, received.round.record

@@ -29,6 +29,14 @@ func getLagTolerance(contract *record.Contract, known, fetched *record.Record) t
 	return resolution / 4
 }
 
+// AllowForTransit follows Decode of the evidence on known, in a message that seems to have travelled for transit. A slow link
+// dates every message as if it had been queued, so it may have been sent only now. Too early a publishedBefore would refute true misses.
+func (e *Evidence) AllowForTransit(known *record.Record, transit time.Duration) {
+	if transit > resolution && known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
+		e.publishedBefore += transit
+	}
+}
+
 // isMissRefutedByDate reports whether the provider's clock had passed fetched's exact publish time when a response lacked it.
 // The calendar limits the misses of timed feeds instead.
 func (e *Evidence) isMissRefutedByDate(fetched *record.Record, o *Observation) bool {
