@@ -253,3 +253,16 @@ On each commit below, all nine scripts that reproduce defects of 0.1.0 passed at
 | 58ebaf6 | 9403 | **63; 63** | 93.1; 92.2 | 7.1; 14.8 |
 
 The last run had no margin. Its seed and its commit both differ, so either may be the cause.
+
+## After the fix of the phase
+
+The late fetches above were [a clock error that was counted twice](scheduling.md#a-clock-error-that-was-counted-twice). `peak-40-feeds.yaml` with 400 tabs, real WebRTC, 6051d33 and then 6852a28 on each seed, without violations:
+
+| seed | prices p50 / p99, ms | to fetch | chain_state | upload, kbps | links |
+| --- | --- | --- | --- | --- | --- |
+| 9451 | 485 / 1,056; 469 / 937 | 161 / 639; 149 / 524 | 734 / 1,452; 600 / 1,450 | 61; 67 | 28.1; 27.3 |
+| 9452 | 512 / 1,074; 495 / 1,055 | 159 / 653; 152 / 670 | 725 / 1,791; 645 / 1,546 | 54; 56 | 28.5; 26.2 |
+| 9453 | 508 / 1,012; 478 / 951 | 158 / 645; 145 / 522 | 664 / 1,566; 585 / 1,478 | 58; 60 | 28.7; 25.6 |
+
+Latency is lower in all three pairs, by 2 to 11% at p99 for prices, and upload is higher in all three. At least 300 of these tabs are routers, so this size cannot show what leaves save.
+The first run of 6051d33 waited 81 s for the host's processors, against 5 to 21 s in the others.

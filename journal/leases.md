@@ -204,6 +204,7 @@ At 58ebaf6 `plain-rpc.yaml` with 10,000 tabs was 8.8% stale, against 0.7% at f55
 which gossip applied to the whole mesh for 10 minutes. Since 97f8f7d a member also restarts from the tree for a version that it already has, and `Adopt` took that for a new publication.
 The request that had found the version then counted as a miss, so one feed's bound was 1 s too late. With that fixed, three seeds have no proof of lag in their first 100 s.
 
-**The run still misses its target of 2%: it is 6.1% stale at 6852a28,** from a false proof 160 s after warmup. Every recipient of one blind feed's result dated its answer about 4 s back, although the version was under 2 s old.
-So all its times were 3.8 s early, and so was the carried upper bound on the publication, which a true miss then contradicted. The equal error suggests a wrong clock offset on a link that all copies crossed. That is not confirmed or fixed.
+The run was still 6.1% stale at 6852a28, from a false proof 160 s after warmup. Every recipient of one blind feed's result dated its answer about 4 s back, although the version was under 2 s old.
+So all its times were 3.8 s early, and so was the carried upper bound on the publication, which a true miss then contradicted. The copies had crossed a link that was 1.2 s old and had a measured round trip of 3.9 s. It counted as slow, and a slow link
+dates each message as if it had been queued, without uncertainty. That is safe for lower bounds only. A message that seems over 1 s old now widens the upper bound by its age, and the run is 0.87% stale at e60be93. A batch's table has no such correction yet.
 One false proof still costs every blind feed of an endpoint 10 minutes of short leases.
