@@ -906,3 +906,14 @@ Each run was made once, on a new seed, all four at once, with a five-minute load
   All succeeded, and no caller was joined at its call, so they fail the audit's limit but not the promise.
 - **With a provider behind its `Date` header, only the versionless public feeds were live** in churn 219. `survival` and `progress` passed. That run says little about leases.
 - **Retries at the start of an outage were as little as 0.3 s apart** in churn 219.
+
+## At e60be93
+
+All four ran at once, beside the test suite. The failure of `survival` did not occur in the three previous rounds, and is not traced.
+
+| run | failed checks | most requests per version | smallest lease margin |
+| --- | --- | --- | --- |
+| unreliable 221 | `recovery` and `progress` 10 of 854, `latest_content` 1 of 6,083 | 7 | 131 ms |
+| split 222 | `survival` 24 of 58,895 | 5 | 127 ms |
+| churn 223 | `outage_backoff` 14 of 52 | 5 | 129 ms |
+| restart 224 | `latest_content` 2 of 1,221 | 4 | 128 ms |
