@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
 
 	"go.etcd.io/bbolt"
 
+	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	held "github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -17,7 +21,7 @@ const heldDatabaseName = "held-1.db"
 
 // heldStore implements core.Storage in the state directory.
 type heldStore struct {
-	database *bbolt.DB
+	database *database
 	bucket   []byte
 	// batches has room for the one write that the core keeps in progress.
 	batches chan *held.Batch
@@ -32,7 +36,7 @@ func (n *Node) restoreHeld() error {
 	if n.heldStore == nil {
 		return nil
 	}
-	entries, err := n.heldStore.open(n.options.StateDirectory)
+	entries, err := n.heldStore.open(n.options.StateDirectory, n.options.Logger)
 	if err != nil {
 		return fmt.Errorf("state directory %s: %w", n.options.StateDirectory, err)
 	}
@@ -42,8 +46,13 @@ func (n *Node) restoreHeld() error {
 }
 
 // open returns the stored entries. The caller holds the lock of directory, and must call close unless open fails.
-func (s *heldStore) open(directory string) (entries []held.Entry, err error) {
-	if s.database, err = openOrCreateDatabase(directory, heldDatabaseName, func(*bbolt.Tx) error { return nil }); err != nil {
+func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.Entry, err error) {
+	s.database, err = openOrCreateDatabase(directory, heldDatabaseName, func(*bbolt.Tx) error { return nil })
+	if errors.Is(err, boltfile.ErrDamaged) {
+		logger.Error("held versions on damaged pages are dropped", "file", heldDatabaseName, "error", err)
+		s.database, err = rebuildHeldDatabase(directory)
+	}
+	if err != nil {
 		return nil, err
 	}
 	err = s.database.View(func(transaction *bbolt.Tx) error {
@@ -62,6 +71,30 @@ func (s *heldStore) open(directory string) (entries []held.Entry, err error) {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", heldDatabaseName, err), s.close())
 	}
 	return entries, nil
+}
+
+// rebuildHeldDatabase replaces the damaged file by one with the entries that can still be read. The core checks each entry's checksum.
+func rebuildHeldDatabase(directory string) (*database, error) {
+	path := filepath.Join(directory, heldDatabaseName)
+	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
+		err := inspectDatabase(path, func(bucketName, key, value []byte) {
+			if putErr != nil || len(bucketName) > bbolt.MaxKeySize || len(key) > bbolt.MaxKeySize {
+				return
+			}
+			var bucket *bbolt.Bucket
+			if bucket, putErr = transaction.CreateBucketIfNotExists(bucketName); putErr == nil {
+				putErr = bucket.Put(key, value)
+			}
+		})
+		if errors.Is(err, boltfile.ErrDamaged) {
+			err = nil
+		}
+		return errors.Join(err, putErr)
+	}
+	if err := createDatabase(directory, heldDatabaseName, copyEntries, os.Rename); err != nil {
+		return nil, fmt.Errorf("rebuild the damaged %s: %w", heldDatabaseName, err)
+	}
+	return openInspectedDatabase(path)
 }
 
 // close does nothing for a nil store.

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/bbolt"
 	bboltErrors "go.etcd.io/bbolt/errors"
 
+	"github.com/fetchmesh/fetchmesh/internal/boltfile"
 	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
@@ -24,7 +25,7 @@ import (
 // "device", which is the big-endian core.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
 // "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
 // maps an id of release 0.1.0 to the FeedID that has taken over its record. "saved" maps
-// a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent.
+// a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket.
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
@@ -69,6 +70,8 @@ func openStore(directory string) (store, error) {
 	database, err := openDatabase(directory)
 	if errors.Is(err, bboltErrors.ErrTimeout) {
 		return nil, fmt.Errorf("state directory %s is in use by another peer", directory)
+	} else if errors.Is(err, boltfile.ErrDamaged) {
+		return nil, fmt.Errorf("state directory %s: %w; restore %s from a backup, or delete it to forget which versions were shown", directory, err, databaseName)
 	} else if err != nil {
 		return nil, fmt.Errorf("state directory %s: %w", directory, err)
 	}
@@ -80,7 +83,7 @@ func openStore(directory string) (store, error) {
 }
 
 // loadDevice returns the database's device id, which it draws and stores if there is none.
-func loadDevice(database *bbolt.DB) (device uint32, err error) {
+func loadDevice(database *database) (device uint32, err error) {
 	err = database.View(func(transaction *bbolt.Tx) error {
 		if stored := transaction.Bucket(metaBucket).Get(deviceKey); len(stored) == 4 {
 			device = binary.BigEndian.Uint32(stored)
@@ -96,7 +99,7 @@ func loadDevice(database *bbolt.DB) (device uint32, err error) {
 	})
 }
 
-func openDatabase(directory string) (*bbolt.DB, error) {
+func openDatabase(directory string) (*database, error) {
 	database, err := openOrCreateDatabase(directory, databaseName, initializeDatabase)
 	if err != nil {
 		return nil, err
@@ -109,7 +112,7 @@ func openDatabase(directory string) (*bbolt.DB, error) {
 		if string(format) != stateFormat {
 			return fmt.Errorf("%s has format %q, and this release reads format %q", databaseName, format, stateFormat)
 		}
-		return nil
+		return verifyChecksums(transaction)
 	})
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -129,22 +132,23 @@ func initializeDatabase(transaction *bbolt.Tx) error {
 }
 
 // openOrCreateDatabase calls initialize only for a new file.
-func openOrCreateDatabase(directory, name string, initialize func(*bbolt.Tx) error) (*bbolt.DB, error) {
+func openOrCreateDatabase(directory, name string, initialize func(*bbolt.Tx) error) (*database, error) {
 	path := filepath.Join(directory, name)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := createDatabase(directory, name, initialize); err != nil {
+		// Unlike a rename, a link cannot replace a database that another process has just created.
+		if err := createDatabase(directory, name, initialize, os.Link); err != nil {
 			return nil, err
 		}
 	}
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	database, err := openInspectedDatabase(path)
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", name, err)
 	}
 	return database, nil
 }
 
-// createDatabase gives the file its name only when it is complete, because bbolt's first write is not atomic.
-func createDatabase(directory, name string, initialize func(*bbolt.Tx) error) error {
+// createDatabase gives the file its name, with setName, only when it is complete, because bbolt's first write is not atomic.
+func createDatabase(directory, name string, initialize func(*bbolt.Tx) error, setName func(temporaryPath, path string) error) error {
 	directory, err := filepath.Abs(directory)
 	if err != nil {
 		return err
@@ -169,8 +173,7 @@ func createDatabase(directory, name string, initialize func(*bbolt.Tx) error) er
 	if err = errors.Join(database.Update(initialize), database.Close()); err != nil {
 		return err
 	}
-	// Unlike a rename, a link cannot replace a database that another process has just created.
-	if err := os.Link(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := setName(file.Name(), filepath.Join(directory, name)); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	for ; directory != existing; directory = filepath.Dir(directory) {
@@ -193,7 +196,7 @@ func syncDirectory(path string) error {
 }
 
 type diskStore struct {
-	database *bbolt.DB
+	database *database
 	device   uint32
 }
 
@@ -237,7 +240,7 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 		return value, err
 	}
 	return storedValue{record: format1Record}, s.database.Update(func(transaction *bbolt.Tx) error {
-		return errors.Join(putEntry(transaction, recordsBucket, feed, format1Record), putEntry(transaction, successorsBucket, format1ID, encodeKey(feed)))
+		return errors.Join(putEntry(transaction, recordsBucket, feed, format1Record), putEntry(transaction, successorsBucket, format1ID, encodeKey(feed)), putChecksum(transaction, feed))
 	})
 }
 
@@ -249,7 +252,7 @@ func (s diskStore) save(records map[core.FeedID]storedValue) error {
 			if err == nil && value.epoch != 0 {
 				err = putEntry(transaction, epochsBucket, feed, binary.BigEndian.AppendUint64(nil, value.epoch))
 			}
-			if err != nil {
+			if err = errors.Join(err, putChecksum(transaction, feed)); err != nil {
 				return err
 			}
 		}

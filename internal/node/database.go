@@ -1,0 +1,90 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync/atomic"
+
+	"go.etcd.io/bbolt"
+	bboltErrors "go.etcd.io/bbolt/errors"
+
+	"github.com/fetchmesh/fetchmesh/internal/boltfile"
+)
+
+// database is a bbolt file whose damage gives an error with boltfile.ErrDamaged, and never a panic.
+type database struct {
+	bolt *bbolt.DB
+	// damage is set by a transaction that panicked. bbolt may then hold its locks, and is not called again.
+	damage atomic.Pointer[error]
+}
+
+// openInspectedDatabase opens the existing file at path, unless it is damaged.
+func openInspectedDatabase(path string) (*database, error) {
+	if err := inspectDatabase(path, nil); err != nil {
+		return nil, err
+	}
+	bolt, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	if err != nil {
+		return nil, err
+	}
+	return &database{bolt: bolt}, nil
+}
+
+// inspectDatabase calls boltfile.Inspect while no other process can write the file.
+func inspectDatabase(path string, visit boltfile.Visitor) error {
+	// A read-only open takes the lock, and reads only the meta pages. Inspect reports their damage.
+	lock, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: true})
+	if errors.Is(err, bboltErrors.ErrTimeout) {
+		return err
+	} else if err == nil {
+		defer lock.Close()
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return errors.New("it is not a regular file")
+	}
+	return boltfile.Inspect(file, info.Size(), visit)
+}
+
+// View is bbolt.DB.View.
+func (d *database) View(read func(*bbolt.Tx) error) error { return d.runGuarded(d.bolt.View, read) }
+
+// Update is bbolt.DB.Update.
+func (d *database) Update(write func(*bbolt.Tx) error) error {
+	return d.runGuarded(d.bolt.Update, write)
+}
+
+// Close is bbolt.DB.Close.
+func (d *database) Close() error {
+	if damage := d.damage.Load(); damage != nil {
+		return *damage
+	}
+	return d.bolt.Close()
+}
+
+// runGuarded covers damage that arises while the file is mapped, such as a truncation or an unreadable sector.
+func (d *database) runGuarded(run func(func(*bbolt.Tx) error) error, body func(*bbolt.Tx) error) (err error) {
+	if damage := d.damage.Load(); damage != nil {
+		return *damage
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			damage := fmt.Errorf("%s: %w: %v", filepath.Base(d.bolt.Path()), boltfile.ErrDamaged, cause)
+			d.damage.Store(&damage)
+			err = damage
+		}
+	}()
+	return run(body)
+}
