@@ -305,7 +305,7 @@ func TestVersionThatItsRootMissedIsRequestedAgain(t *testing.T) {
 		version       uint64
 		expectedCount int
 	}{{known.Version, 0}, {known.Version - 1, 1}} {
-		item.RepeatIfMissed(&record.Record{Version: test.version}, false, m.now)
+		item.RepeatIfMissed(&record.Record{Version: test.version, Hash: known.Hash}, false, m.now)
 		if items, _ := m.announce(); len(items) != test.expectedCount {
 			t.Errorf("the root has version %d of %d: got a request for %d feeds, expected %d", test.version, known.Version, len(items), test.expectedCount)
 		}

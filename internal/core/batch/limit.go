@@ -32,7 +32,10 @@ func (i *Item) CountRequests(now wire.Time) uint8 {
 // Inherit takes in the count that the feed's tree has for displayed. otherLevel is that of the group which made
 // the last of those requests, or zero if this group did. Repeating it changes nothing.
 func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) {
-	if i.known == nil || displayed.Epoch != i.known.Epoch || displayed.Version != i.known.Version || displayed.Revision != i.known.Revision {
+	if i.known == nil || displayed.Epoch != i.known.Epoch || displayed.Version != i.known.Version {
+		return
+	}
+	if displayed.Revision != i.known.Revision && [hashPrefixBytes]byte(displayed.Hash[:]) != [hashPrefixBytes]byte(i.known.Hash[:]) {
 		return
 	}
 	if otherLevel != 0 {

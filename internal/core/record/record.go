@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -39,7 +40,8 @@ type Record struct {
 	// fetcher signs it, so it is zero in a record that the provider signed.
 	Epoch   uint64
 	Version uint64
-	// Revision orders different contents under one Version by fetch time.
+	// Revision is the earliest time, on the feed's clock, at which the provider can have served the content to its
+	// fetcher. It orders the contents of one Version. It is zero if the provider signed, and in most records of earlier releases.
 	Revision    uint64
 	Hash        [sha256.Size]byte
 	PublishedAt int64
@@ -197,35 +199,44 @@ func decodeForFeed(descriptor *Descriptor, encoded []byte) (*Record, error) {
 	return record, nil
 }
 
-// Position is a record's rank in its feed. Where the provider signs, its publish time
+// Position is a record's identity and rank in its feed. Where the provider signs, its publish time
 // takes the place of the epoch, so that no peer can start one.
-type Position [4]uint64
+type Position [5]uint64
 
-// GetPosition returns r's epoch, signed publish time, version and revision.
+const revisionIndex, hashIndex = 3, 4
+
+// GetPosition returns r's epoch, signed publish time, version, revision and the first 8 bytes of its hash.
 func (r *Record) GetPosition() Position {
 	var signedTime int64
 	if len(r.Signer) == 0 && len(r.Signature) != 0 {
 		signedTime = r.PublishedAt
 	}
-	return Position{r.Epoch, uint64(signedTime), r.Version, r.Revision}
+	return Position{r.Epoch, uint64(signedTime), r.Version, r.Revision, binary.BigEndian.Uint64(r.Hash[:])}
 }
 
-// Compare orders positions lexicographically.
-func (p Position) Compare(other Position) int { return slices.Compare(p[:], other[:]) }
+// Compare orders positions lexicographically, except that the revision orders only different contents:
+// each fetcher that finds a content gives it another one.
+func (p Position) Compare(other Position) int {
+	if p[hashIndex] == other[hashIndex] {
+		return slices.Compare(p[:revisionIndex], other[:revisionIndex])
+	}
+	return slices.Compare(p[:], other[:])
+}
 
 // Encode writes the wire form of p.
 func (p Position) Encode(w *wire.Writer) {
-	for _, value := range p {
+	for _, value := range p[:hashIndex] {
 		w.PutUvarint(value)
 	}
+	w.PutUint64(p[hashIndex])
 }
 
 // DecodePosition reads what Position.Encode wrote.
 func DecodePosition(r *wire.Reader) Position {
-	return Position{r.GetUvarint(), r.GetUvarint(), r.GetUvarint(), r.GetUvarint()}
+	return Position{r.GetUvarint(), r.GetUvarint(), r.GetUvarint(), r.GetUvarint(), r.GetUint64()}
 }
 
-// Compare orders one feed's records totally by position and hash. A later record can thus
+// Compare orders one feed's records by position and hash. A later record can thus
 // have a lower Version, and one Version can occur in several epochs. A nil record precedes
 // all others; equal records have the same content.
 func (r *Record) Compare(other *Record) int {
@@ -241,6 +252,15 @@ func (r *Record) Compare(other *Record) int {
 		return order
 	}
 	return bytes.Compare(r.Hash[:], other.Hash[:])
+}
+
+// IsServedAfter reports whether r replaces other, a record with the same Version. Either may be nil.
+// The revisions decide where both have one, because each side of a partition counts its own epochs.
+func (r *Record) IsServedAfter(other *Record) bool {
+	if r != nil && other != nil && r.Hash != other.Hash && r.Revision != other.Revision && min(r.Revision, other.Revision) != 0 {
+		return r.Revision > other.Revision
+	}
+	return r.Compare(other) > 0
 }
 
 // IsPublishedAfter reports whether both records have a publish time, and that of r is later.
