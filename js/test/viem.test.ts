@@ -1,8 +1,10 @@
 // @vitest-environment happy-dom
 import { act, cleanup, renderHook } from '@testing-library/react';
-import { BaseError, createPublicClient, custom, decodeFunctionData, encodeFunctionData, encodeFunctionResult, multicall3Abi, numberToHex, parseAbi, type Hex } from 'viem';
+import { BaseError, createPublicClient, createWalletClient, custom, decodeFunctionData, encodeFunctionData, encodeFunctionResult, multicall3Abi, numberToHex, parseAbi, type Hex } from 'viem';
 import { mainnet, optimism } from 'viem/chains';
 import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
+import { createConfig, injected } from 'wagmi';
+import { connect, getPublicClient, getWalletClient, readContract, waitForCallsStatus } from 'wagmi/actions';
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
@@ -53,7 +55,12 @@ function answerFeed(_url: string, init: RequestInit): Promise<Response> {
 
 function answerProvider({ method, params }: { method: string; params: [{ data: Hex }] }): Promise<unknown> {
   node.providerMethods.push(method);
-  if (method === 'eth_getTransactionReceipt') return Promise.resolve({ blockNumber: numberToHex(getHead()), logs: [] });
+  const receipt = { blockNumber: numberToHex(getHead()), gasUsed: '0x1', status: '0x1', logs: [] };
+  if (method === 'eth_getTransactionReceipt' || method === 'eth_sendRawTransactionSync') return Promise.resolve(receipt);
+  if (method === 'wallet_getCallsStatus') return Promise.resolve({ status: 200, receipts: [receipt] });
+  if (method === 'eth_blockNumber') return Promise.resolve(numberToHex(getHead()));
+  if (method === 'eth_getLogs') return Promise.resolve([{ ...receipt, topics: [], data: '0x' }]);
+  if (method === 'eth_newFilter') return Promise.reject(new Error('filters are not supported'));
   const isAggregate = method === 'eth_call' && params[0].data.startsWith('0x82ad56cb');
   return Promise.resolve(isAggregate ? answerAggregate(params[0].data, () => PROVIDER_VALUE) : toWord(PROVIDER_VALUE));
 }
@@ -293,4 +300,124 @@ test('callContract has the types of the ABI, and shares one subscription with ot
   expect(() => callContract(chain, { ...token, functionName: 'balanceOf' })).toThrow('mismatch');
   // @ts-expect-error -- The function is misspelled.
   expect(() => callContract(chain, { ...token, functionName: 'totalSuply' })).toThrow('not found on ABI');
+});
+
+test.for([[[]], [null]])('connectors-1: `components` of %j on a plain parameter does not make the wallet public', async ([components]) => {
+  const { client } = openReads();
+  const inputs = [{ name: 'owner', type: 'address', components }];
+  const balanceOf = { address: TOKEN, functionName: 'balanceOf', abi: [{ type: 'function', name: 'balanceOf', stateMutability: 'view', inputs, outputs: [{ type: 'uint256' }] }] };
+  expect(await settle(client.readContract({ ...balanceOf, args: [WALLET] }))).toBe(PROVIDER_VALUE);
+  expect(await settle(client.readContract({ ...balanceOf, args: [TREASURY] }))).toBe(100n);
+  expect(node.feedRequests.join()).not.toContain(WALLET.slice(2));
+});
+
+/** Has a private field and is frozen, as a wallet's provider may be. */
+class WalletProvider {
+  readonly #chainId: number;
+
+  constructor(chainId: number) {
+    this.#chainId = chainId;
+    Object.freeze(this);
+  }
+
+  request(parameters: Parameters<typeof answerProvider>[0]): Promise<unknown> {
+    if (parameters.method === 'eth_chainId') return Promise.resolve(numberToHex(this.#chainId));
+    if (parameters.method === 'wallet_requestPermissions') return Promise.resolve([]);
+    return parameters.method.endsWith('ccounts') ? Promise.resolve([WALLET]) : answerProvider(parameters);
+  }
+
+  on(): number {
+    return this.#chainId;
+  }
+
+  removeListener(): void {}
+}
+
+function openWagmi(reads: SharedReads): ReturnType<typeof createConfig> {
+  const transport = custom({ request: answerProvider }, { retryCount: 0 });
+  const config = createConfig({ chains: [mainnet, optimism], transports: { [mainnet.id]: transport, [optimism.id]: transport }, batch: {}, storage: null, multiInjectedProviderDiscovery: false });
+  reads.attach(config);
+  return config;
+}
+
+async function connectWallet(config: ReturnType<typeof createConfig>, chainId: number): Promise<void> {
+  const provider = new WalletProvider(chainId);
+  await connect(config, { connector: injected({ target: { id: 'test', name: 'test', provider: provider as never } }) });
+}
+
+test.for<[string, (config: ReturnType<typeof createConfig>, reads: SharedReads) => Promise<unknown>]>([
+  ['writeContractSync', async (config) => (await getWalletClient(config)).writeContractSync({ ...token, functionName: 'harvest' })],
+  ['sendTransactionSync', async (config) => (await getWalletClient(config)).sendTransactionSync({ to: TOKEN })],
+  ['waitForCallsStatus', (config) => waitForCallsStatus(config, { id: '0x01' })],
+  ["wagmi's public client", (config) => (getPublicClient(config) as TestClient).sendRawTransactionSync({ serializedTransaction: '0x02' })],
+  ['a request', (_, reads) => reads.extend(providerClient).request({ method: 'eth_getTransactionReceipt', params: [toWord(1)] })],
+  ['an extended wallet client', (_, reads) => reads.extend(createWalletClient({ account: WALLET, chain: mainnet, transport: custom(new WalletProvider(1)) })).sendTransactionSync({ to: TOKEN })],
+])('connectors-2: a read after a receipt from %s does not come from before it', async ([, getReceipt]) => {
+  const { reads } = openReads();
+  const config = openWagmi(reads);
+  await connectWallet(config, mainnet.id);
+  expect(await settle(readContract(config, supply))).toBe(100n);
+  node.startTime -= BLOCK_TIME_MS;
+  expect(await settle(getReceipt(config, reads))).toMatchObject({ status: expect.stringMatching(/success|0x1/) });
+  expect(await settle(readContract(config, supply))).toBe(PROVIDER_VALUE);
+  await advance(4000);
+  expect(await settle(readContract(config, supply))).toBe(101n);
+});
+
+test("a receipt of the wallet's other chain does not stop the sharing", async () => {
+  const { client, reads } = openReads();
+  const config = openWagmi(reads);
+  await connectWallet(config, optimism.id);
+  await settle(client.readContract(supply));
+  node.startTime -= BLOCK_TIME_MS;
+  expect(await settle((await getWalletClient(config)).sendTransactionSync({ to: TOKEN }))).toMatchObject({ blockNumber: 101n });
+  expect(await settle(client.readContract(supply))).toBe(100n);
+});
+
+test('connectors-3: a multicall with a write goes to the provider whole', async () => {
+  const results = await settle(openReads().client.multicall({ contracts: [{ ...token, functionName: 'harvest' as never }, supply], allowFailure: false }));
+  expect([results, node.feedRequests]).toEqual([[PROVIDER_VALUE, PROVIDER_VALUE], []]);
+});
+
+test('the shared items of a multicall come from one block', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(8, encodeResults(8, 1));
+  const read = client.multicall({ contracts: [supply, decimals], allowFailure: false });
+  await advance(100);
+  await getWorker().display(9, encodeResults(9, 2));
+  expect(await settle(read)).toEqual([9n, 9n]);
+});
+
+test('connectors-18: after reads that went to the provider, no shared read comes from an earlier block', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(99, encodeResults(99, 1));
+  await settle(client.getTransactionReceipt({ hash: toWord(1) }));
+  node.startTime -= BLOCK_TIME_MS;
+  expect(await settle(client.getBlockNumber())).toBe(101n);
+  await getWorker().display(100, encodeResults(100, 1));
+  const read = client.readContract(supply);
+  expect(await settle(read)).toBe('pending');
+  await getWorker().display(101, encodeResults(101, 1));
+  expect(await settle(read)).toBe(101n);
+});
+
+test.for(['reads', 'a block watcher'])('connectors-4: a call that fails its feed leaves the set, which is kept by %s', async (keeper) => {
+  const oversizedData = encodeFunctionData(decimals).slice(2);
+  const { client } = openReads({ fetch: (url, init) => ((init?.body as string).includes(oversizedData) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url as string, init as RequestInit)) });
+  if (keeper === 'a block watcher') client.watchBlockNumber({ onBlockNumber: () => undefined });
+  expect(findStaleError(await settle(client.readContract(decimals)))).toBeInstanceOf(StaleReadError);
+  for (let index = 0; index < 8; index++) await settle<unknown>(keeper === 'reads' ? client.readContract(supply) : Promise.resolve(), 5000);
+  expect(await settle(client.readContract(supply))).toBe(getHead());
+});
+
+test.for([false, true])("connectors-14: an event watcher of wagmi's public client does not need the mesh, with isExtended %s", async (isExtended) => {
+  const { reads } = openReads({ mesh: openMesh({ mode: 'off' }) });
+  const client = getPublicClient(openWagmi(reads)) as TestClient;
+  const onLogs = vi.fn();
+  const unwatch = (isExtended ? reads.extend(client) : client).watchEvent({ onLogs, pollingInterval: 4000 });
+  await advance(5 * BLOCK_TIME_MS);
+  unwatch();
+  expect(onLogs.mock.calls.length).toBeGreaterThanOrEqual(4);
 });

@@ -1,17 +1,20 @@
 import { RawContractError, type Abi, type Address, type BaseError, type Client, type Hex, type MulticallParameters, type PublicActions, type ReadContractParameters } from 'viem';
-import { getBalance, getBlockNumber, getTransactionReceipt, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent } from 'viem/actions';
+import { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent } from 'viem/actions';
 import { decodeFunctionResult, encodeFunctionData, getAction, getContractError } from 'viem/utils';
-import type { Allowlist, ContractRead } from './allowlist.ts';
-import type { CallSet } from './call-set.ts';
+import type { EthereumCall } from '../sources/ethereum.ts';
+import { findReadOnlyFunction, type Allowlist, type ContractRead } from './allowlist.ts';
+import type { CallAnswer, CallSet } from './call-set.ts';
 import type { ReceiptBarrier } from './receipt-barrier.ts';
 
 /** The selector of OffchainLookup (EIP-3668), a revert that asks the client to continue the call. */
 const OFFCHAIN_LOOKUP_SELECTOR = '0x556f1830';
+/** How often a multicall reads its shared items to get them from one block, before it goes to the provider. */
+const MAX_MULTICALL_ATTEMPTS = 3;
 
 type ActionName =
   | 'getBalance'
   | 'getBlockNumber'
-  | 'getTransactionReceipt'
+  | 'getTransactionConfirmations'
   | 'multicall'
   | 'readContract'
   | 'waitForTransactionReceipt'
@@ -30,24 +33,49 @@ export interface ActionContext {
 
 /** Returns the actions that `client` has, or else viem's own for it. */
 function bindProviderActions(client: Client): SharedActions {
-  const actions = { getBalance, getBlockNumber, getTransactionReceipt, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
+  const actions = { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
   return Object.fromEntries(Object.entries(actions).map(([name, action]) => [name, getAction(client, action as never, name)])) as unknown as SharedActions;
+}
+
+/**
+ * Returns `client` with actions that answer public reads from `context.calls`. Further extensions, such as wagmi's public client, are bound to
+ * the provider's block number, so that waiting for events and receipts never depends on the mesh.
+ */
+export function createSharedClient(client: Client, context: ActionContext): Client {
+  const { getBlockNumber, watchBlockNumber } = bindProviderActions(client);
+  function guardExtensions(shared: Client): Client {
+    const extend = shared.extend as (createExtension: (base: Client) => object) => Client;
+    return Object.assign(shared, {
+      extend: (createExtension: (base: Client) => object) => guardExtensions(extend((base) => createExtension({ ...base, getBlockNumber, watchBlockNumber } as Client))),
+    });
+  }
+  return guardExtensions(client.extend((base) => createActions(base, context) as never));
 }
 
 /**
  * Returns actions that answer public reads from `context.calls`, and pass everything else to `client`. Those that wait for receipts
  * and events are included so that they keep the provider's block number: viem would otherwise give them the shared one.
  */
-export function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }: ActionContext): SharedActions {
+function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }: ActionContext): SharedActions {
   const provider = bindProviderActions(client);
+  const fetchHead = (): Promise<bigint> => provider.getBlockNumber({ cacheTime: 0 });
 
   /** Reports whether a read with these further `options` is for the latest block, with no caller or override. */
   function isShareable({ blockTag = client.experimental_blockTag ?? 'latest', ...others }: { blockTag?: string | undefined }): boolean {
-    return blockTag === 'latest' && Object.values(others).every((value) => value === undefined) && !barrier.isBlocking(calls.getBlockNumber());
+    return blockTag === 'latest' && Object.values(others).every((value) => value === undefined);
   }
 
-  /** Returns undefined if the read is not public. */
-  function readShared({ address, abi, functionName, args }: ContractRead): Promise<unknown> | undefined {
+  /** Runs one of the two forms of a public read. */
+  function routeRead<Result>(readFromProvider: () => Promise<Result>, readFromFeed: () => Promise<Result>): Promise<Result> {
+    return barrier.isBlocking(calls.getBlockNumber()) ? barrier.trackBypassedRead(readFromProvider()) : readFromFeed();
+  }
+
+  function readCall(call: EthereumCall | undefined): Promise<CallAnswer> {
+    return barrier.runSharedRead(fetchHead, (minBlockNumber) => calls.read(call, timeoutMs, minBlockNumber));
+  }
+
+  /** Returns the function that reads from the feed and adds the answer's block to `blockNumbers`, or undefined if the read is not public. */
+  function prepareSharedRead({ address, abi, functionName, args }: ContractRead): ((blockNumbers?: Set<number>) => Promise<unknown>) | undefined {
     const read = { address: address as Address, abi: abi as Abi, functionName, args };
     let data: Hex;
     try {
@@ -56,61 +84,74 @@ export function createActions(client: Client, { allowlist, calls, barrier, timeo
       return undefined; // The provider's action reports it in its own way.
     }
     if (client.account || !allowlist.hasCall(read, data)) return undefined;
-    const decodeAnswer = async (): Promise<unknown> => {
+    return async (blockNumbers) => {
       try {
-        const { result } = await calls.read({ to: address, data }, timeoutMs);
+        const { blockNumber, result } = await readCall({ to: address, data });
+        blockNumbers?.add(blockNumber);
         const output = result?.data as Hex;
         if (result?.isSuccess) return decodeFunctionResult({ ...read, data: output });
-        if (!output.startsWith(OFFCHAIN_LOOKUP_SELECTOR)) throw new RawContractError({ data: output });
+        // A failure without data may be for lack of gas, which the feed's other calls have used.
+        if (output !== '0x' && !output.startsWith(OFFCHAIN_LOOKUP_SELECTOR)) throw new RawContractError({ data: output });
       } catch (error) {
         throw getContractError(error as BaseError, { ...read, docsPath: '/docs/contract/readContract' }) as Error;
       }
       return provider.readContract(read);
     };
-    return decodeAnswer();
   }
 
   async function readContracts(parameters: MulticallParameters): Promise<unknown[]> {
-    const { contracts, allowFailure = true, ...options } = parameters;
-    // These options choose only how viem sends its own request.
-    const isPublic = isShareable({ ...options, batchSize: undefined, deployless: undefined, multicallAddress: undefined } as typeof options);
-    const reads = (contracts as readonly ContractRead[]).map((contract) => (isPublic ? readShared(contract) : undefined));
-    if (reads.every((read) => !read)) return provider.multicall(parameters);
-    const otherContracts = contracts.filter((_, index) => !reads[index]);
-    const otherResults = otherContracts.length > 0 ? provider.multicall({ ...parameters, contracts: otherContracts }) : undefined;
-    let otherCount = 0;
-    return Promise.all(
-      reads.map(async (read) => {
-        if (read && !allowFailure) return read;
-        if (read) return read.then((result) => ({ result, status: 'success' }), (error: unknown) => ({ error, result: undefined, status: 'failure' }));
-        const otherIndex = otherCount++;
-        return (await otherResults)?.[otherIndex];
-      }),
-    );
+    const { allowFailure = true, ...options } = parameters;
+    const contracts = parameters.contracts as readonly ContractRead[];
+    // The items run in order on one state, so a write changes the later ones. The other options choose only how viem sends its own request.
+    const isPublic =
+      contracts.every(findReadOnlyFunction) &&
+      isShareable({ ...options, contracts: undefined, batchSize: undefined, deployless: undefined, multicallAddress: undefined } as object);
+    const sharedReads = contracts.map((contract) => (isPublic ? prepareSharedRead(contract) : undefined));
+    if (sharedReads.every((read) => !read)) return provider.multicall(parameters);
+
+    async function readFromFeed(): Promise<unknown[]> {
+      const otherContracts = parameters.contracts.filter((_, index) => !sharedReads[index]);
+      const otherRequest = otherContracts.length > 0 ? provider.multicall({ ...parameters, contracts: otherContracts }) : Promise.resolve([]);
+      const [outcomes, otherResults] = await Promise.all([readFromOneBlock(sharedReads.filter((read) => read !== undefined)), otherRequest]);
+      if (!outcomes) return barrier.trackBypassedRead(provider.multicall(parameters));
+      const sharedResults = outcomes.map((outcome) => {
+        if (outcome.status === 'fulfilled') return allowFailure ? { result: outcome.value, status: 'success' } : outcome.value;
+        if (!allowFailure) throw outcome.reason;
+        return { error: outcome.reason as unknown, result: undefined, status: 'failure' };
+      });
+      return sharedReads.map((read) => (read ? sharedResults : otherResults).shift());
+    }
+    return routeRead(() => provider.multicall(parameters), readFromFeed);
   }
 
   return {
     ...provider,
     readContract: ((parameters: ReadContractParameters) => {
       const { address, abi, functionName, args, ...options } = parameters;
-      return (address && isShareable(options) && readShared({ address, abi, functionName, args })) || provider.readContract(parameters);
+      const readFromFeed = address && isShareable(options) && prepareSharedRead({ address, abi, functionName, args });
+      return readFromFeed ? routeRead(() => provider.readContract(parameters), readFromFeed) : provider.readContract(parameters);
     }) as SharedActions['readContract'],
     multicall: readContracts as SharedActions['multicall'],
-    async getBalance(parameters) {
+    getBalance(parameters) {
       const { address, ...options } = parameters;
       if (!allowlist.hasAddress(address) || !isShareable(options)) return provider.getBalance(parameters);
-      return BigInt((await calls.read({ balanceOf: address }, timeoutMs)).result?.data as Hex);
+      return routeRead(() => provider.getBalance(parameters), async () => BigInt((await readCall({ balanceOf: address })).result?.data as Hex));
     },
-    async getBlockNumber(parameters) {
-      if (barrier.isBlocking(calls.getBlockNumber())) return provider.getBlockNumber(parameters);
-      return BigInt((await calls.read(undefined, timeoutMs)).blockNumber);
-    },
+    getBlockNumber: () => routeRead(fetchHead, async () => BigInt((await readCall(undefined)).blockNumber)),
     watchBlockNumber(parameters) {
       // A feed may skip blocks.
       if (parameters.emitMissed) return provider.watchBlockNumber(parameters);
       return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error));
     },
-    getTransactionReceipt: async (parameters) => barrier.addReceipt(await provider.getTransactionReceipt(parameters)),
-    waitForTransactionReceipt: async (parameters) => barrier.addReceipt(await provider.waitForTransactionReceipt(parameters)),
   };
+}
+
+/** Returns the outcomes of `reads`, or undefined if their answers keep coming from different blocks. A read that is new to the tab is answered later than the others. */
+async function readFromOneBlock(reads: ((blockNumbers: Set<number>) => Promise<unknown>)[]): Promise<PromiseSettledResult<unknown>[] | undefined> {
+  for (let attempt = 0; attempt < MAX_MULTICALL_ATTEMPTS; attempt++) {
+    const blockNumbers = new Set<number>();
+    const outcomes = await Promise.allSettled(reads.map((read) => read(blockNumbers)));
+    if (blockNumbers.size <= 1) return outcomes;
+  }
+  return undefined;
 }

@@ -26,6 +26,16 @@ function normalizeAddresses(name: string, addresses: unknown): string[] {
   });
 }
 
+/** Returns the function that `read` calls, if the ABI declares that it cannot write. */
+export function findReadOnlyFunction({ abi, functionName, args = [] }: ContractRead): AbiFunction | undefined {
+  try {
+    const item = getAbiItem({ abi: abi as Abi, name: functionName, args }) as AbiFunction | undefined;
+    return item?.stateMutability === 'view' || item?.stateMutability === 'pure' ? item : undefined;
+  } catch {
+    return undefined; // The arguments fit several overloads.
+  }
+}
+
 /** Decides which reads are public. A read with an address that the application has not listed never is. */
 export class Allowlist {
   private readonly contracts: Set<string>;
@@ -43,18 +53,21 @@ export class Allowlist {
   }
 
   /** `data` is the encoding of the call. A function that may write is not shared, because later calls of a feed would see its effects. */
-  hasCall({ address, abi, functionName, args = [] }: ContractRead, data: Hex): boolean {
+  hasCall(read: ContractRead, data: Hex): boolean {
+    const { address, args = [] } = read;
     if (!this.contracts.has(String(address).toLowerCase()) || data.length / 2 - 1 > MAX_CALL_DATA_BYTES) return false;
-    const item = getAbiItem({ abi: abi as Abi, name: functionName, args }) as AbiFunction | undefined;
-    if (item?.stateMutability !== 'view' && item?.stateMutability !== 'pure') return false;
-    return item.inputs.every((input, index) => this.hasArgument(input, args[index], this.functionsWithPublicArguments.has(item.name)));
+    const item = findReadOnlyFunction(read);
+    if (!item) return false;
+    return (item.inputs ?? []).every((input, index) => this.hasArgument(input, args[index], this.functionsWithPublicArguments.has(item.name)));
   }
 
+  /** Follows `type` alone, as viem's encoder does: some tools give every parameter `components`. */
   private hasArgument(parameter: AbiParameter, value: unknown, areOtherTypesPublic: boolean): boolean {
     const elementType = /^(.*)\[\d*\]$/.exec(parameter.type)?.[1];
     if (elementType) return (value as unknown[]).every((element) => this.hasArgument({ ...parameter, type: elementType }, element, areOtherTypesPublic));
-    if (!('components' in parameter)) return parameter.type === 'address' ? this.hasAddress(value) : areOtherTypesPublic;
+    if (parameter.type !== 'tuple') return parameter.type === 'address' ? this.hasAddress(value) : areOtherTypesPublic;
+    const { components } = parameter as { components: readonly AbiParameter[] };
     const members = value as Record<string | number, unknown>;
-    return parameter.components.every((component, index) => this.hasArgument(component, members[Array.isArray(value) ? index : (component.name ?? '')], areOtherTypesPublic));
+    return components.every((component, index) => this.hasArgument(component, members[Array.isArray(value) ? index : (component.name ?? '')], areOtherTypesPublic));
   }
 }

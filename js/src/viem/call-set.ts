@@ -11,6 +11,8 @@ const REGROUP_DELAY_MS = 20;
 /** A call leaves the set when it has not been read for this long and for `IDLE_BLOCK_COUNT` new blocks. */
 const IDLE_TIMEOUT_MS = 30_000;
 const IDLE_BLOCK_COUNT = 3;
+/** A failing feed has no blocks to count, and one of its calls may be the cause. Its idle calls are looked for at this interval. */
+const FAILURE_CHECK_INTERVAL_MS = 5000;
 /** The key of the block number, which every feed has. */
 const BLOCK_NUMBER_KEY = '';
 
@@ -66,6 +68,7 @@ export class CallSet {
   private status: ReadStatus = { status: 'idle' };
   private regroupTimer: ReturnType<typeof setTimeout> | undefined;
   private idleTimer: ReturnType<typeof setTimeout> | undefined;
+  private failureTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly mesh: Mesh;
   private readonly source: Ethereum;
 
@@ -81,10 +84,10 @@ export class CallSet {
     return () => void this.statusListeners.delete(wrapper);
   }
 
-  /** Answers `call` or, without one, the block number. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`. */
-  read(call: EthereumCall | undefined, timeoutMs: number): Promise<CallAnswer> {
+  /** Answers `call` or, without one, the block number, from `earliestBlockNumber` or later. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`. */
+  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer> {
     const key = getKey(call);
-    const minBlockNumber = this.getBlockNumber() ?? 0;
+    const minBlockNumber = Math.max(this.getBlockNumber() ?? 0, earliestBlockNumber);
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const answer = this.answer(call, minBlockNumber);
@@ -237,7 +240,7 @@ export class CallSet {
     this.handleChange();
   }
 
-  private handleChange(): void {
+  private handleChange(isFailureCheck = false): void {
     const currentBlockNumber = Math.min(...this.currentGroups.map((group) => this.getLiveData(group)?.blockNumber ?? -1));
     this.previousGroups = this.previousGroups.filter((group) => {
       const isNeeded = (this.getLiveData(group)?.blockNumber ?? -1) > currentBlockNumber;
@@ -251,13 +254,23 @@ export class CallSet {
       this.blockCount++;
     }
     for (const reader of [...this.readers]) if (this.readers.has(reader)) callListener(reader, undefined);
-    if (isNewBlock) this.removeIdleMembers();
+    const isFailing = this.currentGroups.map((group) => this.getState(group)).some(({ error, staleReason }) => error !== undefined || staleReason === 'provider_failed');
+    if (isNewBlock) this.removeIdleMembers(IDLE_BLOCK_COUNT);
+    if (isFailing && isFailureCheck) this.removeIdleMembers(0);
+    if (isFailing) this.scheduleFailureCheck();
     for (const listener of [...this.statusListeners]) callListener(listener, undefined);
   }
 
-  private removeIdleMembers(): void {
+  private scheduleFailureCheck(): void {
+    this.failureTimer ??= setTimeout(() => {
+      this.failureTimer = undefined;
+      this.handleChange(true);
+    }, FAILURE_CHECK_INTERVAL_MS);
+  }
+
+  private removeIdleMembers(idleBlockCount: number): void {
     for (const [key, { readAt, readAtBlockCount }] of this.members) {
-      if (performance.now() - readAt < IDLE_TIMEOUT_MS || this.blockCount - readAtBlockCount < IDLE_BLOCK_COUNT) continue;
+      if (performance.now() - readAt < IDLE_TIMEOUT_MS || this.blockCount - readAtBlockCount < idleBlockCount) continue;
       this.members.delete(key);
       this.scheduleRegroup();
     }

@@ -1,22 +1,60 @@
 /** Far longer than a live feed can lack a block. Without a limit, a restarted development chain would never be shared again. */
 const BARRIER_TIMEOUT_MS = 60_000;
 
-/** Makes an application read its own writes: after a receipt, reads go to the provider until the feed has that block. */
-export class ReceiptBarrier {
-  private blockNumber = 0;
-  private expiresAt = 0;
+/** Block numbers that each count for `BARRIER_TIMEOUT_MS`. */
+class RecentBlocks {
+  private readonly expiryTimes = new Map<number, number>();
 
-  /** Returns `receipt`. */
-  addReceipt<Receipt extends { blockNumber: bigint }>(receipt: Receipt): Receipt {
-    const blockNumber = Number(receipt.blockNumber);
-    if (blockNumber > this.blockNumber || performance.now() >= this.expiresAt) {
-      this.blockNumber = blockNumber;
-      this.expiresAt = performance.now() + BARRIER_TIMEOUT_MS;
+  add(blockNumber: number): void {
+    if (blockNumber > this.getHighest() || !this.expiryTimes.has(blockNumber)) this.expiryTimes.set(blockNumber, performance.now() + BARRIER_TIMEOUT_MS);
+  }
+
+  /** Returns -1 if there is none. */
+  getHighest(): number {
+    let highest = -1;
+    for (const [blockNumber, expiresAt] of this.expiryTimes) {
+      if (performance.now() >= expiresAt) this.expiryTimes.delete(blockNumber);
+      else highest = Math.max(highest, blockNumber);
     }
-    return receipt;
+    return highest;
+  }
+}
+
+/**
+ * Makes an application read its own writes: after a receipt, reads go to the provider until the feed has that block.
+ * The provider may be further ahead by then, so shared reads then wait for the block that it had after the last of those reads.
+ */
+export class ReceiptBarrier {
+  private readonly receiptBlocks = new RecentBlocks();
+  private readonly providerBlocks = new RecentBlocks();
+  private bypassedReadCount = 0;
+  /** The `bypassedReadCount` that `providerBlocks` accounts for. */
+  private coveredReadCount = 0;
+  private headRequest: Promise<void> | undefined;
+
+  addReceiptBlock(blockNumber: number): void {
+    this.receiptBlocks.add(blockNumber);
   }
 
   isBlocking(liveBlockNumber: number | undefined): boolean {
-    return performance.now() < this.expiresAt && (liveBlockNumber ?? -1) < this.blockNumber;
+    return (liveBlockNumber ?? -1) < this.receiptBlocks.getHighest();
+  }
+
+  /** Returns the result of `read`, which goes to the provider because the barrier is blocking. */
+  trackBypassedRead<Result>(read: Promise<Result>): Promise<Result> {
+    return read.finally(() => this.bypassedReadCount++);
+  }
+
+  /** Runs `read` with the earliest block that it may come from. It calls `fetchHead` once after a series of bypassed reads. */
+  async runSharedRead<Result>(fetchHead: () => Promise<bigint>, read: (minBlockNumber: number) => Promise<Result>): Promise<Result> {
+    const requiredCount = this.bypassedReadCount;
+    while (this.coveredReadCount < requiredCount) await (this.headRequest ??= this.coverBypassedReads(fetchHead).finally(() => (this.headRequest = undefined)));
+    return read(this.providerBlocks.getHighest());
+  }
+
+  private async coverBypassedReads(fetchHead: () => Promise<bigint>): Promise<void> {
+    const readCount = this.bypassedReadCount;
+    this.providerBlocks.add(Number(await fetchHead()));
+    this.coveredReadCount = readCount;
   }
 }

@@ -3,11 +3,12 @@ import { checkKeys, checkRange } from '../errors.ts';
 import { ethereum } from '../index.ts';
 import type { EthereumMembers } from '../sources/ethereum.ts';
 import type { Mesh } from '../types.ts';
-import { createActions } from './actions.ts';
+import { createSharedClient } from './actions.ts';
 import { Allowlist, type AllowlistOptions } from './allowlist.ts';
 import { CallSet } from './call-set.ts';
 import type { ReadStatusStore } from './read-status.ts';
 import { ReceiptBarrier } from './receipt-barrier.ts';
+import { ReceiptObserver, type WagmiConnector } from './receipt-observer.ts';
 
 /** The default of viem's HTTP transport. A read waits a block longer, because a feed whose lease ends early is live again with the next block. */
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -27,15 +28,19 @@ export interface SharedReadsOptions extends AllowlistOptions, Omit<EthereumMembe
   timeoutMs?: number;
 }
 
+type Connections = ReadonlyMap<string, { connector: WagmiConnector }>;
+
 /** The part of wagmi's `Config` that `attach` needs. */
 export interface WagmiConfig {
   getClient(parameters?: { chainId?: never }): unknown;
+  readonly connectors?: readonly WagmiConnector[];
+  subscribe?(selectConnections: (state: { connections: Connections }) => Connections, listener: (connections: Connections) => void, options: { emitImmediately: boolean }): unknown;
 }
 
 export interface SharedReads extends ReadStatusStore {
-  /** Returns a client whose public reads are shared. On a server, or for another chain, it returns `client`. */
+  /** Returns a client whose public reads are shared, and whose receipts make reads wait for their block. On a server, or for another chain, it returns `client`. */
   extend<C extends Pick<Client, 'chain' | 'uid'>>(client: C): C;
-  /** Makes wagmi's hooks and actions use `extend` for each client of `config`. */
+  /** Makes wagmi's hooks and actions use `extend` for each client of `config`, and observes the receipts of its connectors. */
   attach(config: WagmiConfig): void;
 }
 
@@ -57,6 +62,7 @@ export function createSharedReads(options: SharedReadsOptions): SharedReads {
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
   const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier() };
+  const observer = new ReceiptObserver(context.barrier, chain.id);
   // wagmi compares clients by identity.
   const extendedClients = new WeakMap<object, unknown>();
 
@@ -64,7 +70,7 @@ export function createSharedReads(options: SharedReadsOptions): SharedReads {
     if (typeof document === 'undefined') return client;
     if (!client.chain) throw new TypeError(`client has no chain, expected the chain ${chain.id}`);
     if (client.chain.id !== chain.id) return client;
-    if (!extendedClients.has(client)) extendedClients.set(client, (client as unknown as Client).extend((base) => createActions(base, context) as never));
+    if (!extendedClients.has(client)) extendedClients.set(client, createSharedClient(observer.observeClient(client as unknown as Client), context));
     return extendedClients.get(client) as C;
   }
 
@@ -73,6 +79,13 @@ export function createSharedReads(options: SharedReadsOptions): SharedReads {
     attach(config) {
       const getClient = config.getClient.bind(config);
       config.getClient = (parameters) => extend(getClient(parameters) as Client);
+      if (typeof document === 'undefined') return;
+      for (const connector of config.connectors ?? []) observer.observeConnector(connector);
+      config.subscribe?.(
+        ({ connections }) => connections,
+        (connections) => connections.forEach(({ connector }) => observer.observeConnector(connector)),
+        { emitImmediately: true },
+      );
     },
     getStatus: () => calls.getStatus(),
     subscribe: (listener) => calls.subscribe(listener),

@@ -1,0 +1,107 @@
+import type { Client } from 'viem';
+import type { ReceiptBarrier } from './receipt-barrier.ts';
+
+/** Matches the JSON-RPC methods and the viem actions that return receipts. */
+const RECEIPT_SOURCE_PATTERN = /(Receipts?|Sync|CallsStatus)$/;
+
+type Action = (...parameters: unknown[]) => unknown;
+type Request = (parameters: { method: string }, ...rest: unknown[]) => Promise<unknown>;
+
+interface Provider {
+  request: Request;
+}
+
+/** The part of wagmi's `Connector` that leads to receipts. A connector restored from storage has neither function. */
+export interface WagmiConnector {
+  getProvider?: ((parameters?: never) => Promise<unknown>) | undefined;
+  getClient?: ((parameters?: never) => Promise<unknown>) | undefined;
+}
+
+interface ReceiptResult {
+  blockNumber?: unknown;
+  chainId?: unknown;
+  receipt?: unknown;
+  receipts?: unknown;
+}
+
+/** Returns the highest block number in a receipt, a list of them, a call status or a user operation's receipt, or else -1. */
+function findReceiptBlock(result: unknown): number {
+  if (Array.isArray(result)) return result.reduce((highest: number, item) => Math.max(highest, findReceiptBlock(item)), -1);
+  if (typeof result !== 'object' || result === null) return -1;
+  const { blockNumber, receipt, receipts } = result as ReceiptResult;
+  const ownBlock = Number(blockNumber ?? -1);
+  return Math.max(Number.isSafeInteger(ownBlock) ? ownBlock : -1, findReceiptBlock(receipt), findReceiptBlock(receipts));
+}
+
+/** Gives a barrier the receipts of its chain, before the application sees them, whichever client or wallet returns them. */
+export class ReceiptObserver {
+  private readonly observedConnectors = new WeakSet<WagmiConnector>();
+  private readonly observedProviders = new WeakMap<Provider, Provider>();
+  private readonly barrier: ReceiptBarrier;
+  private readonly chainId: number;
+
+  constructor(barrier: ReceiptBarrier, chainId: number) {
+    this.barrier = barrier;
+    this.chainId = chainId;
+  }
+
+  /** Returns an observed copy of `client`. Actions that it already has do not use the copy's `request`, so their results are observed too. */
+  observeClient(client: Client): Client {
+    const getChainId = (): unknown => client.chain?.id;
+    const actions = Object.entries(client as object)
+      .filter(([name, action]) => RECEIPT_SOURCE_PATTERN.test(name) && typeof action === 'function')
+      .map(([name, action]) => [name, Object.assign(this.observeAction(action as Action, getChainId), action) as Action]);
+    const observed = client.extend(() => Object.fromEntries(actions) as never) as Client;
+    return Object.assign(observed, { request: this.observeRequest(client as unknown as Provider, getChainId) });
+  }
+
+  /** Changes `connector`, from whose provider or client wagmi builds the client of each write. */
+  observeConnector(connector: WagmiConnector): void {
+    if (this.observedConnectors.has(connector)) return;
+    this.observedConnectors.add(connector);
+    const [getProvider, getClient] = [connector.getProvider?.bind(connector), connector.getClient?.bind(connector)];
+    if (getProvider) connector.getProvider = async (parameters) => this.observeProvider((await getProvider(parameters)) as Provider | undefined);
+    if (getClient) connector.getClient = async (parameters) => this.observeClient((await getClient(parameters)) as Client);
+  }
+
+  /** Returns a view of `provider`, which belongs to the wallet and may be frozen or have private fields. */
+  private observeProvider(provider: Provider | undefined): Provider | undefined {
+    if (typeof provider?.request !== 'function') return provider;
+    if (!this.observedProviders.has(provider)) {
+      const request = this.observeRequest(provider, () => provider.request({ method: 'eth_chainId' }).catch(() => undefined));
+      const view: Provider = new Proxy(Object.create(provider) as Provider, {
+        get(_, name): unknown {
+          const member: unknown = name === 'request' ? request : Reflect.get(provider, name);
+          return typeof member === 'function' && name !== 'request' && name !== 'constructor' ? member.bind(provider) : member;
+        },
+        set: (_, name, value) => Reflect.set(provider, name, value),
+      });
+      this.observedProviders.set(provider, view);
+    }
+    return this.observedProviders.get(provider);
+  }
+
+  private observeAction(action: Action, getChainId: () => unknown): Action {
+    return (...parameters) => {
+      const result = action(...parameters);
+      return result instanceof Promise ? this.observeResult(result, getChainId) : result;
+    };
+  }
+
+  private observeRequest(provider: Provider, getChainId: () => unknown): Request {
+    return (parameters, ...rest) => {
+      const response = provider.request(parameters, ...rest);
+      return RECEIPT_SOURCE_PATTERN.test(parameters.method) ? this.observeResult(response, getChainId) : response;
+    };
+  }
+
+  /** A receipt whose chain is unknown counts, which only costs requests. */
+  private async observeResult(response: Promise<unknown>, getChainId: () => unknown): Promise<unknown> {
+    const result = await response;
+    const blockNumber = findReceiptBlock(result);
+    if (blockNumber < 0) return result;
+    const chainId = Number((result as ReceiptResult).chainId ?? (await getChainId()));
+    if (!chainId || chainId === this.chainId) this.barrier.addReceiptBlock(blockNumber);
+    return result;
+  }
+}
