@@ -38,8 +38,9 @@ function parseRollout(name: string, value: unknown): Rollout {
   }
   const percentages = toLowerCaseKeys(name, value);
   checkKeys(name, percentages, ['mesh', 'shadow']);
+  // The sum may exceed 100: `mesh` is assigned first, so raising it takes browsers from `shadow`.
   const mesh = parseNumber(`${name}.mesh`, percentages.mesh ?? 0, 100);
-  return { mesh, shadow: parseNumber(`${name}.shadow`, percentages.shadow ?? 0, 100 - mesh) };
+  return { mesh, shadow: parseNumber(`${name}.shadow`, percentages.shadow ?? 0, 100) };
 }
 
 /**

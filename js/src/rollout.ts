@@ -21,6 +21,9 @@ export class RolloutController {
   /** The configuration before a rollback, whose `mesh` modes hold until `rollbackTimer` fires. */
   private configBeforeRollback: RemoteConfig | undefined;
   private configText: string | undefined;
+  /** The last configuration that a tab of this browser resolved, as far as this tab has read it, and its text in localStorage. */
+  private lastConfig: ResolvedConfig | undefined;
+  private storedText: string | undefined;
   private rollbackTimer: ReturnType<typeof setTimeout> | undefined;
   private readTimer: ReturnType<typeof setTimeout> | undefined;
   private firstReadTimer: ReturnType<typeof setTimeout> | undefined;
@@ -39,6 +42,7 @@ export class RolloutController {
       this.config = buildConfig(options.mode ?? 'mesh');
       return;
     }
+    this.readStoredConfig();
     this.firstReadTimer = setTimeout(() => this.applyFallback(), FIRST_READ_TIMEOUT_MS);
     void this.readConfig(options.remoteConfigUrl);
   }
@@ -58,8 +62,9 @@ export class RolloutController {
     return this.config?.maxRequestsPerMinute ?? Infinity;
   }
 
+  /** Until the first read ends, it returns the stored signers, because `fetchDirect` and private sources do not wait for the file. */
   getSigners(): Signers | undefined {
-    return this.config?.signers;
+    return (this.config ?? this.lastConfig)?.signers;
   }
 
   close(): void {
@@ -74,11 +79,14 @@ export class RolloutController {
       const text = await response.text();
       if (this.isClosed) return;
       if (text !== this.configText) {
-        const { config, problems } = parseRemoteConfig(text, this.getMaxRequestsPerMinute(), this.getSigners());
+        const previous = this.readStoredConfig();
+        const { config, problems } = parseRemoteConfig(text, previous?.maxRequestsPerMinute, previous?.signers);
         this.configText = text;
-        writeSetting(this.options.namespace, 'remote-config', text);
+        this.storeConfig(config);
         this.applyConfig(config);
         for (const problem of problems) this.onError(new Error(`remoteConfigUrl ${url} has an invalid field: ${problem}`));
+      } else if (this.config && readSetting(this.options.namespace, 'remote-config') === undefined) {
+        this.storeConfig(this.config); // The application has cleared localStorage.
       }
     } catch (error) {
       if (this.isClosed) return;
@@ -93,13 +101,25 @@ export class RolloutController {
   /** Starts with the last file that this browser read, so that a missing file does not send every new tab to the provider. */
   private applyFallback(): void {
     if (this.config) return;
-    let config: ResolvedConfig;
+    this.applyConfig(this.readStoredConfig() ?? buildConfig(this.options.mode ?? 'direct'));
+  }
+
+  private readStoredConfig(): ResolvedConfig | undefined {
+    const text = readSetting(this.options.namespace, 'remote-config');
     try {
-      config = parseRemoteConfig(readSetting(this.options.namespace, 'remote-config') ?? '').config;
+      if (text !== undefined && text !== this.storedText) this.lastConfig = parseRemoteConfig(text, this.lastConfig?.maxRequestsPerMinute, this.lastConfig?.signers).config;
     } catch {
-      config = buildConfig(this.options.mode ?? 'direct');
+      // The item is no JSON object.
     }
-    this.applyConfig(config);
+    this.storedText = text;
+    return this.lastConfig;
+  }
+
+  /** Stores the resolved fields and not the file, so that the previous value of an invalid field survives a reload. */
+  private storeConfig(config: ResolvedConfig): void {
+    this.lastConfig = config;
+    writeSetting(this.options.namespace, 'remote-config', JSON.stringify(config));
+    this.storedText = readSetting(this.options.namespace, 'remote-config');
   }
 
   private applyConfig(config: ResolvedConfig): void {
