@@ -38,11 +38,15 @@ export function checkVerdict(name: string, verdict: unknown): void {
   if (verdict !== true) throw new TypeError(`${name} returned a value of the type ${typeof verdict}, expected true or false`);
 }
 
+/** The last part of a timeout has its own timer. After a long task the first timer is due at once, and may precede a result that is ready. */
+const FINAL_TIMER_MS = 500;
+
 /** Returns the result of `promise`, or rejects if `name` has not settled it within `timeoutMs`. */
 export async function withTimeout<T>(name: string, timeoutMs: number, promise: Promise<T>): Promise<T> {
   let timer: ReturnType<typeof setTimeout> | undefined;
   const timeout = new Promise<never>((_, reject) => {
-    timer = setTimeout(() => reject(new Error(`${name} timed out after ${timeoutMs} ms`)), timeoutMs);
+    const fail = (): void => reject(new Error(`${name} timed out after ${timeoutMs} ms`));
+    timer = setTimeout(() => (timer = setTimeout(fail, Math.min(timeoutMs, FINAL_TIMER_MS))), Math.max(timeoutMs - FINAL_TIMER_MS, 0));
   });
   try {
     return await Promise.race([promise, timeout]);

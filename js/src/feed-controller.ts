@@ -7,6 +7,7 @@ import type { Engine, EngineSubscriber } from './engine/engine.ts';
 import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
+import { FeedStorage } from './feed-storage.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
@@ -27,16 +28,20 @@ export interface FeedContext extends PollContext {
 
 /** Runs the transports of one subscribed feed according to its mode, and derives the feed's state. */
 export class FeedController<T> implements EngineSubscriber {
-  readonly feed: FeedDefinition<T>;
-  readonly listeners = new Set<(state: FeedState<T>) => void>();
+  /** Supplies the credentials of the requests. It is the definition of the oldest listener, if there is one. */
+  feed: FeedDefinition<T>;
+  /** The definition with which each listener has subscribed. */
+  readonly listeners = new Map<(state: FeedState<T>) => void, FeedDefinition<T>>();
   /** Undefined while the mode is not yet known, and after `close`. */
   private mode: Mode | undefined;
   private isSuspended = false;
   private isRestored = false;
+  private isClosed = false;
   private state: FeedState<T> = LOADING_STATE;
   private notifiedState: FeedState<T> = LOADING_STATE;
   private expiryTimer: ReturnType<typeof setTimeout> | undefined;
   private handoverTimer: ReturnType<typeof setTimeout> | undefined;
+  private readonly storage: FeedStorage;
   private readonly display: FeedDisplay<T>;
   private readonly context: FeedContext;
 
@@ -57,11 +62,11 @@ export class FeedController<T> implements EngineSubscriber {
   constructor(feed: FeedDefinition<T>, context: FeedContext) {
     this.feed = feed;
     this.context = context;
+    this.storage = new FeedStorage(feed, context.store, context.options.namespace);
     this.display = new FeedDisplay(
       feed,
-      context.store,
+      this.storage,
       new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease)),
-      context.options.namespace,
       () => this.publishState(),
       (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),
     );
@@ -84,13 +89,22 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   /** Adds a listener and calls it with the current state. */
-  addListener(listener: (state: FeedState<T>) => void): void {
+  addListener(listener: (state: FeedState<T>) => void, feed: FeedDefinition<T>): void {
+    this.updateCredentials(feed);
     this.publishState();
-    this.listeners.add(listener);
+    this.listeners.set(listener, feed);
     callListener(listener, this.state);
   }
 
+  /** Reports whether `listener` was present. */
+  removeListener(listener: (state: FeedState<T>) => void): boolean {
+    if (!this.listeners.delete(listener)) return false;
+    this.updateCredentials(this.feed);
+    return true;
+  }
+
   setMode(mode: Mode | undefined, isSuspended: boolean): void {
+    if (this.isClosed) return;
     if (mode !== this.mode) {
       this.mode = mode;
       this.context.engine.updateStorageKey(this);
@@ -112,6 +126,8 @@ export class FeedController<T> implements EngineSubscriber {
   close(): void {
     this.listeners.clear();
     this.setMode(undefined, true);
+    this.isClosed = true;
+    this.storage.close();
   }
 
   /** Starts and stops transports to match the mode and the engine's state, and publishes the feed's state. */
@@ -127,17 +143,14 @@ export class FeedController<T> implements EngineSubscriber {
         onCapped: () => this.publishState(),
       });
     } else if (this.poller) {
-      this.poller.stop();
-      this.poller = this.pollOutcome = undefined;
+      this.stopPolling();
       this.display.withdraw('direct');
     }
 
     if (this.isRestored && (mode === 'mesh' || mode === 'shadow')) {
       this.unsubscribeFromEngine ??= context.engine.subscribe(this);
-    } else if (this.unsubscribeFromEngine) {
-      this.unsubscribeFromEngine();
-      this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = undefined;
-      this.meshStatus = 'unconfirmed';
+    } else {
+      this.leaveEngine();
     }
 
     if (mode !== 'shadow') {
@@ -158,7 +171,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   /** A stored version bounds all later ones, so it must be one that the page will show and need not verify first. */
   getStorageKey(): string | undefined {
-    return this.mode === 'mesh' && !this.feed.hasVerifier ? this.display.storageKey : undefined;
+    return this.mode === 'mesh' && !this.feed.hasVerifier ? this.storage.key : undefined;
   }
 
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
@@ -183,6 +196,30 @@ export class FeedController<T> implements EngineSubscriber {
   handleRequestFinished(durationMs: number, error: Error | undefined): void {
     this.meshRequestError = error;
     this.emitRequest('mesh', durationMs, error);
+  }
+
+  /** Restarts the transports if the listener that supplied their credentials has left, and the oldest remaining one has others. */
+  private updateCredentials(defaultFeed: FeedDefinition<T>): void {
+    const [feed = defaultFeed] = this.listeners.values();
+    const { requestSettings, options } = this.feed;
+    const hasOtherSettings = feed.requestSettings !== requestSettings || Boolean(feed.options.fetch) !== Boolean(options.fetch);
+    if (!hasOtherSettings && feed.options.fetch === options.fetch) return;
+    this.feed = feed;
+    this.stopPolling();
+    // The engine's requests read `fetch` from `this.feed`.
+    if (hasOtherSettings) this.leaveEngine();
+    this.update();
+  }
+
+  private stopPolling(): void {
+    this.poller?.stop();
+    this.poller = this.pollOutcome = undefined;
+  }
+
+  private leaveEngine(): void {
+    this.unsubscribeFromEngine?.();
+    this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = undefined;
+    this.meshStatus = 'unconfirmed';
   }
 
   private handlePoll(outcome: DirectResult<T> | ProviderError): void {
@@ -225,7 +262,7 @@ export class FeedController<T> implements EngineSubscriber {
     const { state } = this;
     if (state === this.notifiedState) return;
     this.notifiedState = state;
-    for (const listener of [...this.listeners]) {
+    for (const listener of [...this.listeners.keys()]) {
       // A listener may unsubscribe another, or cause a newer state to be delivered.
       if (this.listeners.has(listener) && this.notifiedState === state) callListener(listener, state);
     }

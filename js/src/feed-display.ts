@@ -1,12 +1,15 @@
 import { areBytesEqual } from './bytes.ts';
 import { Contradiction } from './contradiction.ts';
-import type { Deadline } from './deadline.ts';
+import { Deadline } from './deadline.ts';
 import type { DirectResult } from './direct/fetch-reading.ts';
 import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
+import type { FeedStorage } from './feed-storage.ts';
+import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
+import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
-import type { Entry, StoredEntry, ValueStore } from './value-store.ts';
+import type { Entry, StoredEntry } from './value-store.ts';
 
 export type Transport = 'direct' | 'mesh';
 
@@ -28,6 +31,11 @@ export function isLive(candidate: Candidate<unknown> | undefined): boolean {
   return candidate?.lease?.hasPassed() === false;
 }
 
+/** Returns the Unix millisecond at which the lease of `candidate` shows that its content was still current. */
+function getEvidenceTime({ lease }: Candidate<unknown>): number {
+  return lease ? Date.now() + lease.getRemainingMs() - FRESHNESS_BOUND_MS : -Infinity;
+}
+
 export function buildValue<T>({ epoch, version, content, publishedAt }: Entry, data: T, origin: Origin): FeedValue<T> {
   return { data, content, epoch, version, origin, publishedAt };
 }
@@ -40,7 +48,6 @@ export class FeedDisplay<T> {
   value: FeedValue<T> | undefined;
   /** Resolves when the stored entry has been read. */
   readonly restored: Promise<void>;
-  readonly storageKey: string;
   /** The last entry shown. `value` lacks it if its content is not stored or no longer decodes. */
   private lastEntry: StoredEntry | undefined;
   /** The candidates whose leases apply to `value`. */
@@ -50,22 +57,23 @@ export class FeedDisplay<T> {
   private coreEpoch = 0;
   /** Counts the live versions of the mesh that seem to precede `lastEntry`. */
   private contradiction: Contradiction | undefined;
+  /** The latest time at which the provider may have returned `lastEntry`, unless the current subscription of the core has delivered it. */
+  private confirmedBy: Deadline | undefined;
   private isProcessing = false;
   private needsProcessing = false;
   private readonly feed: FeedDefinition<T>;
-  private readonly store: ValueStore;
+  private readonly storage: FeedStorage;
   private readonly pollJudge: PollJudge;
   private readonly onChange: () => void;
   private readonly onInvalidContent: (error: Error) => void;
 
-  constructor(feed: FeedDefinition<T>, store: ValueStore, pollJudge: PollJudge, namespace: string, onChange: () => void, onInvalidContent: (error: Error) => void) {
+  constructor(feed: FeedDefinition<T>, storage: FeedStorage, pollJudge: PollJudge, onChange: () => void, onInvalidContent: (error: Error) => void) {
     this.feed = feed;
-    this.store = store;
+    this.storage = storage;
     this.pollJudge = pollJudge;
-    this.storageKey = JSON.stringify(namespace) + feed.id;
     this.onChange = onChange;
     this.onInvalidContent = onInvalidContent;
-    this.restored = this.restore(JSON.stringify(namespace) + feed.format1Id);
+    this.restored = this.restore();
   }
 
   /** Returns what a new subscription of the core starts from. */
@@ -100,8 +108,9 @@ export class FeedDisplay<T> {
     if (this.needsProcessing && !this.isProcessing) void this.processCandidates();
   }
 
-  private async restore(format1Key: string): Promise<void> {
-    this.lastEntry = await this.store.read(this.storageKey, format1Key);
+  private async restore(): Promise<void> {
+    this.lastEntry = await this.storage.restore();
+    this.confirmedBy = Deadline.after(0);
     const content = this.lastEntry?.content;
     if (!this.lastEntry || !content) return;
     try {
@@ -145,7 +154,7 @@ export class FeedDisplay<T> {
     if (!last) return entry;
     const isOrderedByCore = last.record !== undefined;
     const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
-    if (entry.version > last.version) return entry.epoch >= last.epoch ? entry : { ...entry, epoch: last.epoch };
+    if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch >= last.epoch ? entry : { ...entry, epoch: last.epoch };
     if (entry.version < last.version && feed.isVersioned) {
       this.contradiction ??= new Contradiction(feed.contract);
       const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
@@ -155,9 +164,21 @@ export class FeedDisplay<T> {
     if (areBytesEqual(last.content, entry.content)) return asLast;
 
     // This is a reorg, or a time stamp from a slower clock, so the numbers do not order the two contents.
-    if (!isOrderedByCore && !isPreferred) return undefined;
+    const isSuccessor = entry.epoch > this.coreEpoch || (entry.version === last.version && entry.revision > last.revision);
+    const isLater = !this.confirmedBy || (isOrderedByCore && isSuccessor) || (isPreferred && getEvidenceTime(candidate) >= this.getConfirmationTime());
+    if (!isLater) return undefined;
     if (!feed.isVersioned) return { ...asLast, version: last.version + 1n };
     return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
+  }
+
+  /** Without the provider's versions, a version is a time on its fetcher's clock, and does not order a record after a poll of this browser. */
+  private isVersionReliable(candidate: Candidate<T>, last: StoredEntry): boolean {
+    if (this.feed.isVersioned || last.record) return true;
+    return candidate.entry.version - last.version > WALL_CLOCK_TOLERANCE || getEvidenceTime(candidate) >= Math.min(Number(last.version), this.getConfirmationTime());
+  }
+
+  private getConfirmationTime(): number {
+    return Date.now() + (this.confirmedBy?.getRemainingMs() ?? 0);
   }
 
   private async show(candidate: Candidate<T>, entry: Entry): Promise<void> {
@@ -165,7 +186,9 @@ export class FeedDisplay<T> {
     this.contradiction = undefined;
     const isShown = this.value && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
     const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
+    const confirmedBy = candidate.polled?.sendTime;
     if (isShown) {
+      this.confirmedBy = confirmedBy;
       this.coreEpoch = coreEpoch;
       this.confirmations[candidate.transport] = candidate;
       last.record = entry.record ?? last.record;
@@ -179,9 +202,8 @@ export class FeedDisplay<T> {
       this.onInvalidContent(toError(error));
       return;
     }
-    if (!candidate.isStored || entry !== candidate.entry) {
-      await this.store.write(this.storageKey, feed.options.scope === 'public' ? entry : { ...entry, content: undefined });
-    }
+    await this.storage.save(entry, candidate.isStored === true && entry === candidate.entry);
+    this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };
     this.value = buildValue(entry, data, candidate.origin);

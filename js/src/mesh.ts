@@ -5,17 +5,19 @@ import { Engine } from './engine/engine.ts';
 import { callListener, checkKeys, checkRange, toError } from './errors.ts';
 import { FeedController, LOADING_STATE, type FeedContext } from './feed-controller.ts';
 import { buildValue } from './feed-display.ts';
+import { deleteOldestFloors } from './floor-store.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
 import { checkMode } from './remote-config.ts';
 import { RequestCaps } from './request-cap.ts';
 import { RolloutController } from './rollout.ts';
 import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts';
+import { getSubscriptionKey } from './sources/request-settings.ts';
 import { parseSigners } from './sources/signers.ts';
 import type { Feed, FeedState, FeedValue, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
 import { ValueStore } from './value-store.ts';
 
-/** A feed stays subscribed this long after its last listener, so that a remount costs no request. */
+/** A public feed stays subscribed this long after its last listener, so that a remount costs no request. */
 const UNSUBSCRIBE_DELAY_MS = 1000;
 /** The longest time for which a page that wakes from sleep can still show a feed as live. */
 const CLOCK_CHECK_INTERVAL_MS = 250;
@@ -76,6 +78,7 @@ class PageMesh implements Mesh {
     this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;
 
+    deleteOldestFloors();
     this.rollout = new RolloutController(options, () => this.applyModes(), reportError);
     watchLifecycle(
       {
@@ -100,29 +103,33 @@ class PageMesh implements Mesh {
       callListener(listener, LOADING_STATE);
       return () => undefined;
     }
-    const existing = this.subscriptions.get(definition.id);
+    const key = getSubscriptionKey(definition);
+    const existing = this.subscriptions.get(key);
     const subscription: Subscription = existing ?? { controller: new FeedController<unknown>(definition, this.context) };
     clearTimeout(subscription.removalTimer);
     if (!existing) {
-      this.subscriptions.set(definition.id, subscription);
+      this.subscriptions.set(key, subscription);
       this.applyModes([subscription]);
     }
     const { controller } = subscription;
     // The wrapper keeps two subscriptions with one function apart.
     const wrapper = (state: FeedState<unknown>): void => listener(deriveState(feed, state));
-    controller.addListener(wrapper);
+    controller.addListener(wrapper, definition);
     return () => {
-      if (!controller.listeners.delete(wrapper) || controller.listeners.size > 0) return;
-      subscription.removalTimer = setTimeout(() => {
+      if (!controller.removeListener(wrapper) || controller.listeners.size > 0) return;
+      const removeSubscription = (): void => {
         controller.close();
-        this.subscriptions.delete(definition.id);
+        this.subscriptions.delete(key);
         this.applyModes([]);
-      }, UNSUBSCRIBE_DELAY_MS);
+      };
+      // The next listener of a private feed may be another user, whose cookie or token the library cannot see.
+      if (definition.options.scope === 'private') removeSubscription();
+      else subscription.removalTimer = setTimeout(removeSubscription, UNSUBSCRIBE_DELAY_MS);
     };
   }
 
   getState<T>(feed: Feed<T>): FeedState<T> {
-    return deriveState(feed, this.subscriptions.get(getDefinition(feed).id)?.controller.getState() ?? LOADING_STATE);
+    return deriveState(feed, this.subscriptions.get(getSubscriptionKey(getDefinition(feed)))?.controller.getState() ?? LOADING_STATE);
   }
 
   async get<T>(feed: Feed<T>, version: bigint | number): Promise<FeedValue<T> | undefined> {

@@ -1,4 +1,6 @@
-import { useMemo, useSyncExternalStore } from 'react';
+import { useEffect, useMemo, useRef, useState, useSyncExternalStore } from 'react';
+import { isDerived } from './derived-feed.ts';
+import { getDefinition, type CommonSourceOptions } from './sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
 
@@ -14,14 +16,51 @@ const getLoadingState = (): FeedState<never> => LOADING_STATE;
 const DISABLED_STORE = { subscribe: () => (): void => undefined, getState: getLoadingState };
 const IDLE_STATUS: ReadStatus = { status: 'idle' };
 
+type FetchFunction = CommonSourceOptions['fetch'];
+
+/**
+ * Returns `fetch` if it keeps its identity between renders, so that a new function, which may have other credentials, is a new
+ * subscription. For a function that each render creates, it returns one function that calls the latest. A repeated render tells the two apart.
+ */
+function useStableFetch(feedId: string | undefined, fetch: FetchFunction): FetchFunction {
+  const [seen, setSeen] = useState<{ feedId?: string | undefined; fetch?: FetchFunction; kind?: 'unknown' | 'stable' | 'inline' }>({});
+  const isInline = fetch !== undefined && seen.kind === 'inline' && seen.feedId === feedId;
+  if (seen.kind === 'unknown') setSeen({ feedId, fetch, kind: fetch === seen.fetch ? 'stable' : 'inline' });
+  else if (fetch && fetch !== seen.fetch && !isInline) setSeen({ fetch, kind: 'unknown' });
+
+  const latest = useRef(fetch);
+  useEffect(() => void (latest.current = fetch ?? latest.current));
+  const [callLatest] = useState<FetchFunction>(() => (url: string, init: RequestInit) => (latest.current ?? globalThis.fetch)(url, init));
+  return isInline ? callLatest : fetch;
+}
+
+function replaceFetch<T>(feed: Feed<T>, fetch: FetchFunction): Feed<T> {
+  const replaced = isDerived(feed) ? { base: replaceFetch(feed.base, fetch) } : { options: { ...getDefinition(feed).options, fetch } };
+  return { ...feed, ...replaced };
+}
+
+function createStore<T>(mesh: Mesh, feed: Feed<T>): { subscribe: (onChange: () => void) => () => void; getState: () => FeedState<T> } {
+  // Until it unmounts, the component of the previous user keeps the state of a private feed.
+  let isReadable = getDefinition(feed).options.scope === 'public';
+  return {
+    subscribe(onChange) {
+      isReadable = true;
+      return mesh.subscribe(feed, onChange);
+    },
+    getState: () => (isReadable ? mesh.getState(feed) : LOADING_STATE),
+  };
+}
+
 /**
  * Subscribes to a feed while the component is mounted. `feed` may be a new object in every render.
  * On a server, during hydration and while `feed` is undefined the state is `loading`.
  */
 export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, { select, enabled = true }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
+  const definition = enabled && feed ? getDefinition(feed) : undefined;
+  const fetch = useStableFetch(definition?.id, definition?.options.fetch);
   const { subscribe, getState } = useMemo(
-    () => (enabled && feed ? { subscribe: (onChange: () => void) => mesh.subscribe(feed, onChange), getState: () => mesh.getState(feed) } : DISABLED_STORE),
-    [mesh, feed?.id, enabled],
+    () => (enabled && feed ? createStore(mesh, replaceFetch(feed, fetch)) : DISABLED_STORE),
+    [mesh, feed?.id, definition?.requestSettings, fetch, enabled],
   );
   const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getLoadingState);
   const hasValue = state.version !== undefined;

@@ -1,3 +1,5 @@
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
 import { toError, withTimeout } from './errors.ts';
 
 /** One version of a feed, as it is displayed and stored. */
@@ -22,9 +24,14 @@ type Row = StoredEntry & { storedAt: number };
 // releases never block each other with an upgrade. Release 0.1.0 wrote rows without an epoch, under other feed ids.
 const DATABASE_NAME = 'fetchmesh-values-1';
 const STORE_NAME = 'entries';
-const MAX_FEED_COUNT = 2000;
-/** After this long an operation counts as failed, so that broken storage cannot stop the display. */
-const TIMEOUT_MS = 2000;
+export const MAX_FEED_COUNT = 2000;
+/** After this long a write counts as failed, so that broken storage cannot stop the display. */
+export const STORAGE_TIMEOUT_MS = 2000;
+
+/** Returns a key that does not name the feed's parameters. */
+export function hashStorageKey(key: string): string {
+  return bytesToHex(sha256(new TextEncoder().encode(key))).slice(0, 32);
+}
 
 /**
  * Keeps the last displayed entry of each feed in IndexedDB. A row's key is [feed, epoch, version, revision],
@@ -32,6 +39,9 @@ const TIMEOUT_MS = 2000;
  * several tabs, and no transaction waits for a callback in a tab that may be frozen.
  */
 export class ValueStore {
+  isOpen = false;
+  /** Set by a reader that has given up, so that later ones do not wait as long. A successful read clears it. */
+  isUnavailable = false;
   private database: Promise<IDBDatabase> | undefined;
   /**
    * The key of each feed's last write on this connection. Deleting it in place of the range below the new key keeps
@@ -45,15 +55,15 @@ export class ValueStore {
     this.onError = onError;
   }
 
-  /** Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. */
+  /** Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. Rejects if that is unknown. */
   async read(feed: string, format1Feed?: string): Promise<StoredEntry | undefined> {
-    const [rows = [], format1Rows = []] =
-      (await this.run((database) => {
-        const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
-        // An array sorts after every string, so the range covers all versions of the feed.
-        const readRows = (key: string): Promise<Row[]> => waitForRequest(store.getAll(IDBKeyRange.bound([key], [key, []])) as IDBRequest<Row[]>);
-        return Promise.all([readRows(feed), format1Feed === undefined ? [] : readRows(format1Feed)]);
-      })) ?? [];
+    const [rows, format1Rows] = await this.run((database) => {
+      const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
+      // An array sorts after every string, so the range covers all versions of the feed.
+      const readRows = (key: string): Promise<Row[]> => waitForRequest(store.getAll(IDBKeyRange.bound([key], [key, []])) as IDBRequest<Row[]>);
+      return Promise.all([readRows(feed), format1Feed === undefined ? [] : readRows(format1Feed)]);
+    });
+    this.isUnavailable = false;
     const [highest, format1Row] = [rows.at(-1), format1Rows.at(-1)];
     if (format1Row && (!highest || (highest.epoch === 0 && highest.version < format1Row.version))) return { ...format1Row, epoch: 0 };
     if (!highest) return undefined;
@@ -69,40 +79,41 @@ export class ValueStore {
   /** Resolves when the entry is committed, or has failed. */
   async write(feed: string, entry: StoredEntry): Promise<void> {
     const key = [feed, ...[entry.epoch, entry.version, entry.revision].map((value) => value.toString(16).padStart(16, '0'))];
-    await this.run(
-      (database) =>
-        new Promise((resolve, reject) => {
-          const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
-          transaction.oncomplete = resolve;
-          transaction.onabort = () => reject(toError(transaction.error));
-          const store = transaction.objectStore(STORE_NAME);
-          store.put({ ...entry, storedAt: Date.now() }, key);
-          const lastKey = this.lastKeys.get(feed);
-          store.delete(lastKey && indexedDB.cmp(lastKey, key) < 0 ? lastKey : IDBKeyRange.bound([feed], key, false, true));
-          this.lastKeys.set(feed, key);
-          transaction.commit();
-        }),
-    );
+    const writing = this.run((database) => {
+      const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
+      const store = transaction.objectStore(STORE_NAME);
+      store.put({ ...entry, storedAt: Date.now() }, key);
+      const lastKey = this.lastKeys.get(feed);
+      store.delete(lastKey && indexedDB.cmp(lastKey, key) < 0 ? lastKey : IDBKeyRange.bound([feed], key, false, true));
+      this.lastKeys.set(feed, key);
+      transaction.commit();
+      return waitForTransaction(transaction);
+    });
+    await withTimeout('writing', STORAGE_TIMEOUT_MS, writing).catch((error: unknown) => this.reportError(error));
   }
 
   /** Closes the connection after the pending transactions. The next operation opens another. */
   close(): void {
     this.database?.then((database) => database.close()).catch(() => undefined);
     this.database = undefined;
+    this.isOpen = false;
     this.lastKeys.clear();
   }
 
-  private async run<T>(operation: (database: IDBDatabase) => Promise<T>): Promise<T | undefined> {
+  /** Reports the first failure of this store. */
+  reportError(error: unknown): void {
+    if (this.hasReportedError) return;
+    this.hasReportedError = true;
+    this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
+  }
+
+  private async run<T>(operation: (database: IDBDatabase) => Promise<T>): Promise<T> {
+    const opening = (this.database ??= this.open());
     try {
-      this.database ??= this.open();
-      return await withTimeout('the operation', TIMEOUT_MS, this.database.then(operation));
+      return await operation(await opening);
     } catch (error) {
-      this.close();
-      if (!this.hasReportedError) {
-        this.hasReportedError = true;
-        this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
-      }
-      return undefined;
+      if (this.database === opening) this.close();
+      throw error;
     }
   }
 
@@ -111,17 +122,44 @@ export class ValueStore {
     request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME).createIndex('storedAt', 'storedAt');
     const database = await waitForRequest(request);
     database.onversionchange = database.onclose = () => this.close();
-    deleteOldestEntries(database).catch(() => undefined); // The next tab tries again.
+    this.isOpen = true;
+    cleanEntries(database).catch(() => undefined); // The next tab tries again.
     return database;
   }
 }
 
-async function deleteOldestEntries(database: IDBDatabase): Promise<void> {
-  const index = database.transaction(STORE_NAME).objectStore(STORE_NAME).index('storedAt');
-  const excessKeys = (await waitForRequest(index.getAllKeys())).slice(0, -MAX_FEED_COUNT);
-  if (excessKeys.length === 0) return;
-  const store = database.transaction(STORE_NAME, 'readwrite').objectStore(STORE_NAME);
-  for (const key of excessKeys) store.delete(key);
+/** Reports whether `feed` is the key of a private feed as earlier releases wrote it: a namespace and an id, both in JSON. */
+function isPlainPrivateKey(feed: unknown): feed is string {
+  if (typeof feed !== 'string' || !feed.includes('"private"')) return false;
+  try {
+    return (JSON.parse(feed.replace(/^"(?:[^"\\]|\\.)*"/, '')) as unknown[])[2] === 'private';
+  } catch {
+    return false;
+  }
+}
+
+/** Deletes the rows beyond MAX_FEED_COUNT, and moves those of private feeds to hashed keys. */
+async function cleanEntries(database: IDBDatabase): Promise<void> {
+  const openStore = (mode: IDBTransactionMode): IDBObjectStore => database.transaction(STORE_NAME, mode).objectStore(STORE_NAME);
+  const keys = (await waitForRequest(openStore('readonly').index('storedAt').getAllKeys())) as string[][];
+  const excessKeys = keys.splice(0, Math.max(keys.length - MAX_FEED_COUNT, 0));
+  const plainKeys = keys.filter(([feed]) => isPlainPrivateKey(feed));
+  if (excessKeys.length + plainKeys.length === 0) return;
+  const reader = openStore('readonly');
+  const rows = await Promise.all(plainKeys.map((key) => waitForRequest(reader.get(key) as IDBRequest<Row | undefined>)));
+  const store = openStore('readwrite');
+  for (const [index, [feed = '', ...position]] of plainKeys.entries()) {
+    if (rows[index]) store.put({ ...rows[index], publishedAt: undefined }, [hashStorageKey(feed), ...position]);
+  }
+  for (const key of [...excessKeys, ...plainKeys]) store.delete(key);
+  store.transaction.commit();
+}
+
+function waitForTransaction(transaction: IDBTransaction): Promise<unknown> {
+  return new Promise((resolve, reject) => {
+    transaction.oncomplete = resolve;
+    transaction.onabort = () => reject(toError(transaction.error));
+  });
 }
 
 export function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {

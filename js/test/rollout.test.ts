@@ -21,7 +21,9 @@ test.for<[string, Partial<RemoteConfig>, string | undefined]>([
   ['{"mode":"mesh","laterFeature":[1]}', { mode: 'mesh', maxRequestsPerMinute: Infinity }, undefined],
   ['{"mode":"on"}', { mode: 'direct' }, 'mode is "on"'],
   ['{"mdoe":"direct"}', { mode: 'direct' }, 'mode is undefined'],
-  ['{"mode":{"mesh":70,"shadow":40}}', { mode: 'direct' }, 'mode.shadow is 40, expected a number from 0 to 30'],
+  ['{"mode":{"mesh":70,"shadow":140}}', { mode: 'direct' }, 'mode.shadow is 140, expected a number from 0 to 100'],
+  ['{"mode":{"mesh":70,"shadow":40}}', { mode: { mesh: 70, shadow: 40 } }, undefined],
+  ['{"mode":{"mesh":99.9,"shadow":0.1}}', { mode: { mesh: 99.9, shadow: 0.1 } }, undefined],
   ['{"mode":"mesh","sources":{"a":{"mseh":5},"b":"off"}}', { mode: 'mesh', sources: { a: 'direct', b: 'off' } }, 'unknown key "mseh"'],
   ['{"mode":"off","sources":{"a":null}}', { sources: { a: 'off' } }, 'sources["a"] is null'],
   ['{"mode":"mesh","sources":["a"]}', { mode: 'direct' }, 'sources is ["a"]'],
@@ -263,4 +265,36 @@ test('get asks the engine, and is refused in direct mode', async () => {
   expect(version).toBe(7n);
   await expect(result).resolves.toMatchObject({ data: 107, version: 7n, publishedAt: 5 });
   await expect(openMesh({ mode: 'direct' }).get(prices, 7)).rejects.toThrow('private or in direct mode');
+});
+
+test('close in a listener ends the requests of every feed', async () => {
+  server.remoteConfig = { mode: 'direct' };
+  const mesh = openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 1000 });
+  mesh.subscribe(prices, ({ staleReason }) => staleReason === 'off' && mesh.close());
+  await watchFeed(mesh, declarePrices({ key: 'account', scope: 'private', trust: undefined }));
+  server.remoteConfig = { mode: 'off' };
+  await advance(2000);
+  server.requestTimes.length = 0;
+  await advance(10_000);
+  expect(server.requestTimes).toEqual([]);
+});
+
+test('after a reload, invalid signers and an invalid cap are replaced by those of the last valid file', async () => {
+  const buildSigners = (key: string): RemoteConfig['signers'] => ({ pyth: [{ threshold: 1, keys: [key] }] });
+  const options = { ...REMOTE, signers: buildSigners('aa'.repeat(32)) };
+  server.remoteConfig = { mode: 'mesh', maxRequestsPerMinute: 7, signers: buildSigners('bb'.repeat(32)) };
+  const first = openMesh(options);
+  await advance(1);
+  localStorage.clear();
+  await advance(2000);
+  first.close();
+  const invalid: RemoteConfig = { mode: 'mesh', maxRequestsPerMinute: -1, signers: buildSigners('b'.repeat(63)) };
+  for (const remoteConfig of [invalid, invalid, undefined]) {
+    server.remoteConfig = remoteConfig;
+    const reloaded = openMesh(options);
+    await advance(1);
+    expect(getWorker().findMessages('start')[0]?.options.signers).toBe(JSON.stringify(buildSigners('bb'.repeat(32))));
+    expect(getWorker().findMessages('set_request_cap')).toMatchObject([{ perMinute: 7 }]);
+    reloaded.close();
+  }
 });

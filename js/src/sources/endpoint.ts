@@ -20,7 +20,7 @@ function normalizeUrl(text: string): string {
   );
 }
 
-function sortMembers(_: string, value: unknown): unknown {
+export function sortMembers(_: string, value: unknown): unknown {
   if (typeof value !== 'object' || value === null || Array.isArray(value)) return value;
   return Object.fromEntries(Object.entries(value).sort(([a], [b]) => (a < b ? -1 : 1)));
 }

@@ -4,6 +4,7 @@ import { buildContract, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
 import { openDocument } from './check-document.ts';
 import { resolveEndpointGroup } from './endpoint.ts';
+import { describeRequestSettings } from './request-settings.ts';
 import type { Section } from './section.ts';
 
 /** The options of every kind of source. docs/sources.md specifies those that are not functions. */
@@ -81,6 +82,10 @@ export interface BatchFormat {
 /** What the library knows about a feed. Applications see only its `Feed` part. */
 export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly options: CommonSourceOptions;
+  /** The result of `describeRequestSettings`. */
+  readonly requestSettings: string;
+  /** The `id` without the contract and the provider's name. Feeds that differ only in those have one numbering, and so one version floor. */
+  readonly storageId: string;
   /** The `id` under which release 0.1.0 stored the feed's last value. It does not separate endpoints. */
   readonly format1Id: string;
   /** The source document for the mesh engine. */
@@ -163,15 +168,21 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     if (verify) checkVerdict('trust.verify', await verify(content, itemParameters));
     return declaration.parse(content);
   };
+  const contract = buildContract(options.timing, isVersioned, options.maxVersionsPerSecond);
+  const dataIdentity = [...label, declaration.identity, declaration.endpoint];
+  const hasMaxLag = options.timing?.mode === 'none' && options.timing.maxLagMs !== undefined;
+  const hasReorgs = 'hasReorgs' in options && options.hasReorgs === true;
   return {
-    id: JSON.stringify([...label, declaration.identity, declaration.endpoint]),
+    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(contract), hasMaxLag, hasReorgs]),
+    requestSettings: describeRequestSettings(options),
+    storageId: JSON.stringify(dataIdentity),
     format1Id: JSON.stringify([...label, declaration.format1Identity]),
     key,
     parameters,
     options,
     document: JSON.stringify(declaration.document),
     isVersioned,
-    contract: buildContract(options.timing, isVersioned, options.maxVersionsPerSecond),
+    contract,
     hasVerifier: verify !== undefined || ('validate' in options && options.validate !== undefined),
     pollIntervalMs: getPollIntervalMs(options),
     format,

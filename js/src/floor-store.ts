@@ -1,0 +1,54 @@
+import { hashStorageKey, MAX_FEED_COUNT, type StoredEntry } from './value-store.ts';
+
+// A second copy of each feed's last position, in localStorage. It has its own quota and is synchronous,
+// so it keeps the version floor while IndexedDB is full, slow or failing.
+const KEY_PREFIX = 'fetchmesh-floor-1/';
+
+type Position = Pick<StoredEntry, 'epoch' | 'version' | 'revision'>;
+
+export function isBefore(a: Position, b: Position): boolean {
+  return a.epoch !== b.epoch ? a.epoch < b.epoch : a.version !== b.version ? a.version < b.version : a.revision < b.revision;
+}
+
+export function getFloorKey(storageKey: string): string {
+  return KEY_PREFIX + hashStorageKey(storageKey);
+}
+
+/** Returns an entry without content, or undefined if localStorage is unavailable or has no valid item under `key`. */
+export function readFloor(key: string): StoredEntry | undefined {
+  try {
+    const [, epoch, version, revision, publishedAt] = /^\d+ (\d{1,15}) (\d{1,20}) (\d{1,20}) (\d{1,16})$/.exec(localStorage.getItem(key) ?? '') ?? [];
+    if (!epoch || !version || !revision) return undefined;
+    return { epoch: Number(epoch), version: BigInt(version), revision: BigInt(revision), publishedAt: Number(publishedAt) || undefined, content: undefined, record: undefined };
+  } catch {
+    return undefined;
+  }
+}
+
+/** Stores the position of `entry`, unless another tab has stored that or a later one. */
+export function raiseFloor(key: string, entry: StoredEntry): void {
+  const floor = readFloor(key);
+  if (floor && !isBefore(floor, entry)) return;
+  try {
+    try {
+      localStorage.setItem(key, [Date.now(), entry.epoch, entry.version, entry.revision, Math.max(Math.floor(entry.publishedAt ?? 0), 0)].join(' '));
+    } catch {
+      // A reader must not take an outdated item for the floor.
+      localStorage.removeItem(key);
+    }
+  } catch {
+    // The user blocks site data.
+  }
+}
+
+/** Keeps the MAX_FEED_COUNT most recently written floors. */
+export function deleteOldestFloors(): void {
+  try {
+    if (localStorage.length <= MAX_FEED_COUNT) return;
+    const keys = Object.keys(localStorage).filter((key) => key.startsWith(KEY_PREFIX));
+    const items = keys.map((key) => ({ key, storedAt: parseInt(localStorage.getItem(key) ?? '') || 0 }));
+    for (const { key } of items.sort((a, b) => b.storedAt - a.storedAt).slice(MAX_FEED_COUNT)) localStorage.removeItem(key);
+  } catch {
+    // The user blocks site data.
+  }
+}

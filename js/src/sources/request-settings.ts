@@ -1,0 +1,21 @@
+import { sortMembers } from './endpoint.ts';
+import type { CommonSourceOptions, FeedDefinition } from './feed-definition.ts';
+
+const functionIds = new WeakMap<object, number>();
+let functionCount = 0;
+
+/** Returns the options besides `fetch` in which the requests for one feed id can differ. The result contains credentials. */
+export function describeRequestSettings({ url, headers = {}, secrets = {}, pollIntervalMs, maxRequestsPerMinute }: CommonSourceOptions): string {
+  const normalizedHeaders = Object.fromEntries(Object.entries(headers).map(([name, value]) => [name.toLowerCase(), value]));
+  return JSON.stringify([url, normalizedHeaders, secrets, pollIntervalMs, maxRequestsPerMinute], sortMembers);
+}
+
+/**
+ * Returns a key that is equal for feeds that may share one state. A public feed has the same data for all credentials.
+ * A private feed does not, and its `fetch` function may add credentials.
+ */
+export function getSubscriptionKey({ id, requestSettings, options: { scope, fetch } }: FeedDefinition): string {
+  if (scope === 'public') return id;
+  if (fetch && !functionIds.has(fetch)) functionIds.set(fetch, ++functionCount);
+  return `${id}${requestSettings}${fetch ? functionIds.get(fetch) : ''}`;
+}

@@ -1,0 +1,115 @@
+// @vitest-environment happy-dom
+import { act, cleanup, render, renderHook } from '@testing-library/react';
+import { createElement, StrictMode, useMemo, type ReactElement } from 'react';
+import { afterEach, beforeEach, expect, test, vi } from 'vitest';
+import { httpSource, type Feed, type HttpSourceOptions } from '../src/index.ts';
+import { useFeed } from '../src/react.ts';
+import { advance, getWorker, openMesh } from './page.ts';
+
+type Options = Partial<HttpSourceOptions<string>>;
+
+/** The user of each request. The response is that name. */
+const requestUsers: string[] = [];
+let cookie = '';
+
+beforeEach(() => {
+  requestUsers.length = 0;
+  vi.stubGlobal('fetch', (url: string, { headers }: RequestInit) => {
+    requestUsers.push(new Headers(headers).get('Authorization') ?? /alice|bob/.exec(url)?.[0] ?? cookie);
+    return Promise.resolve(new Response(JSON.stringify(requestUsers.at(-1))));
+  });
+});
+afterEach(cleanup);
+
+const CREDENTIALS: Record<string, (user: string) => Options> = {
+  header: (user) => ({ headers: { Authorization: user } }),
+  secret: (token) => ({ url: '/me?token={token}', secrets: { token } }),
+  'URL of an endpoint group': (user) => ({ url: `/${user}`, endpointGroup: 'accounts' }),
+  fetch: (user) => ({ fetch: (url, init) => fetch(url, { ...init, headers: { Authorization: user } }) }),
+};
+const KINDS = Object.keys(CREDENTIALS);
+
+function declareAccount(kind: string, user: string, options: Options = {}): Feed<string> {
+  return httpSource<string>({ key: 'account', scope: 'private', url: '/me', pollIntervalMs: 1000, ...CREDENTIALS[kind]?.(user), ...options } as HttpSourceOptions<string>);
+}
+
+test.for([...KINDS, 'cookie'])('after a change of the %s, a new subscription of a private feed has neither the data nor the credentials of the previous one', async (kind) => {
+  const mesh = openMesh({ mode: 'direct' });
+  cookie = 'alice';
+  const unsubscribe = mesh.subscribe(declareAccount(kind, 'alice'), () => undefined);
+  await advance(1500);
+  unsubscribe();
+  [cookie, requestUsers.length] = ['bob', 0];
+  const shown: unknown[] = [];
+  mesh.subscribe(declareAccount(kind, 'bob'), ({ data }) => shown.push(data));
+  await advance(2500);
+  expect([shown, requestUsers]).toEqual([[undefined, 'bob'], ['bob', 'bob', 'bob']]);
+});
+
+test.for(KINDS)('concurrent subscriptions of a private feed that differ in the %s have their own data', async (kind) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const feeds = ['alice', 'bob'].map((user) => declareAccount(kind, user));
+  for (const feed of feeds) mesh.subscribe(feed, () => undefined);
+  await advance(2500);
+  expect(feeds.map((feed) => mesh.getState(feed))).toMatchObject([{ status: 'live', data: 'alice' }, { status: 'live', data: 'bob' }]);
+});
+
+test.for(KINDS.flatMap((kind) => [[kind, false], [kind, true]] as const))('a public feed stops using the %s of a listener that has left (overlapping: %s)', async ([kind, isOverlapping]) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const subscribe = (user: string): (() => void) => mesh.subscribe(declareAccount(kind, user, { scope: 'public', trust: 'trustPeers' }), () => undefined);
+  const unsubscribe = subscribe('alice');
+  await advance(1500);
+  if (!isOverlapping) unsubscribe();
+  subscribe('bob');
+  unsubscribe();
+  requestUsers.length = 0;
+  await advance(2500);
+  expect(requestUsers).toEqual(['bob', 'bob', 'bob']);
+});
+
+test('the engine gets the headers of the remaining listener', async () => {
+  const mesh = openMesh();
+  const [unsubscribe] = ['alice', 'bob'].map((user) => mesh.subscribe(declareAccount('header', user, { scope: 'public', trust: 'trustPeers' }), () => undefined));
+  await advance(1);
+  unsubscribe?.();
+  const messages = getWorker().received.flatMap((message) => (message.type === 'subscribe' ? /alice|bob/.exec(message.document)?.[0] : message.type === 'unsubscribe' ? message.type : []));
+  expect(messages).toEqual(['alice', 'unsubscribe', 'bob']);
+});
+
+test.for(KINDS)('useFeed follows a change of the %s without a remount', async (kind) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const rendered: unknown[] = [];
+  const useAccount = (user: string): unknown => rendered.push(useFeed(mesh, useMemo(() => declareAccount(kind, user), [user])).data);
+  const { rerender } = renderHook(useAccount, { initialProps: 'alice', wrapper: StrictMode });
+  await act(() => advance(1500));
+  expect([rendered.at(-1), requestUsers]).toEqual(['alice', ['alice', 'alice']]);
+  rendered.length = 0;
+  rerender('bob');
+  await act(() => advance(1500));
+  expect([...new Set(rendered)]).toEqual([undefined, 'bob']);
+});
+
+test('useFeed keeps one subscription for a fetch function that each render creates, and calls the latest', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const { result, rerender } = renderHook((user: string) => useFeed(mesh, declareAccount('fetch', user)), { initialProps: 'alice', wrapper: StrictMode });
+  await act(() => advance(1500));
+  rerender('bob');
+  await act(() => advance(1000));
+  expect([result.current.data, requestUsers]).toEqual(['bob', ['alice', 'alice', 'bob']]);
+});
+
+test('a component that is remounted for another cookie never renders the previous data', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const account = declareAccount('cookie', '');
+  const rendered = new Set<string>();
+  function Account({ user }: { user: string }): null {
+    rendered.add(`${user} ${useFeed(mesh, account).data}`);
+    return null;
+  }
+  const logIn = (user: string): ReactElement => createElement(Account, { key: (cookie = user), user });
+  const { rerender } = render(logIn('alice'));
+  await act(() => advance(1500));
+  rerender(logIn('bob'));
+  await act(() => advance(1500));
+  expect([...rendered]).toEqual(['alice undefined', 'alice alice', 'bob undefined', 'bob bob']);
+});
