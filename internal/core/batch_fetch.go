@@ -210,7 +210,7 @@ func (p *Peer) buildItemView(group *feed, item *batch.Item, descriptor *Descript
 		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
 	}}
 	if watched := p.feeds.get(item.Feed); watched != nil {
-		view.record, view.displayed = watched.record, watched.displayed
+		view.record, view.acceptedAt, view.displayed, view.displayedAt = watched.record, watched.acceptedAt, watched.displayed, watched.displayedAt
 	}
 	return view
 }

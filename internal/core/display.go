@@ -16,6 +16,8 @@ const (
 	catchUpTimeout = FreshnessBound
 	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
 	floorReviewInterval = 2 * time.Second
+	// overlapMargin keeps the errors of link offsets from making consecutive requests seem to overlap.
+	overlapMargin = 20 * time.Millisecond
 )
 
 // display is what the application has been told about a watched feed.
@@ -27,6 +29,8 @@ type display struct {
 	staleAt   Time // When the status must be evaluated again, or zero.
 	// displayedAt is when displayed was set, so its version existed by then.
 	displayedAt Time
+	// servedBefore is the latest time at which the provider can have first served displayed, or zero if unknown.
+	servedBefore Time
 	// catchUpUntil is nonzero until the application has its first value.
 	catchUpUntil Time
 	floor        *floor
@@ -72,7 +76,10 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 			p.notePublication(f)
 		}
 	}
-	if f.displayed.Compare(f.record) != 0 {
+	if isLive && previousStatus == StatusLive && p.now < f.staleAt && f.hasOverlappingRecord() {
+		// The displayed record's own lease still holds.
+		changeAt = min(changeAt, f.staleAt)
+	} else if f.displayed.Compare(f.record) != 0 {
 		if status, changeAt = StatusUnconfirmed, 0; isLive {
 			changeAt = p.now + floorReviewInterval
 		}
@@ -129,7 +136,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		if f.catchUpUntil == 0 {
 			return false
 		}
-	case previous != nil && f.floor == nil && p.mayPrecedeDisplayed(f):
+	case previous != nil && f.floor == nil && (p.mayPrecedeDisplayed(f) || f.hasOverlappingRecord()):
 		return false
 	case previous == nil || (order > 0 && next.Version >= previous.Version && (f.floor == nil || !p.isPublishedBeforeDisplayed(f))):
 		// Only publish times order a restored record that has the epoch of another mesh, or was fetched outside the mesh.
@@ -141,8 +148,14 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case next.Version < previous.Version:
 		f.epoch++
 	}
-	f.displayed, f.displayedAt, f.floor = next, p.now, nil
+	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.now, f.notice.checkedAt+f.notice.checkSpan, nil
 	return true
+}
+
+// hasOverlappingRecord reports whether only its request could order f.record, and that began before the displayed record's ended.
+// The provider may have answered the two in either order, so the display waits for the next request.
+func (f *feed) hasOverlappingRecord() bool {
+	return f.displayed != nil && f.record != nil && f.notice.checkedAt < f.servedBefore-overlapMargin && record.IsUnordered(&f.descriptor.Contract, f.displayed, f.record)
 }
 
 // isPublishedBeforeDisplayed is false if the displayed record's publish time is in the future.

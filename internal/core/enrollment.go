@@ -181,7 +181,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 			if lastLevel == level {
 				lastLevel = 0
 			}
-			hasChanged = item.Adopt(displayed, descriptor.IsSigned()) || hasChanged
+			hasChanged = item.Adopt(displayed, descriptor.IsSigned(), count.At, p.now) || hasChanged
 			if item.Inherit(displayed, count, lastLevel); count.At < p.share.reducedAt {
 				item.NoteSplitSince(count)
 			}

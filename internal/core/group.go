@@ -141,7 +141,7 @@ func (p *Peer) enrollLocally(f *feed) *feed {
 		}
 		group.maxRequestsPerMinute = f.maxRequestsPerMinute
 		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.Tree{}, batch.GetCapacity(group.descriptor), p.now); item != nil {
-			item.Adopt(f.record, f.descriptor.IsSigned())
+			item.Adopt(f.record, f.descriptor.IsSigned(), f.notice.checkedAt, p.now)
 			return group
 		}
 	}

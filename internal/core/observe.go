@@ -145,6 +145,7 @@ func (r *round) buildNotice(contract *Contract) (notice, bool) {
 	if r.record == nil || r.evidence.CheckedAt == 0 {
 		return n, false
 	}
+	n.checkSpan = max(r.evidence.History.GetGeneratedBefore()-n.checkedAt, 0)
 	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == StatusLive {
 		// The next request is held until its first heartbeat.
 		n.dueAt += schedule.HeartbeatInterval

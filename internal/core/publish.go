@@ -91,7 +91,12 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	if f.root != nil {
 		f.root.reachedTops = reached
 	}
-	if !p.isLiteral() || received.Compare(f.record) <= 0 {
+	rebased := p.rebaseOnStorage(f, received, &n)
+	if rebased != nil {
+		// The tops have only the fetcher's copy.
+		received, f.root.reachedTops = rebased, nil
+	}
+	if !p.isLiteral() || rebased != nil || received.Compare(f.record) <= 0 {
 		n.callLevel = p.computeCallLevel(f)
 		p.sampleFirstHop(f, m, received)
 		p.acceptAnnouncement(f, received, n, OriginPeer)
@@ -99,7 +104,9 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	if received.HasContent {
 		p.holdRecord(f, received, m.origin)
 	}
-	p.noteItemPublication(f, received, n)
+	if p.noteItemPublication(f, received, n); rebased != nil && f.descriptor.IsBatched() {
+		p.enroll(f, rebased, &n)
+	}
 	p.adoptPendingResult(f)
 }
 

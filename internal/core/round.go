@@ -56,6 +56,7 @@ type electionState struct {
 	// holderStateAt is when a holder last sent its ledger.
 	holderStateAt Time
 	unconfirmed   ownRequest
+	rebase        rebaseState
 }
 
 type recentIDs [8]uint32

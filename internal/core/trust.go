@@ -105,10 +105,12 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 		o.verdict = o.evidence.Observe(&f.descriptor.Contract, &c.bounds, e.record, fetched, &context)
 		c.hasOwnSample = c.hasOwnSample || fetched.AsOf != 0
 	})
+	if o.verdict.IsAccepted() && o.verdict != record.VerdictSame && !f.descriptor.IsSigned() && !p.reconcileResponse(f, fetched, &o.evidence) {
+		o.verdict, o.evidence = record.VerdictLagging, e.evidence
+	}
 	current = e.record
 	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
 		if current = fetched; !f.descriptor.IsSigned() {
-			p.raiseAboveDisplayed(f, fetched, o.verdict)
 			p.signRecord(f, fetched)
 			current = p.verifyRecord(f, fetched.Encode(), p.id)
 		}
@@ -117,17 +119,18 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 	return current, true
 }
 
-// raiseAboveDisplayed numbers new unversioned content above the known versions, which a faster wall clock may have numbered.
-func (p *Peer) raiseAboveDisplayed(f *feed, fetched *Record, verdict record.Verdict) {
-	for _, known := range [...]*Record{f.record, f.displayed} {
-		if f.descriptor.Contract.IsUnversioned && verdict == record.VerdictNew && known != nil && known.Compare(f.election.record) > 0 {
-			if known.Hash == fetched.Hash {
-				fetched.Version = known.Version
-			} else {
-				fetched.Version = max(fetched.Version, known.Version+1)
-			}
-		}
+// reconcileResponse orders fetched, which evidence has just accepted, against the records that the peer has beyond its round's.
+// It reports false if fetched may be older than the tree's. Whether it may replace a restored value is left to the display.
+func (p *Peer) reconcileResponse(f *feed, fetched *Record, evidence *lease.Evidence) bool {
+	contract, known := &f.descriptor.Contract, f.election.record
+	response := record.Response{GeneratedAfter: evidence.CheckedAt, ReceivedAt: p.now, MaxTime: record.MaxUnixMilliseconds}
+	if f.record.Compare(known) > 0 && !evidence.History.Reconcile(contract, f.record, fetched, f.acceptedAt, &response) {
+		return false
 	}
+	if f.displayed.Compare(known) > 0 && f.displayed.Compare(f.record) > 0 {
+		evidence.History.Reconcile(contract, f.displayed, fetched, f.displayedAt, &response)
+	}
+	return true
 }
 
 // sampleObservation adds what a request, this peer's or another member's, shows about the provider.

@@ -23,6 +23,8 @@ const (
 type notice struct {
 	// checkedAt is the earliest time at which the provider can have generated its last response with the version.
 	checkedAt Time
+	// checkSpan is the time from checkedAt to the latest instant at which the provider can have generated that response.
+	checkSpan time.Duration
 	// leaseAt is the earliest time at which a newer version can exist. A watcher
 	// limits it by the provider's signed times, where there are any.
 	leaseAt Time
@@ -41,6 +43,7 @@ type notice struct {
 
 func putNotice(w *wire.Writer, n *notice) {
 	w.PutUint32(toStamp(n.checkedAt))
+	w.PutDuration(n.checkSpan)
 	w.PutDuration(n.leaseAt - n.checkedAt)
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
 	if w.PutFlags(n.isEarly, n.group.level != 0); n.group.level != 0 {
@@ -53,6 +56,7 @@ func putNotice(w *wire.Writer, n *notice) {
 
 func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	n := notice{checkedAt: min(p.fromStamp(r.GetUint32(), clockOffset), p.now)}
+	n.checkSpan = min(max(r.GetDuration(), 0), p.now-n.checkedAt)
 	n.leaseAt = n.checkedAt + r.GetDuration()
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
@@ -256,7 +260,10 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 		f.record, f.proof, f.notice = record, record, n
 	case isLater:
 		n.leaseAt = max(n.leaseAt, f.notice.leaseAt)
-		f.proof, f.notice = record, n
+		if f.proof, f.notice = record, n; record.HasContent && record.Revision > f.record.Revision {
+			// Another content may have been served between the two.
+			f.record = record
+		}
 	case record.AsOf == f.proof.AsOf && n.dueAt > f.notice.dueAt+2*confirmationSpacing && (source == f.parent || source == nil || f.notice.dueAt == 0) &&
 		// Without a failure, a later due time needs a later statement; otherwise a replay would postpone the repair forever.
 		(source == nil || f.notice.dueAt == 0 || record.AsOf == 0 || n.failure != StatusLive || p.now < f.notice.dueAt):

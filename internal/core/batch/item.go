@@ -126,13 +126,15 @@ func (s *State) SetKnown(accepted *record.Record) {
 }
 
 // Adopt continues from a verified record that the feed's tree has, if that is later than the known one, and reports whether it is.
-func (s *State) Adopt(displayed *record.Record, isSigned bool) bool {
-	if known := s.GetKnown(nil, isSigned); displayed == nil || (known != nil && displayed.GetPosition().Compare(known.GetPosition()) <= 0) {
+// checkedAt is the earliest time at which the provider can have last served it.
+func (i *Item) Adopt(displayed *record.Record, isSigned bool, checkedAt, now wire.Time) bool {
+	if known := i.GetKnown(nil, isSigned); displayed == nil || (known != nil && displayed.GetPosition().Compare(known.GetPosition()) <= 0) {
 		return false
 	}
-	s.Plan, s.Evidence, s.inherited = schedule.Plan{}, lease.Evidence{}, Count{}
-	s.Ledger.RemoveAnswered()
-	s.SetKnown(displayed)
+	i.Plan, i.Evidence, i.inherited = schedule.Plan{}, lease.Evidence{History: i.Evidence.History}, Count{}
+	i.Evidence.History.Adopt(&i.Contract, displayed, checkedAt, now)
+	i.Ledger.RemoveAnswered()
+	i.SetKnown(displayed)
 	return true
 }
 

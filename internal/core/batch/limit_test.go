@@ -183,7 +183,7 @@ func TestMovedFeedKeepsItsLastRequestsForTheNextVersion(t *testing.T) {
 		for requestCount, isExpectedAtOnce := range map[uint8]bool{repeatLimit - 1: true, repeatLimit: false, schedule.MaxRequestsPerVersion - 1: false} {
 			m := newModel(1, contract, func(int, int) time.Duration { return longest })
 			item, displayed := m.table.ListItems()[0], &record.Record{Version: 1}
-			item.Adopt(displayed, false)
+			item.Adopt(displayed, false, m.now, m.now)
 			item.Inherit(displayed, Count{RequestCount: requestCount, At: m.now}, 0)
 			isSelected := func(at time.Duration) bool {
 				return len(m.table.Select(&Request{SentAt: at, ArrivesAt: at, Share: 1, Limit: 1})) > 0

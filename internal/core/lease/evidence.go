@@ -121,14 +121,15 @@ func IsUnbounded(leaseAt, now wire.Time) bool { return now-leaseAt > unknownAge/
 // Adopt moves e from known on to adopted, which was fetched later and without e, and has a lease from leaseAt.
 func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Record, checkedAt, leaseAt, now wire.Time) {
 	verdict := record.VerdictNew
-	if known != nil && adopted.Epoch != known.Epoch {
+	if known != nil && adopted.Epoch != known.Epoch && (adopted.Version != known.Version || adopted.Hash != known.Hash) {
 		verdict = record.VerdictNewEpoch
 	} else if known != nil && (adopted.Version == known.Version || (contract.IsUnversioned && adopted.Hash == known.Hash)) {
 		// It is the same publication, which two fetchers may have numbered. The requests that found it are not misses.
 		verdict = record.VerdictSame
 	}
 	e.carryBounds(contract, known, adopted, verdict, &Observation{ReceivedAt: now})
-	e.History, e.CheckedAt, e.LeaseAt = record.History{}, checkedAt, cmp.Or(leaseAt, e.LeaseAt)
+	e.History.Adopt(contract, adopted, checkedAt, now)
+	e.CheckedAt, e.LeaseAt = checkedAt, cmp.Or(leaseAt, e.LeaseAt)
 }
 
 // carryBounds makes the bounds on known's publication those on fetched's.

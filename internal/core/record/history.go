@@ -84,8 +84,9 @@ type dispute struct {
 type History struct {
 	// seenAt is when the known version was first received, or zero.
 	seenAt wire.Time
-	// generatedBefore is the latest time at which a response with the known content can have been generated.
+	// generatedBefore is the latest time at which a response with the known content can have been generated, or zero.
 	generatedBefore wire.Time
+	clock           feedClock
 	// rate is the recent peak growth of the version per second, or zero if unknown.
 	rate float64
 	// digests identify the latest contents of a feed that has no publish times.
@@ -116,7 +117,9 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 		*d = dispute{}
 	}
 	if len(fetched.Signature) == 0 {
-		assignPosition(contract, known, fetched, verdict, uint64(max(response.WallClock, 0)))
+		h.clock.followWallClock(response, response.ReceivedAt-h.generatedBefore)
+		assignPosition(contract, known, fetched, verdict, h.clock.getReading(response.GeneratedAfter))
+		h.clock.raiseReading(getFetchTime(contract, fetched), response.ReceivedAt)
 	}
 	switch verdict {
 	case VerdictSame, VerdictAmended:
@@ -127,7 +130,7 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 	case VerdictNew:
 		h.observeGrowth(contract, known, fetched, response)
 	default:
-		*h = History{seenAt: response.ReceivedAt}
+		*h = History{seenAt: response.ReceivedAt, clock: h.clock}
 	}
 	if verdict == VerdictSame {
 		h.generatedBefore = max(h.generatedBefore, response.GeneratedBefore)
@@ -195,7 +198,7 @@ func (h *History) mayPrecede(known, fetched *Record, response *Response) bool {
 	case known.AsOf != 0 && fetched.AsOf != 0 && known.AsOf <= response.MaxTime && fetched.AsOf != known.AsOf:
 		return fetched.AsOf < known.AsOf
 	}
-	return h.seenAt != 0 && response.GeneratedAfter < h.generatedBefore
+	return h.generatedBefore != 0 && response.GeneratedAfter < h.generatedBefore
 }
 
 // holdBack returns verdict, unless the response is implausible and no other one agrees with it.
@@ -291,31 +294,38 @@ func (h *History) couldBeReplica(known, fetched *Record) bool {
 
 func computeDigest(r *Record) uint16 { return binary.BigEndian.Uint16(r.Hash[:]) + uint16(r.Version) }
 
-// assignPosition places fetched at or after known. Where the provider's version cannot, the time of the request does.
-func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict, wallClock uint64) {
+// assignPosition places fetched at or after known. Where the provider's version cannot, fetchTime does, which is that of the request on the feed's clock.
+func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict, fetchTime uint64) {
 	if known == nil {
 		known = &Record{}
 	}
-	fetched.Epoch = known.Epoch
+	if fetched.Epoch = known.Epoch; verdict == VerdictNewEpoch {
+		fetched.Epoch++
+	}
 	switch {
 	case verdict == VerdictSame:
 		fetched.Version, fetched.Revision = known.Version, known.Revision
-	case verdict == VerdictAmended:
-		fetched.Revision = max(wallClock, known.Revision+1)
-	case verdict == VerdictNewEpoch:
-		fetched.Epoch++
 	case contract.IsUnversioned:
-		fetched.Version = max(wallClock, known.Version+1)
+		fetched.Version = max(fetchTime, known.Version+1)
+	case verdict == VerdictAmended || known.Revision < maxReading:
+		fetched.Revision = max(fetchTime, known.Revision+1)
+	default:
+		fetched.Revision = fetchTime
 	}
 }
 
 // Encode writes h with its times relative to stamp.
 func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 	d := &h.dispute
-	w.PutFlags(h.seenAt != 0, d.count > 0, d.isLower, d.hasAdvanced, d.isLater)
+	w.PutFlags(h.seenAt != 0, d.count > 0, d.isLower, d.hasAdvanced, d.isLater, h.generatedBefore != 0, h.clock != feedClock{}, h.clock.isSet)
+	if h.generatedBefore != 0 {
+		w.PutDuration(h.generatedBefore - stamp)
+	}
+	if h.clock != (feedClock{}) {
+		w.PutUvarint(h.clock.getReading(stamp))
+	}
 	if h.seenAt != 0 {
 		w.PutDuration(h.seenAt - stamp)
-		w.PutDuration(h.generatedBefore - stamp)
 		w.PutFloat(h.rate)
 		w.PutByte(h.amendmentCount)
 		w.PutUvarint(uint64(len(h.digests)))
@@ -336,10 +346,16 @@ func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 	*h = History{}
 	d := &h.dispute
-	var hasVersion, hasDispute bool
-	r.GetFlags(&hasVersion, &hasDispute, &d.isLower, &d.hasAdvanced, &d.isLater)
+	var hasVersion, hasDispute, hasResponse, hasClock bool
+	r.GetFlags(&hasVersion, &hasDispute, &d.isLower, &d.hasAdvanced, &d.isLater, &hasResponse, &hasClock, &h.clock.isSet)
+	if hasResponse {
+		h.generatedBefore = stamp + min(r.GetDuration(), 0)
+	}
+	if hasClock {
+		h.clock.offset = int64(min(r.GetUvarint(), maxReading)) - stamp.Milliseconds()
+	}
 	if hasVersion {
-		h.seenAt, h.generatedBefore = stamp+min(r.GetDuration(), 0), stamp+min(r.GetDuration(), 0)
+		h.seenAt = stamp + min(r.GetDuration(), 0)
 		h.rate, h.amendmentCount = r.GetFloat(), r.GetByte()
 		for range r.GetCount(digestCount) {
 			h.digests = append(h.digests, uint16(r.GetByte())<<8|uint16(r.GetByte()))

@@ -41,7 +41,8 @@ type Record struct {
 	Epoch   uint64
 	Version uint64
 	// Revision is the earliest time, on the feed's clock, at which the provider can have served the content to its
-	// fetcher. It orders the contents of one Version. It is zero if the provider signed, and in most records of earlier releases.
+	// fetcher. It orders the contents of one Version. It is zero if the provider signed, in an unversioned feed, where
+	// Version is that time, and in most records of earlier releases.
 	Revision    uint64
 	Hash        [sha256.Size]byte
 	PublishedAt int64
