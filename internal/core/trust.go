@@ -93,10 +93,7 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 	if fetched == nil {
 		return e.record, false
 	}
-	context := lease.Observation{
-		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !f.isPrivate,
-		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(), SiblingCount: p.countSiblings(f),
-	}
+	context := p.buildLeaseObservation(q, result)
 	if e.shortlist.CountAvailable(p.now) > 1 {
 		context.Fetcher = p.id
 	}

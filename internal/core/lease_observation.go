@@ -1,0 +1,11 @@
+package core
+
+import "github.com/fetchmesh/fetchmesh/internal/core/lease"
+
+// buildLeaseObservation returns the context of the response to q, without what the endpoint's other feeds have shown.
+func (p *Peer) buildLeaseObservation(q *request, result *FetchResult) lease.Observation {
+	return lease.Observation{
+		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !q.feed.isPrivate, SiblingCount: p.countSiblings(q.feed),
+		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(),
+	}
+}
