@@ -25,8 +25,10 @@ type trackerGroup struct {
 }
 
 type trackerSocket struct {
-	isDialing, isOpen, isAwaitingCount bool
-	peerCount                          int
+	// isDialing is set during the first dial, and isRedialing from a later failure until the next dial has a result.
+	isDialing, isRedialing, isOpen, isAwaitingCount bool
+	// failureCount is the argument of Codec.GetRedialDelay.
+	peerCount, failureCount int
 }
 
 // ConnectTracker implements core.Host.
@@ -87,16 +89,22 @@ func (d *driver) AnswerThroughTracker(answer core.Signal) {
 func HandleTrackerState(nowMs float64, index uint32, isOpen bool) {
 	d := beginCall(nowMs)
 	g := &d.trackers
-	if socket := g.sockets[index]; !socket.isDialing && !socket.isOpen {
+	if socket := g.sockets[index]; !socket.isDialing && !socket.isRedialing && !socket.isOpen {
 		return // The timer has just disconnected.
 	}
-	g.sockets[index] = trackerSocket{isOpen: isOpen}
+	g.sockets[index] = trackerSocket{isOpen: isOpen, failureCount: g.sockets[index].failureCount}
 	if g.hasAnnounced {
 		g.announce(int(index), nil)
 	}
 	if slices.ContainsFunc(g.sockets, func(s trackerSocket) bool { return s.isDialing || s.isOpen }) {
+		// A newcomer that reaches only the lost tracker would otherwise found a second mesh.
+		if socket := &g.sockets[index]; !isOpen {
+			socket.isRedialing, socket.failureCount = true, socket.failureCount+1
+			hostRedialTracker(index, uint32(g.codec.GetRedialDelay(socket.failureCount).Milliseconds()))
+		}
 		d.reportTrackerProgress(false)
 	} else {
+		d.DisconnectTracker()
 		d.peer.HandleTrackerClosed(d.now)
 	}
 }
@@ -115,6 +123,7 @@ func HandleTrackerMessage(nowMs float64, index uint32) {
 		hostReportError("tracker refused a message: " + message.Reason)
 	case wire.KindCount:
 		g.sockets[index].peerCount, g.sockets[index].isAwaitingCount, g.hasNewCount = message.PeerCount, false, true
+		g.sockets[index].failureCount = 0
 		d.reportTrackerProgress(false)
 	case wire.KindOffer:
 		if len(g.offerOrigins) >= maxRememberedOfferCount {
@@ -160,6 +169,9 @@ func (d *driver) reportTrackerProgress(hasTimedOut bool) {
 
 //go:wasmimport fetchmesh connectTrackers
 func hostConnectTrackers()
+
+//go:wasmimport fetchmesh redialTracker
+func hostRedialTracker(index, delayMs uint32)
 
 //go:wasmimport fetchmesh disconnectTrackers
 func hostDisconnectTrackers()

@@ -20,6 +20,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
+// maxRequestTime is the longest that a client may take to send an HTTP request.
+const maxRequestTime = 10 * time.Second
+
 // ServerOptions holds the limits of a Server.
 type ServerOptions struct {
 	MaxConnectionCount int
@@ -29,7 +32,7 @@ type ServerOptions struct {
 	// MessagesPerSecond limits what one connection sends, with a burst of five seconds.
 	MessagesPerSecond float64
 	// PingInterval is the time between pings and the timeout of each, so a dead
-	// peer is counted for at most twice as long.
+	// peer is counted for at most twice as long. It also bounds the time to send an HTTP request.
 	PingInterval time.Duration
 	// Metrics serves /metrics. It may be nil.
 	Metrics http.Handler
@@ -90,7 +93,9 @@ func (s *Server) Close() { s.cancel() }
 // Serve accepts connections on listener until ctx ends, and then closes s.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.Close()
-	server := &http.Server{Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10}
+	// No limit counts a plain HTTP request, so each of its stages must end by itself. An upgrade clears these deadlines.
+	timeout := min(s.options.PingInterval, maxRequestTime)
+	server := &http.Server{Handler: s, ReadTimeout: timeout, WriteTimeout: 2 * timeout, IdleTimeout: timeout, MaxHeaderBytes: 16 << 10}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

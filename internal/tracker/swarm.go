@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/fetchmesh/fetchmesh/internal/tracker/wire"
 )
 
 const (
@@ -97,7 +99,10 @@ func (s *Server) handleRequest(client *connection, message *request, err error) 
 			d.reply.InfoHash = message.InfoHash
 		}
 		encoded, _ := json.Marshal(d.reply) // The raw fields were validated when message was decoded.
-		d.recipient.sender.send(encoded)
+		// Escaping can enlarge a forwarded field, and the recipient would close its connection.
+		if len(encoded) <= wire.MaxMessageBytes {
+			d.recipient.sender.send(encoded)
+		}
 	}
 }
 

@@ -49,6 +49,7 @@ export interface WasmImports {
   acceptAnswer(link: number, ...answer: Slice): void;
   closeLink(link: number): void;
   connectTrackers(): void;
+  redialTracker(index: number, delayMs: number): void;
   disconnectTrackers(): void;
   sendToTracker(index: number, ...message: Slice): void;
   startTrackerTimeout(): void;

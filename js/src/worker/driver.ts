@@ -140,6 +140,7 @@ export class Driver {
       closeLink: (link) => links.close(link),
 
       connectTrackers: () => trackers.connect(),
+      redialTracker: (index, delayMs) => trackers.redial(index, delayMs),
       disconnectTrackers: () => trackers.disconnect(),
       sendToTracker: (index, ...message) => trackers.send(index, peer.readText(...message)),
       startTrackerTimeout: () => trackers.startTimeout(),

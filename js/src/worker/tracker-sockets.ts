@@ -7,7 +7,8 @@ const SLOW_TRACKER_TIMEOUT_MS = 1000;
 /** One WebSocket per tracker. */
 export class TrackerSockets {
   private sockets: WebSocket[] = [];
-  private dialTimer: ReturnType<typeof setTimeout> | undefined;
+  /** For each tracker, the timeout of its dial or the delay before it. */
+  private readonly dialTimers: ReturnType<typeof setTimeout>[] = [];
   private slowTrackerTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly urls: readonly string[];
   private readonly peer: WasmPeer;
@@ -18,33 +19,41 @@ export class TrackerSockets {
   }
 
   connect(): void {
-    const sockets: WebSocket[] = [];
-    this.sockets = sockets;
-    this.urls.forEach((url, index) => {
-      const reportState = (isOpen: boolean): void => {
-        if (this.sockets === sockets) this.peer.call('handleTrackerState', [index, isOpen]);
+    this.sockets = [];
+    this.urls.forEach((_, index) => this.dial(index));
+  }
+
+  redial(index: number, delayMs: number): void {
+    this.dialTimers[index] = setTimeout(() => this.dial(index), delayMs);
+  }
+
+  private dial(index: number): void {
+    const { sockets } = this;
+    let hasEnded = false;
+    const reportState = (isOpen: boolean): void => {
+      if (this.sockets !== sockets || hasEnded) return;
+      hasEnded = !isOpen;
+      clearTimeout(this.dialTimers[index]);
+      this.peer.call('handleTrackerState', [index, isOpen]);
+    };
+    try {
+      const socket = new WebSocket(this.urls[index] ?? '');
+      sockets[index] = socket;
+      socket.onopen = () => reportState(true);
+      // A socket that the Content Security Policy blocks may fire only `error`.
+      socket.onclose = socket.onerror = () => reportState(false);
+      socket.onmessage = ({ data }: MessageEvent<unknown>) => {
+        if (this.sockets === sockets && typeof data === 'string') this.peer.call('handleTrackerMessage', [index], data);
       };
-      try {
-        const socket = new WebSocket(url);
-        sockets[index] = socket;
-        socket.onopen = () => reportState(true);
-        // A socket that the Content Security Policy blocks may fire only `error`.
-        socket.onclose = socket.onerror = () => reportState(false);
-        socket.onmessage = ({ data }: MessageEvent<unknown>) => {
-          if (this.sockets === sockets && typeof data === 'string') this.peer.call('handleTrackerMessage', [index], data);
-        };
-      } catch {
-        // The constructor throws for ws: on an https: page.
-        queueMicrotask(() => reportState(false));
-      }
-    });
-    this.dialTimer = setTimeout(() => {
-      for (const socket of sockets.filter(({ readyState }) => readyState === WebSocket.CONNECTING)) socket.close();
-    }, DIAL_TIMEOUT_MS);
+      this.dialTimers[index] = setTimeout(() => socket.close(), DIAL_TIMEOUT_MS);
+    } catch {
+      // The constructor throws for ws: on an https: page.
+      queueMicrotask(() => reportState(false));
+    }
   }
 
   disconnect(): void {
-    clearTimeout(this.dialTimer);
+    this.dialTimers.forEach((timer) => clearTimeout(timer));
     this.cancelTimeout();
     this.sockets.forEach((socket) => socket.close());
     this.sockets = [];
