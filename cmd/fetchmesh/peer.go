@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -16,6 +18,9 @@ import (
 
 	"github.com/fetchmesh/fetchmesh"
 )
+
+// outputDrainTimeout is how long a stopping peer waits for the reader of its output.
+const outputDrainTimeout = 2 * time.Second
 
 func init() { commands = append(commands, newPeerCommand) }
 
@@ -37,6 +42,7 @@ func newPeerCommand() *cobra.Command {
 			if stateDirectory != "" {
 				config.options.StateDirectory = stateDirectory
 			}
+			signal.Ignore(syscall.SIGPIPE) // A closed output is then a write error, after which the peer leaves the mesh.
 			return runConfiguredPeer(command.Context(), config, json.NewEncoder(command.OutOrStdout()), statsInterval)
 		},
 	}
@@ -100,9 +106,25 @@ func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json
 	defer mesh.Close()
 	writeStats := func() { writeLine(func() peerLine { return peerLine{Event: "stats", Stats: new(mesh.Stats())} }) }
 	slog.Info("peer started", "peer_id", mesh.Stats().PeerID, "namespace", options.Namespace, "feed_count", len(config.feeds))
-	writeStats()
 
+	// Only printers write, so that a blocked output cannot delay the stop. The first line is a stats line.
 	var printers sync.WaitGroup
+	hasFirstLine := make(chan struct{})
+	printers.Go(func() {
+		writeStats()
+		close(hasFirstLine)
+		for ticks := time.Tick(statsInterval); ; writeStats() {
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	select {
+	case <-hasFirstLine:
+	case <-ctx.Done():
+	}
 	for _, feed := range config.feeds {
 		subscription, err := subscribeConfiguredFeed(mesh, feed)
 		if err != nil {
@@ -114,14 +136,20 @@ func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json
 			}
 		})
 	}
-	for ticks := time.Tick(statsInterval); ctx.Err() == nil; writeStats() {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-		}
-	}
+	<-ctx.Done()
+	lastStats := mesh.Stats()
 	err = mesh.Close()
-	printers.Wait()
+	isDrained := make(chan struct{})
+	go func() {
+		printers.Wait()
+		writeLine(func() peerLine { return peerLine{Event: "stats", Stats: &lastStats} })
+		close(isDrained)
+	}()
+	select {
+	case <-isDrained:
+	case <-time.After(outputDrainTimeout):
+		err = errors.Join(err, fmt.Errorf("write output: it has been blocked for %v", outputDrainTimeout))
+	}
 	slog.Info("peer stopped")
 	if parent.Err() == nil {
 		err = errors.Join(context.Cause(ctx), err)
