@@ -209,7 +209,7 @@ func (p *Peer) buildItemView(group *feed, item *batch.Item, descriptor *Descript
 	view.election = &electionState{shortlist: e.shortlist, round: round{
 		record: item.GetKnown(content, descriptor.IsSigned()), plan: item.Plan, evidence: item.Evidence, responseTime: e.responseTime,
 	}}
-	if watched := p.feeds.get(item.Feed); watched != nil {
+	if watched := p.feeds.find(item.Feed, group.isPrivate); watched != nil {
 		view.record, view.acceptedAt, view.displayed, view.displayedAt = watched.record, watched.acceptedAt, watched.displayed, watched.displayedAt
 	}
 	return view
@@ -308,7 +308,8 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 	}
-	if f := p.feeds.get(view.id); f != nil && f.isCarried() && f.isPrivate == group.isPrivate {
+	// A private item that its table no longer lists was requested for an earlier subscription.
+	if f := p.feeds.find(view.id, group.isPrivate); f != nil && f.isCarried() && (!f.isPrivate || group.getTable().Find(f.id) == outcome.item) {
 		p.acceptAnnouncement(f, current, n, OriginProvider)
 	}
 }

@@ -94,7 +94,7 @@ func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 		e.record.GetPosition().Encode(&w)
 		e.ledger.Encode(&w, p.now)
 	}
-	m := p.newRouted(wire.MsgClaim, f.id, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
+	m := p.newFeedMessage(wire.MsgClaim, f, p.buildEnvelope(f, envelope{isForHolder: true}, w.Bytes))
 	own := f.membership
 	m.excluded, m.isScattered = excluded, own != nil && own.askCount > 0 && !own.isConfirmed
 	if closest := p.table.ListClosest(uint64(f.id), 1); excluded == p.id && len(closest) > 0 {
@@ -378,7 +378,14 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 // mergeReply catches up with a holder. For a version that this peer knows, a reply can only postpone the next request.
 func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 	e := f.election
+	defer p.limitReportedUpdate(f, e.takeSnapshot())
 	order := reply.round.record.Compare(e.record)
+	if order > 0 && !isUpdate(&f.descriptor.Contract, e.record, reply.round.record) {
+		// Other content has the ledger and the due time of its version.
+		amended := e.round
+		amended.record, order = reply.round.record, 0
+		p.startRound(f, amended)
+	}
 	if order > 0 {
 		// The members that seemed overdue were in a later round.
 		e.shortlist.ForgetRemovals()

@@ -269,7 +269,7 @@ type itemMessage struct {
 
 func (p *Peer) sendItemMessage(group *feed, id FeedID, sent itemMessage) {
 	if group.isLocalGroup() {
-		if f := p.feeds.get(id); f != nil {
+		if f := p.feeds.find(id, group.isPrivate); f != nil {
 			p.spreadItemFailure(f, &sent)
 		}
 		return

@@ -38,6 +38,7 @@ type feed struct {
 	// spareUntil follows a refused registration.
 	spareUntil           Time
 	cooldown             cooldown
+	updateCredit         updateCredit
 	maxRequestsPerMinute float64
 	// resolveItem is set on a watched, batched feed, and localGroup while the peer buys that feed alone.
 	resolveItem func(parameter string) *Descriptor
@@ -50,7 +51,7 @@ type feedEntry struct {
 	feed     *feed
 }
 
-// feedSet holds the feeds sorted by id, each with the earliest of its timers.
+// feedSet holds the feeds sorted by id, each with the earliest of its timers. One id can have a public and a private entry.
 type feedSet struct {
 	entries  []feedEntry
 	deadline Time // Zero when it must be recomputed.
@@ -58,7 +59,7 @@ type feedSet struct {
 	hasIdle bool
 }
 
-func (s *feedSet) search(id FeedID) (int, bool) {
+func (s *feedSet) search(id FeedID, isPrivate bool) (int, bool) {
 	low, high := 0, len(s.entries)
 	for low < high {
 		if middle := (low + high) / 2; s.entries[middle].id < id {
@@ -67,23 +68,26 @@ func (s *feedSet) search(id FeedID) (int, bool) {
 			high = middle
 		}
 	}
-	return low, low < len(s.entries) && s.entries[low].id == id
+	for ; low < len(s.entries) && s.entries[low].id == id; low++ {
+		if s.entries[low].feed.isPrivate == isPrivate {
+			return low, true
+		}
+	}
+	return low, false
 }
 
-func (s *feedSet) get(id FeedID) *feed {
-	if index, isFound := s.search(id); isFound {
+func (s *feedSet) find(id FeedID, isPrivate bool) *feed {
+	if index, isFound := s.search(id, isPrivate); isFound {
 		return s.entries[index].feed
 	}
 	return nil
 }
 
+// get returns the feed that the driver means by id, which is the private one if there are two. No message handler may call it.
+func (s *feedSet) get(id FeedID) *feed { return cmp.Or(s.find(id, true), s.find(id, false)) }
+
 // getPublic returns a feed that other peers may know about.
-func (s *feedSet) getPublic(id FeedID) *feed {
-	if f := s.get(id); f != nil && !f.isPrivate {
-		return f
-	}
-	return nil
-}
+func (s *feedSet) getPublic(id FeedID) *feed { return s.find(id, false) }
 
 func (s *feedSet) getDeadline() Time {
 	if s.deadline == 0 {
@@ -96,7 +100,7 @@ func (s *feedSet) getDeadline() Time {
 }
 
 func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
-	index, _ := p.feeds.search(id)
+	index, _ := p.feeds.search(id, isPrivate)
 	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate), clock: computeClockKey(descriptor, isPrivate)}
 	f.status, f.deliveryDelay = StatusUnconfirmed, p.getBackupDelay()
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
@@ -107,14 +111,14 @@ func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed 
 
 // openFeed returns the public feed that another peer named, creating it if the descriptor hashes to id.
 func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed {
-	if f := p.feeds.get(id); f != nil {
-		if f.isPrivate && !isLocal {
+	if f := p.feeds.getPublic(id); f != nil {
+		if f.isLocalGroup() && !isLocal {
 			return nil
 		}
 		return f
 	}
 	descriptor := record.DecodeDescriptor(encodedDescriptor)
-	if descriptor == nil || descriptor.Batch.GroupLevel > batch.MaxLevel || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
+	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
 		return nil
 	}
 	return p.addFeed(id, descriptor, false)
@@ -142,7 +146,7 @@ func (p *Peer) scheduleFeed(f *feed) {
 		deadline = min(deadline, f.root.actAt)
 	}
 	s := &p.feeds
-	if index, isFound := s.search(f.id); isFound {
+	if index, isFound := s.search(f.id, f.isPrivate); isFound && s.entries[index].feed == f {
 		if entry := &s.entries[index]; entry.deadline != deadline {
 			if entry.deadline == s.deadline {
 				s.deadline = 0
@@ -222,18 +226,17 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 	}
 	defer p.finishCall()
 	id := descriptor.ComputeID(p.options.Namespace)
-	f := p.feeds.get(id)
+	f, other := p.feeds.find(id, options.IsPrivate), p.feeds.find(id, !options.IsPrivate)
 	switch {
+	case other != nil && other.isWatched:
+		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is used as both public and private")
 	case f == nil && len(p.feeds.entries) >= maxFeedCount:
 		return 0, errors.New("the peer already has its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
 	case f == nil:
+		if options.IsPrivate {
+			p.dropFormerPublicVersions(id)
+		}
 		f = p.addFeed(id, descriptor, options.IsPrivate)
-	case options.IsPrivate && !f.isPrivate && !f.isCarried():
-		// The peer only holds the feed, perhaps since a run in which the source was public.
-		p.dropHolding(f)
-		f.isPrivate, f.provider, f.root = true, computeProviderKey(descriptor, true), nil
-	case f.isPrivate != options.IsPrivate:
-		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is used as both public and private")
 	case f.isWatched:
 		return id, nil
 	}
@@ -250,10 +253,13 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 		return
 	}
 	if f := p.feeds.get(id); f != nil && f.isWatched {
+		group := f.localGroup
 		p.resign(f)
 		f.isWatched, f.display, f.resolveItem = false, display{}, nil
 		p.reviewFeed(f)
-		p.leaveGroups()
+		if p.leaveGroups(); f.isPrivate {
+			p.removePrivateFeed(f, group)
+		}
 	}
 	p.finishCall()
 }

@@ -88,7 +88,7 @@ func (p *Peer) leaveGroups() {
 // openGroup returns the group with descriptor, or nil if the peer has its limit of feeds.
 func (p *Peer) openGroup(descriptor *Descriptor, isPrivate bool) *feed {
 	id := descriptor.ComputeID(p.options.Namespace)
-	if group := p.feeds.get(id); group != nil || len(p.feeds.entries) >= maxFeedCount {
+	if group := p.feeds.find(id, isPrivate); group != nil || len(p.feeds.entries) >= maxFeedCount {
 		return group
 	}
 	return p.addFeed(id, descriptor, isPrivate)

@@ -35,7 +35,7 @@ type batchNetwork struct {
 	respondToItem   func(parameter string) FetchResult
 }
 
-func newBatchNetwork(t *testing.T, tabCount int) *batchNetwork {
+func newBatchNetwork(t testing.TB, tabCount int) *batchNetwork {
 	n := &batchNetwork{testNetwork: newTestNetwork(t, tabCount), parameterCounts: map[string]int{}}
 	n.respondToItem = func(parameter string) FetchResult { return n.buildResponse(newBatchedDescriptor(parameter)) }
 	n.respondToBatch = func(items []FetchItem) (result FetchResult) {

@@ -16,6 +16,7 @@ func (p *Peer) CheckInvariants() error {
 	return errors.Join(
 		p.checkCallInvariants(),
 		p.checkElectionInvariants(),
+		p.checkPrivateFeeds(),
 		p.store.CheckInvariants(),
 	)
 }
@@ -44,6 +45,18 @@ func (p *Peer) checkElectionInvariants() error {
 	for _, q := range p.fetcher.requests {
 		if f := q.feed; (!f.isWatched && (!f.isGroup() || p.findSourceFeed(f) == nil)) || f.membership == nil || f.membership.request != q || q.sentAt < q.permittedAt {
 			return fmt.Errorf("feed %x has a request sent at %v that its member was not entitled to before %v", f.id, q.sentAt, q.permittedAt)
+		}
+	}
+	return nil
+}
+
+// checkPrivateFeeds checks that no private feed knows another peer or is held.
+func (p *Peer) checkPrivateFeeds() error {
+	for _, entry := range p.feeds.entries {
+		f, e := entry.feed, entry.feed.election
+		if f.isPrivate && (f.parent != nil || f.backup != nil || f.placed != nil || f.hasChildren() || f.root != nil || f.holding != nil ||
+			(f.membership != nil && !f.membership.isAlone) || (e != nil && (e.isHolder || len(e.holders) > 0 || len(e.shortlist.ListMembers()) > 1))) {
+			return fmt.Errorf("private feed %x has a link, a holder or another member, expected none", f.id)
 		}
 	}
 	return nil

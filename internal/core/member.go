@@ -332,13 +332,16 @@ func (p *Peer) isBehindTree(f *feed) bool {
 
 // restartFromTree continues from the displayed version when no holder has its round.
 func (p *Peer) restartFromTree(f *feed) {
+	defer p.limitReportedUpdate(f, f.election.takeSnapshot())
 	previous := f.election.round
 	p.startRound(f, p.rebuildRound(f))
 	// Somebody has paid for that version.
 	id := f.computeStandInID(f.record)
 	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})
 	f.election.ledger.AddStandIns(id, int(f.notice.requestCount)-p.countRequests(f))
-	p.sendVersion(f, f.notice, true, true)
+	if !f.membership.isAlone {
+		p.sendVersion(f, f.notice, true, true)
+	}
 }
 
 // computeStandInID returns the id under which all peers count an unknown request that found version.

@@ -177,7 +177,8 @@ func (p *Peer) getEarliestUsefulTime(f *feed) Time {
 	if current == nil || current.AsOf == 0 || !isKnown || f.descriptor.Contract.Timing == record.TimingLongPoll {
 		return 0
 	}
-	return min(lease.GetContractStart(&f.descriptor.Contract, current)-offset, f.election.getDueTime()+FreshnessBound)
+	// The bound limits the effect of a wrong estimate.
+	return min(lease.GetContractStart(&f.descriptor.Contract, current)-offset, max(f.election.getDueTime(), f.updateCredit.at)+FreshnessBound)
 }
 
 // observeResponse turns a response into an observation and the record of the next round, which is nil before the first version.

@@ -28,7 +28,7 @@ func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	n.callLevel = p.computeCallLevel(f)
 	w.PutUint32(toStamp(p.now))
 	putNotice(&w, &n)
-	m := p.newRouted(wire.MsgPublish, f.id, w.Bytes)
+	m := p.newFeedMessage(wire.MsgPublish, f, w.Bytes)
 	m.record, m.isScattered = f.encodeRecord(e.record, hasContent), isRetry
 	var reached []PeerID
 	if !isRetry {

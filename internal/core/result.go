@@ -285,6 +285,7 @@ func (p *Peer) adoptPendingResult(f *feed) {
 // members agree on the due time, unless that differs too much from its own.
 func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	e, o, current, step := f.election, &received.observation, received.round.record, p.getStep()
+	defer p.limitReportedUpdate(f, e.takeSnapshot())
 	p.noteObservation(f, o)
 	order := current.Compare(e.record)
 	isAnnounced := e.isAnnouncedBy(m.origin.Peer, o.requestID)

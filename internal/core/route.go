@@ -30,6 +30,8 @@ type routed struct {
 	isLocal bool
 	// isInBurst marks one of many publications that the origin sends at once, and so without a second copy. It does not travel.
 	isInBurst bool
+	// isPrivate marks a message about a private feed, which is never sent or delivered.
+	isPrivate bool
 	hopCount  uint8
 	key       uint64
 	target    PeerID
@@ -143,9 +145,16 @@ func (p *Peer) newRouted(kind wire.MessageType, feed FeedID, payload []byte) *ro
 	return m
 }
 
+// newFeedMessage returns a message to the router closest to f.
+func (p *Peer) newFeedMessage(kind wire.MessageType, f *feed, payload []byte) *routed {
+	m := p.newRouted(kind, f.id, payload)
+	m.isPrivate = f.isPrivate
+	return m
+}
+
 // sendToRoot sends a message to the router closest to f.
 func (p *Peer) sendToRoot(f *feed, kind wire.MessageType, payload, record []byte) {
-	m := p.newRouted(kind, f.id, payload)
+	m := p.newFeedMessage(kind, f, payload)
 	m.record = record
 	p.forwardRouted(m)
 }
@@ -203,6 +212,9 @@ func (p *Peer) receiveRouted(m *routed) {
 
 // forwardRouted sends m one hop further, or queues it for delivery if it ends here.
 func (p *Peer) forwardRouted(m *routed) {
+	if m.isPrivate {
+		return
+	}
 	next, isDestination := p.selectRoute(m)
 	if next == nil && !isDestination && m.mode == routeAlongPath && len(m.path) > 2 && (m.kind == wire.MsgOffer || m.kind == wire.MsgAnswer || m.kind == wire.MsgGot) {
 		// A link of the path has closed. An offer is for a router; an answer may be for a newcomer or a leaf, which only its neighbor can reach.
@@ -283,7 +295,7 @@ func (p *Peer) isScatteredHere(m *routed) bool {
 }
 
 func (p *Peer) sendRoutedOver(l *link, m *routed) {
-	if m.hopCount >= maxHops {
+	if m.hopCount >= maxHops || m.isPrivate {
 		return
 	}
 	hop := *m

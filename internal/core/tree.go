@@ -301,7 +301,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		checkedAt = p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	}
 	descriptor := r.GetBytes()
-	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || p.feeds.get(id) == nil) && !child.IsDirect && p.isCongested()) {
+	if r.HasFailed || (child.IsPlaced && !p.mayServeChildren()) || (!child.IsPlaced && !p.mayRelayFor(l)) || ((child.Weight == 0 || p.feeds.getPublic(id) == nil) && !child.IsDirect && p.isCongested()) {
 		return
 	}
 	f := p.openFeed(id, descriptor, false)

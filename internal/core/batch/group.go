@@ -50,6 +50,21 @@ func describe(feed *record.Descriptor, level uint8, index uint64) *record.Descri
 	}
 }
 
+// IsMeshGroup reports whether d is a descriptor that DescribeGroup can return. The ledger divides by a group's MinInterval.
+func IsMeshGroup(d *record.Descriptor) bool {
+	level := d.Batch.GroupLevel
+	index, err := strconv.ParseUint(d.Name, 10, 64)
+	if level < TopLevel || level > MaxLevel || err != nil || index>>(level-1) != 0 {
+		return false
+	}
+	feed := *d
+	feed.Batch.GroupLevel, feed.Contract = 0, record.Contract{}
+	feed.Contract.Decode(&wire.Reader{Bytes: []byte(d.Batch.Parameter)})
+	feed.Contract.MinInterval = d.Contract.MinInterval
+	expected := describe(&feed, level, index)
+	return d.Name == expected.Name && d.Contract == expected.Contract && d.Batch == expected.Batch
+}
+
 // encodeSharedContract returns the part of the contract in which the feeds of one group agree. Their intervals may
 // differ, except where each sample counts as an update, so that no peer can raise a group's income by declaring shorter ones.
 func encodeSharedContract(d *record.Descriptor) string {

@@ -73,6 +73,11 @@ func (t *Table) Withdraw(feed wire.FeedID, now wire.Time) bool {
 	return true
 }
 
+// Remove forgets a feed, with its last version and its requests.
+func (t *Table) Remove(feed wire.FeedID) {
+	t.items = slices.DeleteFunc(t.items, func(i *Item) bool { return i.Feed == feed })
+}
+
 // Tag stands for a feed in the announcement of a request. A collision only counts the request for one feed too many.
 type Tag = uint16
 

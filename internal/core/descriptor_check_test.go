@@ -1,0 +1,60 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// sendGroupResult sends target, as a holder, a result of the group with descriptor whose ledger has found updates.
+func (tab *testTab) sendGroupResult(target *testTab, descriptor *Descriptor) {
+	tab.runAction(func(p *Peer) {
+		sent := result{observation: observation{id: 1, requestID: 3, sentAt: p.now, servedAt: p.now, readAt: p.now}, round: round{answeredAt: p.now}}
+		for id := range uint32(3) {
+			sent.ledger.SettleBatch(id+1, p.now-time.Duration(3-id)*time.Second, 1, time.Second)
+		}
+		group := &feed{descriptor: descriptor, election: &electionState{}}
+		payload := p.buildEnvelope(group, envelope{isForHolder: true}, encodeResult(&sent, &election.Shortlist{}, p.now))
+		p.sendToPeer(target.getAddress(), wire.MsgResult, descriptor.ComputeID("test"), payload, nil)
+	})
+}
+
+func TestOnlyDerivedGroupDescriptorsAreOpened(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 3)
+	n.loss = 0
+	target, visitor := n.tabs[0], n.addVisitor()
+	isOpened := func(group *Descriptor) bool {
+		visitor.sendGroupResult(target, group)
+		n.run(time.Second)
+		return target.peer.feeds.getPublic(group.ComputeID("test")) != nil
+	}
+	for name, change := range map[string]func(group *Descriptor){
+		"MinInterval 0":        func(group *Descriptor) { group.Contract.MinInterval = 0 },
+		"MinInterval 1 ms":     func(group *Descriptor) { group.Contract.MinInterval = time.Millisecond },
+		"MinInterval 5 s":      func(group *Descriptor) { group.Contract.MinInterval = 5 * time.Second },
+		"MaxInterval 0":        func(group *Descriptor) { group.Contract.MaxInterval = 0 },
+		"Timing":               func(group *Descriptor) { group.Contract.Timing = record.TimingHint },
+		"Name beyond level":    func(group *Descriptor) { group.Name = "4" },
+		"Name with a zero":     func(group *Descriptor) { group.Name = "01" },
+		"Parameter":            func(group *Descriptor) { group.Batch.Parameter += "x" },
+		"level of a tab's own": func(group *Descriptor) { group.Batch.GroupLevel = batch.LocalLevel },
+	} {
+		group := batch.DescribeGroup(newBatchedDescriptor("coin"), 1, 3)
+		if change(group); isOpened(group) {
+			t.Errorf("a group with a changed %s was opened", name)
+		}
+	}
+	for _, contract := range []Contract{
+		{}, {MinInterval: time.Millisecond, HasReorgs: true}, {Timing: record.TimingDeclared, Period: 400 * time.Millisecond, MinInterval: time.Hour},
+		{Timing: record.TimingSampled, Period: 300 * time.Millisecond, IsUnversioned: true}, {Timing: record.TimingSampled, Period: time.Hour},
+	} {
+		if !isOpened(batch.DescribeGroup(&Descriptor{Contract: contract, Batch: record.Batch{Limit: 2}}, 1<<63-1, batch.MaxLevel)) {
+			t.Errorf("the group of a feed with %+v was refused", contract)
+		}
+	}
+}

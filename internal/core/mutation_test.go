@@ -1,0 +1,182 @@
+package core
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// boundaryValues are at the limits of the wire format's counts, durations and times. A varint reads an odd one as negative.
+var boundaryValues = []uint64{
+	0, 1, 2, 3, 127, 255, 1 << 16, 1 << 24, 2 * 86_400_000, 2*86_400_000 - 1, 1 << 31, 1<<32 - 1, 1 << 37, 1<<37 - 1, record.MaxUnixMilliseconds, 1 << 63, math.MaxUint64,
+}
+
+// mutationContracts has every timing mode, and the limits of each duration.
+var mutationContracts = []Contract{
+	{},
+	{Timing: record.TimingDeclared, Period: 2 * time.Second},
+	{Timing: record.TimingDeclared, Period: 100 * time.Millisecond, Jitter: record.MaxContractDuration, MaxVersionsPerSecond: math.MaxUint64},
+	{Timing: record.TimingDeclared, Period: record.MaxContractDuration, MaxVersionsPerSecond: 1},
+	{Timing: record.TimingHint, MinInterval: time.Millisecond, MaxInterval: time.Millisecond},
+	{Timing: record.TimingLongPoll, MinInterval: time.Second},
+	{Timing: record.TimingSampled, Period: time.Second, IsUnversioned: true},
+	{MinInterval: time.Second, MaxInterval: 4 * time.Second, HasReorgs: true, HasMaxLag: true, MaxLag: record.MaxContractDuration},
+}
+
+// mutateBytes returns a copy of original in which up to three bytes or varints are replaced.
+func mutateBytes(random *rand.Rand, original []byte) []byte {
+	mutated := slices.Clone(original)
+	for count := 1 + random.IntN(3); count > 0 && len(mutated) > 0; count-- {
+		index := random.IntN(len(mutated))
+		switch _, size := binary.Uvarint(mutated[index:]); random.IntN(4) {
+		case 0:
+			mutated[index] = byte(random.Uint32())
+		case 1:
+			mutated[index] ^= 1 << random.IntN(8)
+		default:
+			mutated = slices.Replace(mutated, index, index+max(size, 1), binary.AppendUvarint(nil, boundaryValues[random.IntN(len(boundaryValues))])...)
+		}
+	}
+	return mutated
+}
+
+// mutateRecord returns encoded with one field at a boundary, and with a valid signature if its feed trusts peers.
+func mutateRecord(random *rand.Rand, signer *testTab, descriptor *Descriptor, encoded []byte) []byte {
+	decoded, err := record.Decode(encoded)
+	if err != nil || descriptor == nil {
+		return encoded
+	}
+	value, changed := boundaryValues[random.IntN(len(boundaryValues))], *decoded
+	if index := random.IntN(6); index < 3 {
+		*[...]*uint64{&changed.Epoch, &changed.Version, &changed.Revision}[index] = value
+	} else {
+		*[...]*int64{&changed.PublishedAt, &changed.AsOf, &changed.NextAt}[index-3] = int64(value)
+	}
+	return signer.signForged(descriptor, changed)
+}
+
+// mutateMessage keeps the route of a routed message, so that its handler gets it.
+func mutateMessage(random *rand.Rand, from *testTab, kind wire.MessageType, body []byte) []byte {
+	m := from.peer.decodeRouted(kind, &wire.Reader{Bytes: body}, nil)
+	if kind < wire.MsgFind || m == nil || random.IntN(8) == 0 {
+		return mutateBytes(random, body)
+	}
+	if len(m.record) > 0 && random.IntN(2) == 0 {
+		m.record = mutateRecord(random, from, from.descriptors[m.feed], m.record)
+	}
+	m.payload = mutateBytes(random, m.payload)
+	encoded := m.encode()
+	return slices.Concat(encoded.head, encoded.record)
+}
+
+// runWithMutatedMessages runs a mesh in which changed copies precede the messages. No peer may panic, loop or break an invariant,
+// or display content of a signed feed that the provider has not published.
+func runWithMutatedMessages(t *testing.T, seed uint64) {
+	n, random := newSeededTestNetwork(t, seed, 4), rand.New(rand.NewPCG(seed, 3))
+	n.contentBytes, n.allowsNewEpochs = 1, true
+	contract, isSigned, hasTimes := mutationContracts[seed%uint64(len(mutationContracts))], random.IntN(3) == 0, random.IntN(2) == 0
+	describe := func(name string) *Descriptor {
+		descriptor := newUnsignedDescriptor(name)
+		if descriptor.Contract = contract; isSigned && !contract.IsUnversioned && !contract.HasReorgs {
+			descriptor.PublicKey = newTestDescriptor(name).PublicKey
+		}
+		if name != "eth" && contract.Timing != record.TimingLongPoll {
+			descriptor.Batch.Limit = 3
+		}
+		return descriptor
+	}
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		result := n.buildResponse(newTestDescriptor(descriptor.Name))
+		if !hasTimes && !descriptor.IsSigned() {
+			result.PublishedAt, result.AsOf = 0, 0
+		}
+		return result
+	}
+	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+		for _, item := range items {
+			result.Items = append(result.Items, n.respond(describe(item.Parameter)))
+		}
+		return result
+	}
+	for _, tab := range n.tabs {
+		for _, name := range []string{"eth", "coin0", "coin1", "coin2", "coin3"} {
+			tab.subscribe(describe(name), SubscribeOptions{ResolveItem: describe})
+		}
+	}
+	n.onPacket = func(from, to *testTab, packet []byte) {
+		const headerBytes = 4
+		kind := wire.MessageType(packet[0])
+		if kind <= wire.MsgBundle || random.IntN(2) == 0 {
+			return
+		}
+		body := mutateMessage(random, from, kind, packet[headerBytes:])
+		n.after(testLatency/2, func() {
+			to.runAction(func(p *Peer) {
+				if l := p.links.getByPeer(from.peer.id); l != nil {
+					p.dispatchMessage(l, kind, body)
+				}
+			})
+		})
+	}
+	for range 30 {
+		n.run(time.Second)
+		for _, tab := range n.tabs {
+			if err := tab.peer.CheckInvariants(); err != nil {
+				t.Fatal(err)
+			}
+			for id, value := range tab.values {
+				if tab.descriptors[id].IsSigned() && value.Record != nil && value.Record.Version > n.getVersion(newTestDescriptor("")) {
+					t.Fatalf("tab %d shows unpublished version %d", tab.index, value.Record.Version)
+				}
+			}
+		}
+	}
+}
+
+// FuzzMutatedMessages covers every timing mode, with and without batches and signatures.
+func FuzzMutatedMessages(f *testing.F) {
+	for seed := range uint64(4 * len(mutationContracts)) {
+		f.Add(seed)
+	}
+	f.Fuzz(runWithMutatedMessages)
+}
+
+// FuzzTable passes a changed table to everything that a member does with one.
+func FuzzTable(f *testing.F) {
+	n := newBatchNetwork(f, 2)
+	for index := range 3 {
+		n.tabs[0].subscribeItem("coin"+strconv.Itoa(index), false)
+	}
+	n.run(20 * time.Second)
+	var w wire.Writer
+	group, now := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel), n.tabs[0].peer.now
+	n.tabs[0].peer.feeds.getPublic(group.ComputeID("test")).getTable().Encode(&w, now)
+	for seed := range uint64(300) {
+		f.Add(mutateBytes(rand.New(rand.NewPCG(seed, 4)), w.Bytes))
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		table, r := batch.DecodeTable(&wire.Reader{Bytes: w.Bytes}, now, 0), wire.Reader{Bytes: encoded}
+		table.Merge(batch.DecodeTable(&r, now, 0), now)
+		for _, share := range []float64{0, 0.2, 0.7, 1} {
+			dueAt := table.GetDueTime(now, share, batch.GetSpacing(group))
+			for _, item := range table.Select(&batch.Request{SentAt: now + time.Minute, ArrivesAt: now + time.Minute, Share: share, Limit: 3}) {
+				item.PredictRequestTime(dueAt, share, batch.GetSpacing(group))
+				item.Fail(&batch.Answer{RequestID: 1, At: now + time.Minute, ServedAt: now + time.Minute, Share: share}, false, 0)
+			}
+		}
+		var again wire.Writer
+		table.Encode(&again, now)
+		r = wire.Reader{Bytes: again.Bytes}
+		if decoded := batch.DecodeTable(&r, now, 0); r.HasFailed || len(decoded.ListItems()) != len(table.ListItems()) {
+			t.Errorf("other members refuse the table after a merge with %x", encoded)
+		}
+	})
+}

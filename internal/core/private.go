@@ -1,0 +1,27 @@
+package core
+
+import "slices"
+
+// A private feed is an entry of its own in the feedSet, beside any public feed with its id, which the peer relays and holds
+// as if it had no private one. Messages find only public entries. A private entry has no link, no holder and no other member,
+// so only a message that is routed by its id could leave the peer, and forwardRouted drops those of newFeedMessage.
+
+// dropFormerPublicVersions precedes a private subscription. The versions may be from a run in which the source was public.
+func (p *Peer) dropFormerPublicVersions(id FeedID) {
+	if public := p.feeds.getPublic(id); public != nil && !public.isCarried() {
+		p.dropHolding(public)
+		p.scheduleFeed(public)
+	}
+}
+
+// removePrivateFeed follows the end of a private subscription to f, and its removal from group, which may be nil.
+// The next subscription may have other credentials, so it gets no record, response, version history or backoff of this one.
+func (p *Peer) removePrivateFeed(f, group *feed) {
+	if group != nil && group.getTable() != nil {
+		group.getTable().Remove(f.id)
+	}
+	p.feeds.entries = slices.DeleteFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return entry.feed == f || (entry.feed == group && group.membership == nil)
+	})
+	p.feeds.deadline = 0
+}
