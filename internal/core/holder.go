@@ -27,6 +27,7 @@ type holding struct {
 	hasUnreportedRestore bool
 	replication
 	inventoryState
+	catchUpState
 }
 
 // getLatest returns the last held record, or nil. h may be nil. The record may be restored or copied, so it is no evidence of the feed's current version.
@@ -42,6 +43,7 @@ func (p *Peer) isCurrentHolder(h *holding) bool { return p.now-h.activeAt < curr
 func (p *Peer) openHolding(f *feed) *holding {
 	if f.holding == nil {
 		f.holding = &holding{history: p.store.Open(f.id, f.descriptor), openedAt: p.now, maintainAt: p.now + p.addJitter(holderWatchInterval/4)}
+		f.holding.token, f.holding.unsettledAt = uint64(p.id)^uint64(p.now), p.now
 	}
 	return f.holding
 }
@@ -60,8 +62,10 @@ func (p *Peer) holdRecord(f *feed, held *Record, publisher address) {
 		return
 	}
 	h := p.activateHolding(f)
-	if held.Compare(h.getLatest()) > 0 {
-		h.publisher = publisher
+	id := store.GetID(held)
+	known := h.history.GetAnyRevision(id)
+	if (known == nil || held.Compare(known.Record) > 0) && (h.publisher.Peer == 0 || held.Compare(h.getLatest()) > 0) {
+		h.publisher, h.published = publisher, id
 	}
 	if p.storeRecord(f, held, p.now) {
 		p.replicate(f)
@@ -73,7 +77,7 @@ func (p *Peer) holdRecord(f *feed, held *Record, publisher address) {
 func (p *Peer) activateHolding(f *feed) *holding {
 	h := p.openHolding(f)
 	if !p.isCurrentHolder(h) {
-		// The root sends a new replica the older versions in answer to its inventory.
+		// The root is not caught up before it has a new replica's inventory.
 		h.requestInventory(p.now)
 	}
 	h.activeAt = p.now
@@ -82,8 +86,12 @@ func (p *Peer) activateHolding(f *feed) *holding {
 
 // storeRecord adds a verified record with content to the history of a public feed, and reports whether it is new.
 func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
-	if !f.holding.history.Add(held, storedAt) {
+	h := f.holding
+	if !h.history.Add(held, storedAt) {
 		return false
+	}
+	if newest := h.history.Get(h.newest); newest == nil || storedAt >= newest.StoredAt {
+		h.newest = store.GetID(held)
 	}
 	if p.options.Storage == nil {
 		p.noteDurable(f, held)
@@ -99,7 +107,7 @@ func (p *Peer) noteDurable(f *feed, records ...*Record) {
 	if f.root != nil {
 		p.reportSaved(f)
 	} else {
-		p.acknowledgeStored(f)
+		p.acknowledgeStored(f, records...)
 	}
 }
 
@@ -125,6 +133,7 @@ func (p *Peer) maintainHolding(f *feed) {
 		for _, r := range f.root.replicas {
 			p.watchLink(r.link, watchInterval)
 		}
+		p.reviewSettlement(f)
 		p.replicate(f)
 	} else if l := h.inventoryLink; l != nil && l.peer == h.confirmedRoot {
 		p.watchLink(l, watchInterval)

@@ -9,7 +9,7 @@ import (
 )
 
 // Every holder, router or leaf, routes the list of its versions to the root. The root copies
-// what it lacks, fills its replicas, and knows where to send a Get. A new root hears from
+// what it lacks, and knows where to send a Get. Once it has confirmed a list, the next has only the additions. A new root hears from
 // every holder within inventoryInterval and a route's delay. The last routers on that route
 // remember the holder too, so a Get need not wait for that when the root has just crashed.
 const (
@@ -45,6 +45,9 @@ type inventoryState struct {
 	lastRoot PeerID
 	// inventoryDelay is the wait before the next inventory. It starts again when the root changes, because a root that has just changed often changes again.
 	inventoryDelay time.Duration
+	// token identifies this holding in its answers as the root. rootToken is that of the last answer
+	// received, and confirmedSequence the Inventory.Sequence up to which that root has every version.
+	token, rootToken, confirmedSequence uint64
 	// reportedAt is when another holder last reported to this peer as the root, or zero.
 	reportedAt Time
 }
@@ -89,15 +92,19 @@ func (p *Peer) sendDueInventory(f *feed) {
 		h.confirmedRoot = 0
 	}
 	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
-	ids := h.history.ListIDs(p.now + inventoryCutoff)
-	if len(ids) == 0 {
+	sent, hasVersion := h.history.BuildInventory(p.now+inventoryCutoff, h.confirmedSequence)
+	if !hasVersion {
 		return
 	}
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
 	putDescriptor(&w, f.descriptor)
-	w.PutUint64(uint64(h.confirmedRoot))
-	w.PutFlags(h.history.IsSuperseded())
-	store.PutIDs(&w, ids)
+	w.PutUint64(h.rootToken)
+	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0)
+	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion} {
+		w.PutUvarint(value)
+	}
+	store.PutID(&w, sent.Last)
+	store.PutIDs(&w, sent.Added)
 	if m := p.newRouted(wire.MsgInventory, f.id, w.Bytes); next != nil {
 		p.forwardRouted(m)
 	} else {
@@ -107,25 +114,25 @@ func (p *Peer) sendDueInventory(f *feed) {
 
 // inventory is the payload of wire.MsgInventory.
 type inventory struct {
-	descriptor   []byte
-	expectedRoot PeerID
-	isSuperseded bool
-	ids          []store.ID
+	store.Inventory
+	descriptor []byte
+	rootToken  uint64
+	// isFull means that Added lists every version. Otherwise it is of use only to the root with rootToken.
+	isSuperseded, needsAnswer, isFull bool
 }
 
 // readInventory notes m's origin as a known holder, and returns nil if m is malformed or this peer's own.
 func (p *Peer) readInventory(m *routed) *inventory {
 	r := &wire.Reader{Bytes: m.payload}
-	received := &inventory{descriptor: r.GetBytes(), expectedRoot: PeerID(r.GetUint64())}
-	r.GetFlags(&received.isSuperseded)
-	received.ids = store.ReadIDs(r, store.MaxVersionCount)
-	if r.HasFailed || len(received.ids) == 0 || m.origin.Peer == p.id {
+	received := &inventory{descriptor: r.GetBytes(), rootToken: r.GetUint64()}
+	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull)
+	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
+	received.MaxVersion, received.Last = received.MinVersion+r.GetUvarint(), store.ReadID(r)
+	received.Added = store.ReadIDs(r, store.MaxVersionCount)
+	if r.HasFailed || m.origin.Peer == p.id {
 		return nil
 	}
-	known := knownHolder{address: m.origin, feed: m.feed, seenAt: p.now, first: received.ids[0].Version}
-	for _, id := range received.ids {
-		known.first, known.last = min(known.first, id.Version), max(known.last, id.Version)
-	}
+	known := knownHolder{address: m.origin, feed: m.feed, seenAt: p.now, first: received.MinVersion, last: received.MaxVersion}
 	p.knownHolders = slices.DeleteFunc(p.knownHolders, func(k knownHolder) bool {
 		return (k.feed == known.feed && k.Peer == known.Peer) || p.now-k.seenAt > knownHolderLifetime
 	})
@@ -146,7 +153,6 @@ func (p *Peer) handleInventory(m *routed) {
 	if received == nil || p.selectNextHop(uint64(m.feed), 0) != nil {
 		return
 	}
-	ids := received.ids
 	f := p.openFeed(m.feed, received.descriptor, false)
 	if f == nil {
 		return
@@ -160,33 +166,41 @@ func (p *Peer) handleInventory(m *routed) {
 	}
 	h.openedAt, h.reportedAt = p.now, p.now
 
-	floor := h.history.GetFloor(p.now)
-	requested := slices.DeleteFunc(slices.Clone(ids), func(id store.ID) bool { return id.Compare(floor) < 0 || h.history.Get(id) != nil })
-	isReplica := slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link != nil && r.link.peer == m.origin.Peer })
-	last := ids[len(ids)-1]
-	isBehind := h.getLatest() != nil && !isReplica && store.ID{Epoch: last.Epoch, Version: last.Version + 1}.Compare(store.GetID(h.getLatest())) <= 0
-	if len(requested) > 0 || received.expectedRoot != p.id || (isBehind && !received.isSuperseded) {
+	floor, isUsable := h.history.GetFloor(p.now), received.isFull || received.rootToken == h.token
+	var requested, replaced []store.ID
+	for _, id := range received.Added {
+		switch v := h.history.Get(id); {
+		case v == nil && id.Compare(floor) >= 0:
+			requested = append(requested, id)
+		case v != nil && store.GetID(v.Record).GetDigest() != id.GetDigest():
+			replaced = append(replaced, id)
+		}
+	}
+	isReplica := p.noteInventory(f, m.origin.Peer, received, requested, isUsable)
+	isBehind := h.getLatest() != nil && !isReplica && received.Last.CompareVersion(store.GetID(h.getLatest())) < 0
+	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || (isBehind && !received.isSuperseded) {
 		w := newWriter()
-		w.PutFlags(isBehind)
+		w.PutFlags(isBehind, isUsable)
+		w.PutUint64(h.token)
+		w.PutUvarint(received.Sequence)
 		store.PutID(&w, floor)
 		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
 		p.forwardRouted(p.newReply(m, wire.MsgWant, w.Bytes))
 	}
-	if isReplica {
-		p.sendCopies(f, m.origin, slices.DeleteFunc(h.history.ListIDs(p.now+3*inventoryCutoff/2), func(id store.ID) bool {
-			// replicate sends the latest version.
-			return store.Contains(ids, id) || (id == store.GetID(h.getLatest()) && p.now-h.history.Get(id).StoredAt < inventoryInterval)
-		}))
+	if !isReplica {
+		// A former holder may outlive the others.
+		p.sendCopies(f, m.origin, replaced)
 	}
 }
 
 // handleWant takes the root's answer to an inventory.
 func (p *Peer) handleWant(m *routed, r *wire.Reader) {
-	var isBehind bool
-	r.GetFlags(&isBehind)
+	var isBehind, isUsable bool
+	r.GetFlags(&isBehind, &isUsable)
+	token, sequence := r.GetUint64(), r.GetUvarint()
 	floor, requested := store.ReadID(r), store.ReadIDs(r, maxCopyCount)
 	f := p.feeds.getPublic(m.feed)
-	if r.HasFailed || f == nil || f.holding == nil {
+	if r.HasFailed || f == nil || f.holding == nil || sequence > p.store.GetSequence() {
 		return
 	}
 	h := f.holding
@@ -197,15 +211,24 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	if h.lastRoot != m.origin.Peer {
 		h.lastRoot, h.inventoryDelay = m.origin.Peer, holderWatchInterval
 	}
-	if h.confirmedRoot = m.origin.Peer; len(requested) > 0 {
+	if h.rootToken != token {
+		h.rootToken, h.confirmedSequence = token, 0
+	}
+	switch {
+	case !isUsable:
+		h.requestInventory(p.now)
+		p.scheduleFeed(f)
+	case len(requested) > 0:
 		h.confirmedRoot = 0
+	default:
+		h.confirmedRoot, h.confirmedSequence = m.origin.Peer, max(h.confirmedSequence, sequence)
 	}
 	p.sendCopies(f, m.origin, requested)
 }
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
 func (p *Peer) sendCopies(f *feed, to address, ids []store.ID) {
-	if !p.transport.HasBackgroundRoom() {
+	if len(ids) == 0 || !p.transport.HasBackgroundRoom() {
 		return
 	}
 	size := 0
@@ -229,17 +252,6 @@ func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.stamp-age) {
 		return
 	}
-	switch {
-	case f.root == nil:
-		// The root may have more, which it sends in answer to the next inventory.
-		f.holding.confirmedRoot = 0
-	case received == f.holding.getLatest():
-		p.replicate(f)
-	default:
-		for _, r := range f.root.replicas {
-			if r.link != nil && r.link.peer != m.origin.Peer {
-				p.sendCopies(f, address{Peer: r.link.peer, Gateway: r.link.peer}, []store.ID{store.GetID(received)})
-			}
-		}
-	}
+	p.replicate(f)
+	p.scheduleFeed(f)
 }

@@ -50,6 +50,8 @@ func (p *Peer) dispatchMessage(from *link, kind wire.MessageType, body []byte) {
 		p.handleStore(from, r)
 	case wire.MsgStoreAck:
 		p.handleStoreAck(from, r)
+	case wire.MsgStoreQuery:
+		p.handleStoreQuery(from, r)
 	default:
 		if kind >= wire.MsgFind && kind < wire.MessageTypeCount {
 			if m := p.decodeRouted(kind, r, from); m != nil {

@@ -5,19 +5,22 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// The root counts the holders of each new version: itself and its replicas, each only once the
-// version is in its storage. While one of them fails to store, a spare replica takes its part.
+// The root counts the holders of each version: itself and its replicas, each only once that
+// content is in its storage. While one of them fails to store, a spare replica takes its part.
 const (
 	replicaCount         = HolderCount - 1
 	maxSpareCount        = 2
 	maxReplicaCandidates = 16
 	// savedReportWindow keeps a new root from reporting old versions again.
 	savedReportWindow = 25 * time.Second
-	// maxAcknowledgedCount is the number of recent versions that each acknowledgement lists.
-	maxAcknowledgedCount = 32
+	// repeatedAckCount is the number of last versions that each acknowledgement lists again.
+	repeatedAckCount = 2
+	// maxEarlyAckCount bounds a replica's acknowledgements of versions that the root has not received yet.
+	maxEarlyAckCount = 8
 	// saveTimeout is how long the root waits for a version of one packet before it takes a spare.
 	saveTimeout = time.Second
 	// minTransferRate, in bytes per second, lengthens the timeouts of larger versions. It is a quarter of 1 Mbit/s.
@@ -26,17 +29,36 @@ const (
 
 // replica is a neighbor that the root chose as a holder.
 type replica struct {
-	link *link
-	// sent is the last version whose content it was sent.
+	link       *link
+	selectedAt Time
+	// sent is the last new version whose content it was sent.
 	sent *Record
-	// stored is its last acknowledgement, in ascending order.
-	stored []store.ID
+	// earlyAcks has the ids that it has acknowledged before the root had them.
+	earlyAcks []store.ID
+	// hasAnswered and hasReported mean that it has sent an acknowledgement and an inventory since selectedAt.
+	hasAnswered, hasReported bool
+	replicaRepair
+}
+
+func (r *replica) hasAcknowledged(v *store.Version) bool {
+	return slices.Contains(v.Holders, r.link.peer)
+}
+
+func countHolders(v *store.Version, replicas []*replica) int {
+	count := compareBools(v.IsDurable(), false)
+	for _, r := range replicas {
+		count += compareBools(r.hasAcknowledged(v), false)
+	}
+	return count
 }
 
 // replication is what a holder keeps about the saving of new versions.
 type replication struct {
-	// publisher waits to hear that the latest version is stored, or is zero.
+	// newest is the version that a holder received last. A provider that restarts its numbering can put it before others.
+	newest store.ID
+	// publisher waits to hear that published is stored, or is zero.
 	publisher address
+	published store.ID
 	// source is the link of a root that waits for an acknowledgement, or nil.
 	source *link
 	// spares are the root's further replicas, and spareAt is the earliest time at which it takes another.
@@ -87,90 +109,106 @@ func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
 	}
 	previous := f.root.replicas
 	for index, l := range links {
-		f.root.replicas[index] = findReplica(previous[:], l)
+		if position := slices.IndexFunc(previous[:], func(r replica) bool { return r.link == l }); position >= 0 {
+			f.root.replicas[index] = previous[position]
+		} else {
+			f.root.replicas[index] = p.newReplica(f, l)
+		}
 		hasChanged = hasChanged || l != previous[index].link
 	}
 	if hasChanged && f.holding != nil {
-		f.holding.spares = nil
+		f.holding.spares, f.holding.unsettledAt = nil, p.now
 	}
 	return hasChanged
 }
 
-// findReplica returns the replica with link l, or a new one.
-func findReplica(replicas []replica, l *link) replica {
-	if index := slices.IndexFunc(replicas, func(r replica) bool { return r.link == l }); index >= 0 {
-		return replicas[index]
+// newReplica returns a replica that has acknowledged nothing, because it may have dropped versions since it last was one. l may be nil.
+func (p *Peer) newReplica(f *feed, l *link) replica {
+	if f.holding != nil && l != nil {
+		versions := f.holding.history.Versions()
+		for index := range versions {
+			versions[index].Holders = slices.DeleteFunc(versions[index].Holders, func(holder PeerID) bool { return holder == l.peer })
+		}
 	}
-	return replica{link: l}
+	return replica{link: l, selectedAt: p.now}
 }
 
-// replicate sends the root's latest version to the replicas that lack it.
+// replicate sends the root's versions to the replicas that lack them, and reports those that have become saved.
 func (p *Peer) replicate(f *feed) {
 	h := f.holding
 	if f.root == nil || h == nil || h.getLatest() == nil || f.isPrivate {
 		return
 	}
-	latest := h.history.Get(store.GetID(h.getLatest()))
-	p.reviewSpares(f)
-	// In the literal order every watcher waits for the save, which is worth a second copy.
-	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(latest.Record.Encoded), f.root.reachedTops)
-	for _, r := range f.listReplicas() {
-		if r.sent == latest.Record || store.Contains(r.stored, store.GetID(latest.Record)) {
-			continue
-		}
-		// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
-		sendAt := latest.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(latest.Record)
-		if isCopied && len(r.stored) > 0 && p.now < sendAt {
-			h.maintainAt = min(h.maintainAt, sendAt)
-			continue
-		}
-		r.sent = latest.Record
-		w := wire.Writer{Bytes: make([]byte, 0, 128)}
-		w.PutUint64(uint64(f.id))
-		putDescriptor(&w, f.descriptor)
-		w.PutDuration(p.now - latest.StoredAt)
-		if encoded := p.rewriteRecord(f.id, latest.Record.Encoded); encoded != nil {
-			p.send(r.link, message{kind: wire.MsgStore, head: w.Bytes, record: encoded})
-		}
-	}
 	p.reportSaved(f)
+	p.reviewSpares(f)
+	replicas := f.listReplicas()
+	for index, r := range replicas {
+		p.sendNewest(f, r)
+		p.repairReplica(f, r, replicas, index >= len(replicas)-len(h.spares))
+	}
 }
 
-// reviewSpares takes one more spare if the latest version is overdue, and fills it with the unsaved versions before that.
-func (p *Peer) reviewSpares(f *feed) {
+// sendNewest sends a new version to r once, without asking whether r has it.
+func (p *Peer) sendNewest(f *feed, r *replica) {
 	h := f.holding
-	var overdue []store.ID
-	for _, v := range p.listRecentVersions(h) {
-		if !v.IsSaved && !v.IsRestored && p.now >= v.StoredAt+saveTimeout+estimateTransferTime(v.Record) {
-			overdue = append(overdue, store.GetID(v.Record))
-		}
-	}
-	if len(overdue) == 0 || p.now < h.spareAt || p.isCongested() {
+	v := h.history.Get(h.newest)
+	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.now-v.StoredAt >= savedReportWindow {
 		return
 	}
-	h.spareAt = p.now + saveTimeout + estimateTransferTime(h.getLatest())
+	// In the literal order every watcher waits for the save, which is worth a second copy.
+	isCopied := len(h.spares) == 0 && !p.isLiteral() && f.isCopiedToReplicas(len(v.Record.Encoded), f.root.reachedTops)
+	// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
+	if sendAt := v.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(v.Record); isCopied && r.hasAnswered && p.now < sendAt {
+		h.maintainAt = min(h.maintainAt, sendAt)
+		return
+	}
+	if r.sent = v.Record; p.isOverdue(v) {
+		r.queryAt = max(r.queryAt, p.now+minQueryDelay)
+	}
+	p.sendStore(f, r, v, transport.ClassControl)
+}
+
+func (p *Peer) sendStore(f *feed, r *replica, v *store.Version, class transport.Class) {
+	w := wire.Writer{Bytes: make([]byte, 0, 128)}
+	w.PutUint64(uint64(f.id))
+	putDescriptor(&w, f.descriptor)
+	w.PutDuration(p.now - v.StoredAt)
+	if encoded := p.rewriteRecord(f.id, v.Record.Encoded); encoded != nil {
+		p.transport.Send(&r.link.Link, message{kind: wire.MsgStore, head: w.Bytes, record: encoded}.toTransport(), class)
+	}
+}
+
+// reviewSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
+// An older version counts only if storage fails or a replica makes no progress, because a new replica takes time to fill.
+func (p *Peer) reviewSpares(f *feed) {
+	h := f.holding
+	if p.now < h.spareAt {
+		return
+	}
+	replicas := f.listReplicas()
+	isStalled := p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
+	overdue := p.listOverdue(h, func(v *store.Version) bool {
+		return (isStalled || (!v.IsSaved && !v.IsRestored && p.now-v.StoredAt < savedReportWindow)) && countHolders(v, replicas) < HolderCount
+	})
+	if len(overdue) == 0 {
+		if v := h.history.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == HolderCount {
+			h.spares = nil
+		}
+		return
+	}
+	if p.isCongested() {
+		return
+	}
+	h.spareAt = p.now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)
 	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, maxSpareCount)), func(l *link) bool {
-		return slices.ContainsFunc(f.listReplicas(), func(r *replica) bool {
+		return slices.ContainsFunc(replicas, func(r *replica) bool {
 			return r.link == l || (l.device != 0 && r.link.device == l.device)
 		})
 	})
 	h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
 	if len(links) > 0 && len(h.spares) < maxSpareCount && p.takeRepairToken() {
-		h.spares = append(h.spares, replica{link: links[0]})
-		p.sendCopies(f, address{Peer: links[0].peer, Gateway: links[0].peer}, slices.DeleteFunc(overdue, func(id store.ID) bool {
-			return id == store.GetID(h.getLatest())
-		}))
+		h.spares = append(h.spares, p.newReplica(f, links[0]))
 	}
-}
-
-// listRecentVersions returns the last versions that can still be reported saved.
-func (p *Peer) listRecentVersions(h *holding) []store.Version {
-	versions := h.history.Versions()
-	start := len(versions)
-	for start > max(len(versions)-maxAcknowledgedCount, 0) && p.now-versions[start-1].StoredAt < savedReportWindow {
-		start--
-	}
-	return versions[start:]
 }
 
 func (p *Peer) handleStore(l *link, r *wire.Reader) {
@@ -184,8 +222,8 @@ func (p *Peer) handleStore(l *link, r *wire.Reader) {
 	}
 	if received := p.verifyRecord(f, r.Bytes, l.peer); received != nil && received.HasContent {
 		p.activateHolding(f).source = l
-		if !p.storeRecord(f, received, p.now-min(age, p.options.Config.Retention)) || age >= savedReportWindow {
-			p.acknowledgeStored(f)
+		if !p.storeRecord(f, received, p.now-min(age, p.options.Config.Retention+retentionSlack)) {
+			p.acknowledgeStored(f, received)
 		}
 		// This replica's subtree waits for the content.
 		p.adoptPendingResult(f)
@@ -193,76 +231,117 @@ func (p *Peer) handleStore(l *link, r *wire.Reader) {
 	}
 }
 
-// acknowledgeStored lists the recent durable versions to the neighbor closest to the feed, and to a root that sent one.
-func (p *Peer) acknowledgeStored(f *feed) {
+// acknowledgeStored lists the durable versions among records and the last ones, to the neighbor closest to the feed and to a root that sent one.
+func (p *Peer) acknowledgeStored(f *feed, records ...*Record) {
 	h := f.holding
-	ids := h.history.ListDurable(len(p.listRecentVersions(h)))
+	ids := h.history.ListDurable(repeatedAckCount)
+	for _, held := range records[:min(len(records), maxCopyCount-repeatedAckCount)] {
+		if v := h.history.Get(store.GetID(held)); v != nil && v.IsDurable() {
+			ids = append(ids, store.GetID(v.Record))
+		}
+	}
 	if len(ids) == 0 {
 		return
 	}
 	// The root may report a restored version saved as soon as it has this list.
 	p.reportRestored(f)
-	w := newWriter()
-	w.PutUint64(uint64(f.id))
-	store.PutIDs(&w, ids)
+	slices.SortFunc(ids, store.ID.Compare)
+	ids = slices.Compact(ids)
 	for _, l := range slices.Compact([]*link{h.source, p.selectNextHop(uint64(f.id), 0)}) {
 		if l != nil && l.state == linkReady {
-			p.send(l, message{kind: wire.MsgStoreAck, head: w.Bytes})
+			p.sendStoreAck(l, f.id, ids, nil)
 		}
 	}
-	if ids[len(ids)-1] == store.GetID(h.getLatest()) {
+	if !h.history.HasUnwritten() {
 		h.source = nil
 	}
 }
 
+func (p *Peer) sendStoreAck(l *link, id FeedID, stored, missing []store.ID) {
+	w := newWriter()
+	w.PutUint64(uint64(id))
+	store.PutIDs(&w, stored)
+	store.PutIDs(&w, missing)
+	p.send(l, message{kind: wire.MsgStoreAck, head: w.Bytes})
+}
+
 func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
-	f, ids := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxAcknowledgedCount)
-	if r.HasFailed || len(ids) == 0 || f == nil || f.root == nil {
+	f, stored, missing := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
+	if r.HasFailed || f == nil || f.root == nil {
 		return
 	}
-	p.openHolding(f)
+	h := p.openHolding(f)
 	for _, sender := range f.listReplicas() {
-		if sender.link == l {
-			// Acknowledgements can arrive in any order.
-			merged := slices.Compact(slices.SortedFunc(slices.Values(append(ids, sender.stored...)), store.ID.Compare))
-			sender.stored = merged[max(len(merged)-maxAcknowledgedCount, 0):]
+		if sender.link != l {
+			continue
+		}
+		for _, id := range stored {
+			if sender.hasAnswered = true; h.history.Get(id) == nil {
+				sender.earlyAcks = appendBounded(sender.earlyAcks, id, maxEarlyAckCount)
+			}
+			sender.countAck(h, id)
+		}
+		// Only a query has such an answer, so a replica cannot ask for copies more often than the root allows.
+		if len(missing) > 0 && sender.isQueried {
+			sender.missing, sender.isQueried = missing, false
 		}
 	}
-	p.reportSaved(f)
+	p.replicate(f)
 	p.scheduleFeed(f)
 }
 
-// reportSaved reports each recent version that has reached HolderCount holders.
+// countAck counts r as a holder of the root's record of id's version, if id has the same content.
+func (r *replica) countAck(h *holding, id store.ID) {
+	v := h.history.GetAnyRevision(id)
+	if v == nil || !id.Covers(store.GetID(v.Record)) || r.hasAcknowledged(v) {
+		return
+	}
+	// The limit drops the acknowledgements of former replicas, or else causes one more query.
+	v.Holders = appendBounded(v.Holders, r.link.peer, replicaCount+maxSpareCount)
+	if id.CompareVersion(r.oldestQueried) == 0 {
+		r.queryAt, r.queryDelay = 0, 0
+	}
+}
+
+// reportSaved reports each version that has reached HolderCount holders, unless it is older than this root or would expire too soon.
 func (p *Peer) reportSaved(f *feed) {
-	h, replicas, versions := f.holding, f.listReplicas(), p.listRecentVersions(f.holding)
+	h, replicas := f.holding, f.listReplicas()
+	for _, r := range replicas {
+		r.earlyAcks = slices.DeleteFunc(r.earlyAcks, func(id store.ID) bool {
+			r.countAck(h, id)
+			return h.history.Get(id) != nil
+		})
+	}
+	versions := h.history.Versions()
 	for index := range versions {
-		v, id := &versions[index], store.GetID(versions[index].Record)
-		isLatest := index == len(versions)-1
-		if v.IsRestored || (v.IsSaved && !isLatest) {
+		v := &versions[index]
+		if v.IsSaved || v.IsRestored || v.StoredAt <= f.root.startedAt-savedReportWindow || countHolders(v, replicas) < HolderCount ||
+			h.history.GetExpiry(index) < p.now+p.options.Config.Retention+inventoryCutoff {
+			continue
+		}
+		// The event names only the version number, so it would count for the content that has replaced this one.
+		if v.IsSaved = true; h.history.Find(v.Record.Version) != v.Record {
 			continue
 		}
 		holders := make([]PeerID, 0, 1+len(replicas))
 		if v.IsDurable() {
 			holders = append(holders, p.id)
 		}
-		for position, r := range replicas {
-			if store.Contains(r.stored, id) {
+		for _, r := range replicas {
+			if r.hasAcknowledged(v) {
 				holders = append(holders, r.link.peer)
 			}
-			if position == replicaCount-1 && len(holders) == HolderCount {
-				h.spares = nil
-			}
 		}
-		if len(holders) >= HolderCount && !v.IsSaved {
-			v.IsSaved = true
-			p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: id.Version, Holders: [HolderCount]PeerID(holders)})
-		}
-		// In a mesh of fewer devices the publisher is told when all of them have the version.
-		if isLatest && len(holders) >= min(HolderCount, 1+len(replicas)) && h.publisher.Peer != 0 {
-			w := wire.Writer{}
-			w.PutUvarint(id.Version)
-			p.sendToPeer(h.publisher, wire.MsgStored, f.id, w.Bytes, nil)
-			h.publisher = address{}
-		}
+		p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Holders: [HolderCount]PeerID(holders)})
+	}
+	if h.publisher.Peer == 0 {
+		return
+	}
+	// In a mesh of fewer devices the publisher is told when all of them have the version.
+	if v := h.history.Get(h.published); v != nil && countHolders(v, replicas) >= min(HolderCount, 1+len(replicas)) {
+		w := wire.Writer{}
+		w.PutUvarint(v.Record.Version)
+		p.sendToPeer(h.publisher, wire.MsgStored, f.id, w.Bytes, nil)
+		h.publisher = address{}
 	}
 }

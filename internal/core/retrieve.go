@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -28,6 +29,9 @@ const (
 	getRetryInterval     = time.Second
 	getTimeLimit         = 10 * time.Second
 	slowGetRetryInterval = 3 * time.Second
+	// A call returns a record that no caught-up root has confirmed only after settleTime, in which every holder reports to a new root,
+	// and after minSettleTime since its links began to work.
+	minSettleTime = 2500 * time.Millisecond
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval   = 200 * time.Millisecond
 	maxAskedHolders   = 6
@@ -64,6 +68,9 @@ type pendingGet struct {
 	startedAt    Time
 	// proxies are the neighbors that attempts have left through, since the last time that all had been used.
 	proxies []PeerID
+	// lookupAt is when the peer next looks for the version among its own.
+	lookupAt Time
+	getCandidate
 }
 
 // getQuery is the payload of an attempt, and of its answer.
@@ -71,6 +78,12 @@ type getQuery struct {
 	requester    PeerID
 	version      uint64
 	attemptCount int
+	// firstCall and lastCall bound the requester's pending calls of version when the attempt left.
+	firstCall, lastCall RequestID
+	// knownDigest is the store.ID.GetDigest of the content that the requester has or is being sent, or zero.
+	knownDigest uint64
+	// isConfirmed marks an answer of a root that is caught up.
+	isConfirmed bool
 	// isFinal marks an attempt that is sent to a known holder, which does not pass it on.
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
@@ -85,7 +98,10 @@ func (q getQuery) encode() []byte {
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded)
+	w.PutFlags(q.isFinal, q.isFlooded, q.isConfirmed)
+	w.PutUvarint(uint64(q.firstCall))
+	w.PutUvarint(uint64(q.lastCall))
+	w.PutUvarint(q.knownDigest)
 	w.PutUvarint(uint64(q.budget))
 	w.PutUvarint(uint64(len(q.reached)))
 	for _, id := range q.reached {
@@ -97,7 +113,8 @@ func (q getQuery) encode() []byte {
 func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
-	r.GetFlags(&q.isFinal, &q.isFlooded)
+	r.GetFlags(&q.isFinal, &q.isFlooded, &q.isConfirmed)
+	q.firstCall, q.lastCall, q.knownDigest = RequestID(r.GetUvarint()), RequestID(r.GetUvarint()), r.GetUvarint()
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
 		q.reached = append(q.reached, uint16(r.GetUvarint()))
@@ -108,12 +125,13 @@ func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 // recentAnswer is an answer of several packets, or to a flood, that may still be on its way until expiresAt.
 type recentAnswer struct {
 	requester PeerID
+	call      RequestID
 	record    *Record
 	expiresAt Time
 }
 
-// Get asks the holders of a public feed for one version, in the latest epoch that has it, and never pays.
-// Host.CompleteGet is called once, by a later call.
+// Get asks the holders of a public feed for the content of version that the provider served last, and never pays.
+// Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
 func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID, error) {
 	if err := descriptor.Validate(); err != nil {
 		return 0, err
@@ -128,11 +146,16 @@ func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID,
 	p.lastRequestID++
 	get := &pendingGet{
 		id: p.lastRequestID, feed: descriptor.ComputeID(p.options.Namespace), descriptor: descriptor,
-		version: version, startedAt: p.now,
+		version: version, startedAt: p.now, getCandidate: getCandidate{settleAt: p.now + settleTime},
 	}
 	p.gets = append(p.gets, get)
 	p.getAt, p.deadline = p.now, p.now
 	return get.id, nil
+}
+
+// CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.
+func (p *Peer) CancelGet(id RequestID) {
+	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool { return get.id == id })
 }
 
 // retryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
@@ -143,13 +166,14 @@ func (p *Peer) retryGets() {
 		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
-		f := p.feeds.get(get.feed)
-		own, age := f.findVersion(get.version), p.now-get.startedAt
-		isComplete := (own != nil && (p.isUpToDate(f) || age >= getRetryInterval)) || age >= GetTimeout
-		if isComplete {
-			p.host.CompleteGet(get.id, own)
+		if p.isJoining() {
+			get.settleAt = p.now + settleTime
 		}
-		return isComplete
+		if p.now >= get.lookupAt {
+			get.lookupAt = p.now + getPollInterval
+			p.addOwnCandidate(get)
+		}
+		return p.completeGet(get)
 	})
 	isCutOff := p.isGetCutOff()
 	for _, get := range p.gets {
@@ -158,10 +182,16 @@ func (p *Peer) retryGets() {
 			// The attempts so far may have reached nobody, so the next one is a first attempt again.
 			get.attemptCount, get.retryAt = 0, 0
 		case p.now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
+			if get.attemptCount == 0 {
+				get.settleAt = max(get.settleAt, p.now+minSettleTime)
+			}
 			p.sendGet(get)
 			p.scheduleRetry(get)
 		}
 		p.getAt = min(p.getAt, max(get.retryAt, p.now+getPollInterval), get.startedAt+GetTimeout)
+		if get.settleAt > p.now {
+			p.getAt = min(p.getAt, get.settleAt)
+		}
 	}
 }
 
@@ -187,7 +217,14 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 
 // sendGet sends one attempt.
 func (p *Peer) sendGet(get *pendingGet) {
-	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount)}
+	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount), firstCall: get.id, lastCall: p.lastRequestID, knownDigest: get.getDigest()}
+	for _, other := range p.gets {
+		if other.feed == get.feed && other.version == get.version {
+			if q.firstCall = min(q.firstCall, other.id); other.getDigest() != q.knownDigest {
+				q.knownDigest = 0
+			}
+		}
+	}
 	m := p.newRouted(wire.MsgGet, get.feed, q.encode())
 	if m.isScattered = q.attemptCount > 0; !m.isScattered {
 		get.proxies = append(get.proxies[:0], m.origin.Gateway)
@@ -287,51 +324,76 @@ func (f *feed) findVersion(version uint64) (found *Record) {
 	if f != nil && f.holding != nil {
 		found = f.holding.history.Find(version)
 	}
-	if f != nil && f.record != nil && f.record.Version == version && f.record.Compare(found) > 0 {
+	if f != nil && f.record != nil && f.record.Version == version && f.record.IsServedAfter(found) {
 		found = f.record
 	}
 	return found
 }
 
-// isUpToDate reports whether the peer would know of a later epoch or revision than those that findVersion returns.
-// A former or restarted holder would not, so it answers only after the current holders have had time to.
-func (p *Peer) isUpToDate(f *feed) bool {
-	// A holder learns only late that it has been replaced, and a reorg can follow at once.
-	return f != nil && (f.holding == nil || p.isCurrentHolder(f.holding)) && (f.root != nil || !f.descriptor.Contract.HasReorgs)
+// isOffloadingRoot reports whether the peer sends its large record of version in place of the root, which then only confirms it.
+// A former holder does not, nor any peer in a feed with reorgs, because the transfer of a withdrawn record would be wasted.
+func (p *Peer) isOffloadingRoot(f *feed, version uint64) bool {
+	if f == nil || f.descriptor.Contract.HasReorgs || (f.holding != nil && !p.isCurrentHolder(f.holding)) {
+		return false
+	}
+	found := f.findVersion(version)
+	return found != nil && len(found.Encoded) > maxBodyBytes
 }
 
-// answerGet reports whether the peer has the version that m asks for.
-func (p *Peer) answerGet(m *routed, q getQuery) bool {
-	found := p.feeds.getPublic(m.feed).findVersion(q.version)
-	if found == nil || q.requester == p.id {
-		return found != nil // retryGets decides when the peer's own copy is the answer.
+// answerGet sends the requester what it lacks of this peer's record. It reports whether the peer has one, and whether it is the latest.
+func (p *Peer) answerGet(m *routed, q getQuery) (isFound, isConfirmed bool) {
+	f := p.feeds.getPublic(m.feed)
+	found := f.findVersion(q.version)
+	if found == nil {
+		return false, false
+	}
+	if q.isConfirmed = p.isCaughtUp(f, q.version); q.requester == p.id {
+		return true, q.isConfirmed // retryGets takes the peer's own record.
 	}
 	p.noteRetry(q)
+	isKnown := q.knownDigest == store.GetID(found).GetDigest()
+	sendsContent := !isKnown && p.admitAnswer(q, found)
+	// The announcement keeps the requester from returning another record while this one is in transit.
+	if isLarge := len(found.Encoded) > maxBodyBytes; (q.isConfirmed && !sendsContent) || (isLarge && !isKnown && q.knownDigest != 0) {
+		p.sendAnswer(m, q, found.Announcement, true)
+	}
+	if sendsContent {
+		p.sendAnswer(m, q, found.Encoded, estimateTransferTime(found) < getRetryInterval/2)
+	}
+	return true, q.isConfirmed
+}
+
+// admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
+func (p *Peer) admitAnswer(q getQuery, found *Record) bool {
+	if len(found.Encoded) <= maxBodyBytes && len(q.reached) == 0 {
+		return true
+	}
+	if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
+		return a.requester == q.requester && a.call >= q.firstCall && a.record == found && p.now < a.expiresAt
+	}) {
+		return false
+	}
 	transferTime := estimateTransferTime(found)
-	if len(found.Encoded) > maxBodyBytes || len(q.reached) > 0 {
-		if slices.ContainsFunc(p.recentAnswers, func(a recentAnswer) bool {
-			return a.requester == q.requester && a.record == found && p.now < a.expiresAt
-		}) {
-			return true
-		}
-		answer := recentAnswer{q.requester, found, p.now + transferTime + min(max(3*transferTime, getRetryInterval/2), 2*getRetryInterval)}
-		p.recentAnswers = appendBounded(p.recentAnswers, answer, maxRecentAnswers)
-	}
-	q.reached = nil
-	reply := p.newReply(m, wire.MsgGot, q.encode())
-	reply.record, reply.isScattered = found.Encoded, m.isScattered
-	p.forwardAnswer(reply)
-	if q.attemptCount >= stalledAttempt && transferTime < getRetryInterval/2 && !p.isCongested() {
-		// This may be the only holder that answers, and the path of m is the same for all.
-		copied := p.newRouted(wire.MsgGot, m.feed, reply.payload).addressTo(m.origin)
-		copied.record, copied.isScattered = found.Encoded, true
-		p.forwardAnswer(copied)
-	}
+	answer := recentAnswer{q.requester, q.lastCall, found, p.now + transferTime + min(max(3*transferTime, getRetryInterval/2), 2*getRetryInterval)}
+	p.recentAnswers = appendBounded(p.recentAnswers, answer, maxRecentAnswers)
 	return true
 }
 
-// interceptGet lets a peer on the route answer, and reports whether m needs no further routing.
-// A retry travels on, in case that answer was withheld.
+func (p *Peer) sendAnswer(m *routed, q getQuery, encoded []byte, isSmall bool) {
+	q.reached, q.knownDigest = nil, 0
+	reply := p.newReply(m, wire.MsgGot, q.encode())
+	reply.record, reply.isScattered = encoded, m.isScattered
+	p.forwardAnswer(reply)
+	if q.attemptCount >= stalledAttempt && isSmall && !p.isCongested() {
+		// This may be the only holder that answers, and the path of m is the same for all.
+		copied := p.newRouted(wire.MsgGot, m.feed, reply.payload).addressTo(m.origin)
+		copied.record, copied.isScattered = encoded, true
+		p.forwardAnswer(copied)
+	}
+}
+
+// interceptGet lets a peer on the route answer, and reports whether m is malformed.
+// Every attempt travels on, because only the root can confirm an answer.
 func (p *Peer) interceptGet(m *routed) bool {
 	q, isValid := decodeGetQuery(m)
 	if !isValid {
@@ -353,9 +415,12 @@ func (p *Peer) interceptGet(m *routed) bool {
 		return false // handleGet answers.
 	}
 	if !m.isScattered {
-		return p.isUpToDate(p.feeds.getPublic(m.feed)) && p.answerGet(m, q)
-	}
-	if !p.answerGet(m, q) {
+		if f := p.feeds.getPublic(m.feed); q.knownDigest == 0 && p.isOffloadingRoot(f, q.version) {
+			p.answerGet(m, q)
+			q.knownDigest = store.GetID(f.findVersion(q.version)).GetDigest()
+			m.payload = q.encode()
+		}
+	} else if isFound, _ := p.answerGet(m, q); !isFound {
 		p.askKnownHolders(*m, q)
 	}
 	return false
@@ -366,11 +431,11 @@ func (p *Peer) handleGet(m *routed) {
 	if !isValid {
 		return
 	}
-	isAnswered := p.answerGet(m, q)
+	isFound, isAnswered := p.answerGet(m, q)
 	if m.mode != routeToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
-		} else if !isAnswered && !q.isFinal {
+		} else if !isFound && !q.isFinal {
 			// This peer may have been the root, or may be the root to which the holders report.
 			p.askKnownHolders(*m, q)
 		}
@@ -378,6 +443,11 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	if isAnswered && !m.isScattered {
 		return
+	}
+	if isFound && !m.isScattered {
+		// Only a holder with other content has to answer too.
+		q.knownDigest = store.GetID(p.feeds.getPublic(m.feed).findVersion(q.version)).GetDigest()
+		m.payload = q.encode()
 	}
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
@@ -460,23 +530,6 @@ func (p *Peer) redirectAnswer(m *routed) {
 func (p *Peer) forwardAnswer(m *routed) {
 	p.redirectAnswer(m)
 	p.forwardRouted(m)
-}
-
-func (p *Peer) handleGot(m *routed) {
-	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
-		if get.feed != m.feed {
-			return false
-		}
-		record, err := p.options.VerifyRecord(get.feed, get.descriptor, m.record)
-		isFound := err == nil && record.HasContent && record.Version == get.version
-		if isFound {
-			if own := p.feeds.get(get.feed).findVersion(get.version); own.Compare(record) > 0 {
-				record = own
-			}
-			p.host.CompleteGet(get.id, record)
-		}
-		return isFound
-	})
 }
 
 // takeGetToken pays for one retry. One per getPollInterval may overdraw the bucket, so that neither other repairs nor

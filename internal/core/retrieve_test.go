@@ -273,9 +273,14 @@ func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
 	n := newTestNetwork(t, 100)
 	n.loss, n.contentBytes = 0, 64<<10
 	descriptor := newTestDescriptor("eth")
-	closest := n.listClosestTabs(descriptor.ComputeID("test"))
+	id := descriptor.ComputeID("test")
+	closest := n.listClosestTabs(id)
 	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
+	holder.peer.feeds.get(id).holding.requestInventory(holder.peer.now)
+	holder.peer.scheduleFeed(holder.peer.feeds.get(id))
+	// By then the holder is a root that is caught up, and its replicas leave the answer to it.
+	n.run(2 * currentHolderInterval)
 	// The answer to a neighbor of the holder needs no relay.
 	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.links.getByPeer(holder.peer.id) != nil })
 	requester := closest[len(closest)-1]

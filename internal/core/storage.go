@@ -16,7 +16,7 @@ func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 		return
 	}
 	for _, written := range p.store.FinishWrite(p.now, isSuccess) {
-		p.noteDurable(p.feeds.get(written.History.Feed()), written.Records...)
+		p.noteDurable(p.feeds.getPublic(written.History.Feed()), written.Records...)
 	}
 	p.finishCall()
 }

@@ -235,9 +235,12 @@ func (n *Node) Get(ctx context.Context, feed *provider.Feed, version uint64) (*c
 	if feed.Source.IsPrivate {
 		return nil, errors.New("a private feed has no holders, and asking for it would reveal its name")
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	var request core.RequestID
 	result, err := make(chan *core.Record, 1), ErrClosed
 	n.call(func(now core.Time) {
-		var request core.RequestID
 		if request, err = n.peer.Get(now, feed.Descriptor, version); err == nil {
 			n.gets[request] = result
 		}
@@ -252,6 +255,10 @@ func (n *Node) Get(ctx context.Context, feed *provider.Feed, version uint64) (*c
 		}
 		return record, nil
 	case <-ctx.Done():
+		n.call(func(core.Time) {
+			n.peer.CancelGet(request)
+			delete(n.gets, request)
+		})
 		return nil, ctx.Err()
 	case <-n.ctx.Done():
 		return nil, ErrClosed

@@ -225,6 +225,10 @@ func (s *Subscription) getStateLocked() State {
 // Next waits until the state differs from the one that it last returned. The
 // first call returns at once. A slow caller skips intermediate states.
 func (s *Subscription) Next(ctx context.Context) (State, error) {
+	// A caller that is slower than the feed always finds a new state, and so never waits for ctx.
+	if err := ctx.Err(); err != nil {
+		return s.GetState(), err
+	}
 	for {
 		s.node.call(func(core.Time) {})
 		s.node.mutex.Lock()

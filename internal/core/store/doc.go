@@ -5,6 +5,6 @@
 // number of restarts, until one of these happens:
 //
 //   - a later version has been known for the retention, measured on monotonic clocks only;
-//   - a later revision of the same version replaces it, in storage by the same atomic write;
+//   - a later revision of the same version and epoch replaces it, in storage by the same atomic write;
 //   - it is the oldest version of a feed over MaxVersionCount, or of the largest feed while all exceed MaxBytes.
 package store

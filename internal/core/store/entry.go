@@ -11,7 +11,8 @@ import (
 
 const checksumBytes = 8
 
-// Key is the feed id, epoch, version and revision of an entry, as big-endian integers.
+// Key is the feed id, epoch, version and revision of an entry, as big-endian integers. A signed publish time takes the
+// place of the revision, which is zero in such a record. Earlier releases wrote that zero.
 type Key [32]byte
 
 // Entry is one row of storage. Its value is immutable, and has: a checksum, the
@@ -23,7 +24,7 @@ type Entry struct {
 
 func buildKey(feed wire.FeedID, id ID) (key Key) {
 	w := wire.Writer{Bytes: key[:0]}
-	for _, field := range [...]uint64{uint64(feed), id.Epoch, id.Version, id.Revision} {
+	for _, field := range [...]uint64{uint64(feed), id[epochIndex], id[versionIndex], max(id[revisionIndex], id[signedTimeIndex])} {
 		w.PutUint64(field)
 	}
 	return key
@@ -50,6 +51,7 @@ func (h *History) encodeEntry(v *Version) Entry {
 }
 
 type decodedEntry struct {
+	key        Key
 	feed       wire.FeedID
 	run        uint64
 	storedAt   wire.Time
@@ -61,7 +63,7 @@ type decodedEntry struct {
 func decodeEntry(entry Entry) (decoded decodedEntry, isIntact bool) {
 	key, r := wire.Reader{Bytes: entry.Key[:]}, wire.Reader{Bytes: entry.Value}
 	checksum := r.GetRaw(checksumBytes)
-	decoded = decodedEntry{feed: wire.FeedID(key.GetUint64()), run: r.GetUint64(), storedAt: wire.Time(r.GetUint64()), descriptor: r.GetBytes()}
+	decoded = decodedEntry{key: entry.Key, feed: wire.FeedID(key.GetUint64()), run: r.GetUint64(), storedAt: wire.Time(r.GetUint64()), descriptor: r.GetBytes()}
 	held, err := record.Decode(r.Bytes)
 	decoded.record = held
 	return decoded, err == nil && held.HasContent && sha256.Sum256(held.Content) == held.Hash &&
@@ -88,14 +90,17 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 		id := GetID(entry.record)
 		h := openHistory(entry.feed, entry.descriptor)
 		if h == nil {
-			s.queueDeletes(entry.feed, id)
+			s.queueDeletes(entry.key)
 			continue
 		}
 		storedAt := now - min(lastTimes[entry.run]-entry.storedAt, s.retention)
-		if !h.insert(Version{Record: entry.record, StoredAt: storedAt, IsRestored: true, state: stateDurable}) {
-			if later := h.Get(id); later.Record.Revision > id.Revision {
-				later.replaced = append(later.replaced, id)
-			}
+		v := Version{Record: entry.record, StoredAt: storedAt, IsRestored: true, state: stateDurable}
+		if entry.key != buildKey(entry.feed, id) {
+			v.replaced = []Key{entry.key}
+		}
+		if !h.insert(v) {
+			later := h.Get(id)
+			later.replaced = append(later.replaced, entry.key)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -33,9 +34,13 @@ type Version struct {
 	IsRestored bool
 	// IsSaved is set by the caller once it has reported the version saved.
 	IsSaved bool
+	// Holders is kept by the caller, for the other peers that have acknowledged this record.
+	Holders []wire.PeerID
 	state   writeState
-	// replaced lists the earlier revisions that storage may still contain.
-	replaced []ID
+	// sequence is the value of Store.sequence after the record was added.
+	sequence uint64
+	// replaced lists the other keys under which storage may still contain this version.
+	replaced []Key
 }
 
 // IsDurable reports whether the peer may acknowledge the version.
@@ -46,7 +51,7 @@ type History struct {
 	store      *Store
 	feed       wire.FeedID
 	descriptor *record.Descriptor
-	versions   []Version // Ascending, with one revision per epoch and version.
+	versions   []Version // Ascending, with one record per ID.CompareVersion.
 	size       int
 	// supersededAt is when the peer learned of a version after the last one, or zero.
 	supersededAt wire.Time
@@ -68,29 +73,38 @@ func (h *History) GetLatest() *record.Record {
 }
 
 func (h *History) search(id ID) (int, bool) {
-	return slices.BinarySearchFunc(h.versions, id, func(v Version, id ID) int {
-		return cmp.Or(cmp.Compare(v.Record.Epoch, id.Epoch), cmp.Compare(v.Record.Version, id.Version))
-	})
+	return slices.BinarySearchFunc(h.versions, id, func(v Version, id ID) int { return GetID(v.Record).CompareVersion(id) })
 }
 
-// Get returns the version with id or a later revision of it, or nil. The result is valid until the store changes.
-func (h *History) Get(id ID) *Version {
-	if index, isFound := h.search(id); isFound && h.versions[index].Record.Revision >= id.Revision {
+// GetAnyRevision returns the version of id, whatever its revision and content, or nil. The result is valid until the store changes.
+func (h *History) GetAnyRevision(id ID) *Version {
+	if index, isFound := h.search(id); isFound {
 		return &h.versions[index]
 	}
 	return nil
 }
 
-// Find returns the record of version in the latest epoch that has one, or nil.
-func (h *History) Find(version uint64) *record.Record {
-	for end := len(h.versions); end > 0; {
-		epoch := h.versions[end-1].Record.Epoch
-		if v := h.Get(ID{Epoch: epoch, Version: version}); v != nil {
-			return v.Record
-		}
-		end, _ = h.search(ID{Epoch: epoch})
+// Get returns the version with id or a later revision of it, or nil. The result is valid until the store changes.
+func (h *History) Get(id ID) *Version {
+	if v := h.GetAnyRevision(id); v != nil && GetID(v.Record).Compare(id) >= 0 {
+		return v
 	}
 	return nil
+}
+
+// HasUnwritten reports whether a version is not durable yet.
+func (h *History) HasUnwritten() bool {
+	return slices.ContainsFunc(h.versions, func(v Version) bool { return !v.IsDurable() })
+}
+
+// Find returns the record with the number version that the provider served last, or nil.
+func (h *History) Find(version uint64) (found *record.Record) {
+	for index := range h.versions {
+		if held := h.versions[index].Record; held.Version == version && held.IsServedAfter(found) {
+			found = held
+		}
+	}
+	return found
 }
 
 // Add holds a verified record with content. It reports false if the history already has it, or a later revision.
@@ -104,15 +118,24 @@ func (h *History) Add(added *record.Record, storedAt wire.Time) bool {
 
 func (h *History) insert(v Version) bool {
 	s := h.store
-	index, isFound := h.search(GetID(v.Record))
-	if !isFound {
-		h.versions = slices.Insert(h.versions, index, v)
-	} else if old := h.versions[index]; v.Record.Compare(old.Record) <= 0 {
+	id := GetID(v.Record)
+	index, isFound := h.search(id)
+	if isFound && id.Compare(GetID(h.versions[index].Record)) <= 0 {
 		return false
+	}
+	s.sequence++
+	if v.sequence = s.sequence; !isFound {
+		h.versions = slices.Insert(h.versions, index, v)
 	} else {
-		if v.replaced = old.replaced; s.hasStorage && old.Record.Revision != v.Record.Revision {
-			v.replaced = append(v.replaced, GetID(old.Record))
+		old := h.versions[index]
+		if s.hasStorage {
+			v.replaced = append(append(v.replaced, old.replaced...), buildKey(h.feed, GetID(old.Record)))
 		}
+		if v.IsRestored && !old.IsRestored {
+			// This run's write of old may have replaced the entry that v was read from.
+			v.state = statePending
+		}
+		v.IsSaved = old.IsSaved && old.Record.Hash == v.Record.Hash
 		h.versions[index] = v
 		h.addSize(-len(old.Record.Encoded))
 	}
@@ -136,8 +159,8 @@ func (h *History) addSize(size int) {
 func (h *History) dropOldest(count int) {
 	for _, v := range h.versions[:count] {
 		h.addSize(-len(v.Record.Encoded))
-		h.store.queueDeletes(h.feed, v.replaced...)
-		h.store.queueDeletes(h.feed, GetID(v.Record))
+		h.store.queueDeletes(v.replaced...)
+		h.store.queueDeletes(buildKey(h.feed, GetID(v.Record)))
 	}
 	clear(h.versions[:count])
 	h.versions = h.versions[count:]
@@ -174,7 +197,9 @@ func (h *History) GetFloor(now wire.Time) ID {
 	if len(h.versions) == 0 || now < h.versions[0].StoredAt+h.store.retention {
 		return ID{}
 	}
-	return ID{Epoch: h.versions[0].Record.Epoch, Version: h.versions[0].Record.Version}
+	floor := GetID(h.versions[0].Record)
+	clear(floor[revisionIndex:])
+	return floor
 }
 
 // DropRestored drops the restored versions below floor, which is another holder's GetFloor.
@@ -186,15 +211,36 @@ func (h *History) DropRestored(floor ID) {
 	h.dropOldest(count)
 }
 
-// ListIDs returns the ascending ids of the versions that expire after until.
-func (h *History) ListIDs(until wire.Time) []ID {
-	ids := make([]ID, 0, len(h.versions))
+// Inventory describes the versions of a history that are not about to expire.
+type Inventory struct {
+	// MinVersion and MaxVersion bound their version numbers, over all epochs.
+	MinVersion, MaxVersion uint64
+	// Last is the highest of their ids.
+	Last ID
+	// Added has the ascending ids of those that were added since an earlier inventory.
+	Added []ID
+	// Sequence identifies this state of the history for a later BuildInventory.
+	Sequence uint64
+}
+
+// BuildInventory describes the versions that expire after until, and reports whether there is one.
+// sinceSequence is the Sequence of an earlier inventory, or zero to list all of them.
+func (h *History) BuildInventory(until wire.Time, sinceSequence uint64) (Inventory, bool) {
+	inventory := Inventory{MinVersion: math.MaxUint64, Sequence: h.store.sequence}
+	var last *record.Record
 	for index := range h.versions {
-		if h.GetExpiry(index) > until {
-			ids = append(ids, GetID(h.versions[index].Record))
+		if v := &h.versions[index]; h.GetExpiry(index) > until {
+			last = v.Record
+			inventory.MinVersion, inventory.MaxVersion = min(inventory.MinVersion, last.Version), max(inventory.MaxVersion, last.Version)
+			if v.sequence > sinceSequence {
+				inventory.Added = append(inventory.Added, GetID(last))
+			}
 		}
 	}
-	return ids
+	if last != nil {
+		inventory.Last = GetID(last)
+	}
+	return inventory, last != nil
 }
 
 // ListDurable returns the ascending ids of the durable versions among the last count.
@@ -212,6 +258,8 @@ type Store struct {
 	retention time.Duration
 	histories []*History
 	size      int
+	// sequence counts the records that have been added.
+	sequence uint64
 	writer
 }
 
@@ -232,6 +280,9 @@ func New(options Options) *Store {
 
 // IsEmpty reports whether the store has no version.
 func (s *Store) IsEmpty() bool { return s.size == 0 }
+
+// GetSequence returns the Sequence of an inventory that is built now.
+func (s *Store) GetSequence() uint64 { return s.sequence }
 
 // Open returns a new, empty history. The caller keeps one per feed.
 func (s *Store) Open(feed wire.FeedID, descriptor *record.Descriptor) *History {

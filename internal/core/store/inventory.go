@@ -1,78 +1,78 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// ID names one held record of a feed.
-type ID struct{ Epoch, Version, Revision uint64 }
+// ID names one held record of a feed, including its content.
+type ID record.Position
+
+// The fields of an ID. Those before revisionIndex name a version, of which a history keeps one record.
+const (
+	epochIndex = iota
+	signedTimeIndex
+	versionIndex
+	revisionIndex
+	digestIndex
+)
 
 // GetID returns the id of held.
-func GetID(held *record.Record) ID { return ID{held.Epoch, held.Version, held.Revision} }
+func GetID(held *record.Record) ID { return ID(held.GetPosition()) }
 
-// Compare orders ids like their records.
-func (id ID) Compare(other ID) int {
-	return cmp.Or(cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Version, other.Version), cmp.Compare(id.Revision, other.Revision))
+// GetVersion returns the version number of id's record.
+func (id ID) GetVersion() uint64 { return id[versionIndex] }
+
+// GetDigest returns the first 8 bytes of the hash of id's content.
+func (id ID) GetDigest() uint64 { return id[digestIndex] }
+
+// Compare orders ids like their records. It also orders the revisions of one content, so that the order is total.
+func (id ID) Compare(other ID) int { return slices.Compare(id[:], other[:]) }
+
+// CompareVersion is Compare without the revision and the content.
+func (id ID) CompareVersion(other ID) int {
+	return slices.Compare(id[:revisionIndex], other[:revisionIndex])
 }
 
-// PutID writes id in 3 to 30 bytes.
-func PutID(w *wire.Writer, id ID) {
-	w.PutUvarint(id.Epoch)
-	w.PutUvarint(id.Version)
-	w.PutUvarint(id.Revision)
+// Covers reports whether a holder of id has the content of other, and accepts no content that other replaces.
+func (id ID) Covers(other ID) bool {
+	return id.GetDigest() == other.GetDigest() && id.CompareVersion(other) == 0 && id[revisionIndex] >= other[revisionIndex]
 }
+
+// PutID writes id in 12 to 48 bytes.
+func PutID(w *wire.Writer, id ID) { record.Position(id).Encode(w) }
 
 // ReadID reads what PutID wrote.
-func ReadID(r *wire.Reader) ID { return ID{r.GetUvarint(), r.GetUvarint(), r.GetUvarint()} }
+func ReadID(r *wire.Reader) ID { return ID(record.DecodePosition(r)) }
 
-// PutIDs writes ascending ids as runs of consecutive versions. A run starts with twice its length, plus
-// one if an epoch and a revision follow because they differ from the previous run's, and ends with a version difference.
+// PutIDs writes the number of ids, and for each its digest and the differences of its other fields from the previous id's.
 func PutIDs(w *wire.Writer, ids []ID) {
+	w.PutUvarint(uint64(len(ids)))
 	var previous ID
-	for len(ids) > 0 {
-		first, length := ids[0], 1
-		for length < len(ids) && ids[length] == (ID{first.Epoch, first.Version + uint64(length), first.Revision}) {
-			length++
+	for _, id := range ids {
+		for index := range digestIndex {
+			w.PutVarint(int64(id[index] - previous[index]))
 		}
-		if first.Epoch == previous.Epoch && first.Revision == previous.Revision {
-			w.PutUvarint(uint64(2 * length))
-		} else {
-			w.PutUvarint(uint64(2*length + 1))
-			w.PutUvarint(first.Epoch)
-			w.PutUvarint(first.Revision)
-		}
-		w.PutUvarint(first.Version - previous.Version)
-		previous, ids = ids[length-1], ids[length:]
+		w.PutUint64(id.GetDigest())
+		previous = id
 	}
-	w.PutUvarint(0)
 }
 
 // ReadIDs reads at most limit ids that PutIDs wrote. It fails r unless they are ascending.
 func ReadIDs(r *wire.Reader, limit int) []ID {
 	var ids []ID
 	var id ID
-	for header := r.GetCount(2*limit + 1); header > 1; header = r.GetCount(2*(limit-len(ids)) + 1) {
-		if header%2 == 1 {
-			id.Epoch, id.Revision = r.GetUvarint(), r.GetUvarint()
+	for count := r.GetCount(limit); len(ids) < count && !r.HasFailed; {
+		for index := range digestIndex {
+			id[index] += uint64(r.GetVarint())
 		}
-		first := id.Version + r.GetUvarint()
-		for offset := range uint64(header / 2) {
-			id.Version = first + offset
-			ids = append(ids, id)
-		}
+		id[digestIndex] = r.GetUint64()
+		ids = append(ids, id)
 	}
 	if !slices.IsSortedFunc(ids, ID.Compare) {
 		r.Fail()
 	}
 	return ids
-}
-
-// Contains reports whether the ascending ids have id or a later revision of it.
-func Contains(ids []ID, id ID) bool {
-	index, _ := slices.BinarySearchFunc(ids, id, ID.Compare)
-	return index < len(ids) && ids[index].Epoch == id.Epoch && ids[index].Version == id.Version
 }

@@ -50,11 +50,14 @@ func (h *History) markDirty() {
 	}
 }
 
-func (w *writer) queueDeletes(feed wire.FeedID, ids ...ID) {
-	for index := 0; w.hasStorage && index < len(ids); index++ {
-		w.deletes = append(w.deletes, buildKey(feed, ids[index]))
+func (w *writer) queueDeletes(keys ...Key) {
+	if w.hasStorage {
+		w.deletes = append(w.deletes, keys...)
 	}
 }
+
+// HasFailedWrite reports whether the last write of a version failed.
+func (s *Store) HasFailedWrite() bool { return s.retryDelay != 0 }
 
 // GetWriteTime returns the time from which StartWrite has a batch.
 func (s *Store) GetWriteTime() wire.Time {
@@ -100,9 +103,7 @@ func (h *History) addPending(batch *Batch, maxBytes int) (size int) {
 			h.markDirty()
 			break
 		}
-		for _, id := range v.replaced {
-			batch.Deletes = append(batch.Deletes, buildKey(h.feed, id))
-		}
+		batch.Deletes = append(batch.Deletes, v.replaced...)
 		batch.Puts = append(batch.Puts, h.encodeEntry(v))
 		written.Records = append(written.Records, v.Record)
 		v.state = stateWriting

@@ -101,6 +101,11 @@ func (t *Transport) HasBackgroundRoom() bool {
 	return queuedCount <= maxBulkTransfers/4 && !t.IsCongested()
 }
 
+// HasTransfer reports whether a message that is no update waits to be sent to l as fragments.
+func (t *Transport) HasTransfer(l *Link) bool {
+	return slices.ContainsFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l && b.feed == 0 })
+}
+
 // pumpBulk sends queued fragments while the windows allow.
 func (t *Transport) pumpBulk() {
 	t.pumpAt = wire.Never

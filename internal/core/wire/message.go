@@ -36,6 +36,7 @@ const (
 	MsgCall
 	MsgStore
 	MsgStoreAck
+	MsgStoreQuery
 	MsgFind
 	MsgFound
 	MsgOffer
@@ -65,7 +66,7 @@ func ListMessageNames() []string {
 	return []string{
 		"ack", "ping", "bye", "relay", "relayed", "fragment", "hello", "bundle", "gossip", "share", "subscribe", "unsubscribe",
 		"report", "slot_query", "slot_offer",
-		"update", "pull", "child_update", "call", "store", "store_ack", "find", "found", "offer", "answer", "claim",
+		"update", "pull", "child_update", "call", "store", "store_ack", "store_query", "find", "found", "offer", "answer", "claim",
 		"round", "publish", "stored", "announce", "result", "enroll", "item", "table", "inventory", "want", "copy", "get", "got", "search", "slot", "entry",
 	}
 }

@@ -1,0 +1,129 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// Any queue can drop a copy or an acknowledgement. So while a replica has not acknowledged a version, the root
+// asks it whether it has that version, and sends it again only if it has not, and the background queue has room.
+const (
+	// The delay after a query starts at minQueryDelay, and doubles until the replica has acknowledged the queried versions.
+	minQueryDelay = time.Second
+	maxQueryDelay = 32 * time.Second
+	// stalledQueryDelay is the delay from which a spare gets the older versions too.
+	stalledQueryDelay = 16 * time.Second
+	// copyPollInterval is the time after which a feed that has sent copies sends its next ones.
+	copyPollInterval = 250 * time.Millisecond
+)
+
+// replicaRepair is the progress of one replica toward having every version of the root.
+type replicaRepair struct {
+	// missing has the ascending ids that the replica lacks, and that wait for room in the background queue.
+	missing []store.ID
+	// oldestQueried is the last version of the last query to be sent.
+	oldestQueried store.ID
+	queryAt       Time
+	queryDelay    time.Duration
+	// isQueried means that the last query has had no answer with missing versions.
+	isQueried bool
+}
+
+// isOverdue reports whether v's first copies have had time to be acknowledged.
+func (p *Peer) isOverdue(v *store.Version) bool {
+	return v.IsRestored || p.now >= v.StoredAt+saveTimeout+estimateTransferTime(v.Record)
+}
+
+// listOverdue returns the ascending ids of the last maxCopyCount overdue versions that match, and are not about to expire.
+func (p *Peer) listOverdue(h *holding, isMatch func(v *store.Version) bool) (ids []store.ID) {
+	versions := h.history.Versions()
+	for index := len(versions) - 1; index >= 0 && len(ids) < maxCopyCount; index-- {
+		if v := &versions[index]; isMatch(v) && p.isOverdue(v) && h.history.GetExpiry(index) > p.now+3*inventoryCutoff/2 {
+			ids = append(ids, store.GetID(v.Record))
+		}
+	}
+	slices.Reverse(ids)
+	return ids
+}
+
+// repairReplica sends r the versions that it lacks, or else a query if one is due. A spare gets only what lacks a holder.
+func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare bool) {
+	if len(r.missing) > 0 {
+		p.sendMissing(f, r)
+		return
+	}
+	if p.now < r.queryAt || p.isCongested() {
+		return
+	}
+	ids := p.listOverdue(f.holding, func(v *store.Version) bool {
+		return !r.hasAcknowledged(v) && (!isSpare || countHolders(v, replicas) < HolderCount)
+	})
+	needsInventory := !isSpare && !r.hasReported && p.now-r.selectedAt >= holderWatchInterval
+	if len(ids) == 0 && !needsInventory {
+		r.queryDelay = 0
+		return
+	}
+	// A query that overtook a copy would cause another.
+	if p.transport.HasTransfer(&r.link.Link) && p.now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
+		return
+	}
+	if len(ids) > 0 {
+		r.oldestQueried = ids[0]
+	}
+	r.queryDelay = min(max(2*r.queryDelay, minQueryDelay), maxQueryDelay)
+	r.queryAt, r.isQueried = p.now+r.queryDelay, true
+	w := newWriter()
+	w.PutUint64(uint64(f.id))
+	w.PutFlags(needsInventory)
+	store.PutIDs(&w, ids)
+	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
+}
+
+// sendMissing sends r.missing, newest first, while the background queue has room.
+func (p *Peer) sendMissing(f *feed, r *replica) {
+	h := f.holding
+	for len(r.missing) > 0 && p.transport.HasBackgroundRoom() {
+		last := len(r.missing) - 1
+		if v := h.history.Get(r.missing[last]); v != nil && !r.hasAcknowledged(v) {
+			p.sendStore(f, r, v, transport.ClassBackground)
+			r.queryAt = max(r.queryAt, p.now+minQueryDelay+estimateTransferTime(v.Record))
+			h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
+		}
+		r.missing = r.missing[:last]
+	}
+}
+
+// handleStoreQuery answers with the versions that are durable and those that are missing. The others await their write.
+func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
+	var needsInventory bool
+	id := FeedID(r.GetUint64())
+	r.GetFlags(&needsInventory)
+	queried := store.ReadIDs(r, maxCopyCount)
+	if r.HasFailed || p.role != roleRouter {
+		return
+	}
+	var stored, missing []store.ID
+	f := p.feeds.getPublic(id)
+	if f == nil || f.holding == nil {
+		p.sendStoreAck(l, id, nil, queried)
+		return
+	}
+	h := p.activateHolding(f)
+	if h.source = l; needsInventory {
+		h.requestInventory(p.now)
+	}
+	for _, queriedID := range queried {
+		if v := h.history.Get(queriedID); v == nil {
+			missing = append(missing, queriedID)
+		} else if v.IsDurable() {
+			stored = append(stored, store.GetID(v.Record))
+		}
+	}
+	p.reportRestored(f)
+	p.sendStoreAck(l, id, stored, missing)
+	p.scheduleFeed(f)
+}

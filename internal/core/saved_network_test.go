@@ -1,0 +1,164 @@
+package core
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
+
+// savedNetwork is a mesh with disks that watches one feed, whose provider can replace versions and restart its numbering.
+// It checks every EventSaved against the disks, and every Get against the saved publications.
+type savedNetwork struct {
+	*testNetwork
+	descriptor *Descriptor
+	id         FeedID
+	disks      []*testDisk
+	// publications are in the order in which the provider served them. A content ends with its index.
+	publications []FetchResult
+	// nextVersion, unless it is zero, replaces the number of the next publication.
+	nextVersion uint64
+	isHalted    bool
+	// savedIndexes has the latest saved publication of each version number.
+	savedIndexes map[uint64]int
+	isSaved      map[int]bool
+	verified     map[string]*Record
+}
+
+// savedHost passes a tab's events to the network at the moment of their report.
+type savedHost struct {
+	*testTab
+	observer *savedNetwork
+}
+
+func (h savedHost) ReportEvent(event Event) {
+	if h.testTab.ReportEvent(event); event.Kind == EventSaved {
+		h.observer.checkSaved(h.testTab, event)
+	}
+}
+
+func newSavedNetwork(t *testing.T, seed uint64, tabCount int, isSigned bool, contentBytes int) *savedNetwork {
+	n := &savedNetwork{
+		testNetwork: newSeededTestNetwork(t, seed, 0), descriptor: newTestDescriptor("eth"),
+		savedIndexes: map[uint64]int{}, isSaved: map[int]bool{}, verified: map[string]*Record{},
+	}
+	if n.descriptor.Contract.HasReorgs = !isSigned; !isSigned {
+		n.descriptor.PublicKey = nil
+	}
+	n.id, n.allowsNewEpochs, n.contentBytes, n.nextVersion = n.descriptor.ComputeID("test"), true, contentBytes, 1
+	n.respond = n.serveLatest
+	n.publish()
+	for range tabCount {
+		disk := &testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}
+		n.disks = append(n.disks, disk)
+		n.startDisk(disk)
+		n.run(time.Second)
+	}
+	n.run(30 * time.Second)
+	return n
+}
+
+func (n *savedNetwork) publish() {
+	if !n.isHalted {
+		if n.nextVersion == 0 {
+			n.nextVersion = n.getLatestVersion() + 1
+		}
+		content := fmt.Appendf(nil, "publication %0*d", n.contentBytes, len(n.publications))
+		n.publications = append(n.publications, FetchResult{Version: n.nextVersion, Content: content, PublishedAt: testEpoch + n.now.Milliseconds()})
+		n.nextVersion = 0
+	}
+	n.after(n.descriptor.Contract.Period, n.publish)
+}
+
+func (n *savedNetwork) getLatestVersion() uint64 { return n.publications[len(n.publications)-1].Version }
+
+func (n *savedNetwork) serveLatest(*Descriptor) FetchResult {
+	result := n.publications[len(n.publications)-1]
+	result.AsOf = testEpoch + n.now.Milliseconds()
+	statement := record.AppendStatement(nil, n.descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
+	result.Signature = ed25519.Sign(testProviderKey, statement)
+	return result
+}
+
+func (n *savedNetwork) startDisk(disk *testDisk) {
+	disk.start(n.testNetwork, Options{VerifyRecord: func(id FeedID, descriptor *Descriptor, encoded []byte) (verified *Record, err error) {
+		if verified = n.verified[string(encoded)]; verified == nil {
+			verified, err = record.Verify(id, descriptor, encoded)
+			n.verified[string(encoded)] = verified
+		}
+		return verified, err
+	}})
+	disk.tab.peer.host = savedHost{disk.tab, n}
+	disk.tab.subscribe(n.descriptor, SubscribeOptions{})
+}
+
+func (n *savedNetwork) findPublication(content []byte) int {
+	return slices.IndexFunc(n.publications, func(result FetchResult) bool { return bytes.Equal(result.Content, content) })
+}
+
+// hasPublication reports whether disk has the publication with index, or a later one of the same version number.
+func (n *savedNetwork) hasPublication(disk *testDisk, index int) bool {
+	values := slices.Collect(maps.Values(disk.entries))
+	return slices.ContainsFunc(n.publications[index:], func(result FetchResult) bool {
+		return result.Version == n.publications[index].Version && slices.ContainsFunc(values, func(value []byte) bool { return bytes.HasSuffix(value, result.Content) })
+	})
+}
+
+func (n *savedNetwork) checkSaved(root *testTab, event Event) {
+	index := -1
+	for _, v := range root.peer.feeds.get(n.id).holding.history.Versions() {
+		if v.IsSaved && v.Record.Version == event.Version {
+			index = max(index, n.findPublication(v.Record.Content))
+		}
+	}
+	for _, holder := range event.Holders {
+		// A holder that has restarted may have another disk, and the root cannot know that yet.
+		if tab := n.findTab(holder); getDisk(tab).tab == tab && !n.hasPublication(getDisk(tab), index) {
+			n.t.Errorf("publication %d (version %d) was reported saved at %v, but is not on the disk of tab %d", index, event.Version, n.now, tab.index)
+		}
+	}
+	n.isSaved[index], n.savedIndexes[event.Version] = true, max(n.savedIndexes[event.Version], index)
+}
+
+// checkGet fails unless a Get that starts now returns the latest saved publication of version, or a later one, within timeout.
+// A caller that stops or pauses meanwhile only has to return no earlier publication.
+func (n *savedNetwork) checkGet(caller *testTab, version uint64, timeout time.Duration) {
+	expected, startedAt := n.savedIndexes[version], n.now
+	var request RequestID
+	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
+	n.after(timeout, func() {
+		switch got := caller.gets[request]; {
+		case got == nil && (timeout == GetTimeout || caller.isStopped):
+		case got == nil:
+			n.t.Errorf("Get of version %d by tab %d at %v has no result after %v", version, caller.index, startedAt, timeout)
+		case n.findPublication(got.Content) < expected:
+			n.t.Errorf("Get of version %d by tab %d at %v returned publication %d, expected %d", version, caller.index, startedAt, n.findPublication(got.Content), expected)
+		}
+	})
+}
+
+// waitUntilSaved waits until the next publication is saved, and returns its version.
+func (n *savedNetwork) waitUntilSaved() uint64 {
+	n.t.Helper()
+	index := len(n.publications)
+	n.runUntil(fmt.Sprint("publication ", index, " is saved"), func() bool { return n.isSaved[index] })
+	return n.publications[index].Version
+}
+
+// requireHolders fails unless every saved publication that is the latest of its version is on the disks of three running tabs.
+func (n *savedNetwork) requireHolders() {
+	n.t.Helper()
+	for _, index := range slices.Sorted(maps.Values(n.savedIndexes)) {
+		holders := slices.DeleteFunc(slices.Clone(n.disks), func(disk *testDisk) bool { return disk.tab.isStopped || !n.hasPublication(disk, index) })
+		if len(holders) < HolderCount {
+			n.t.Errorf("publication %d (version %d) has %d holders at %v, expected %d", index, n.publications[index].Version, len(holders), n.now, HolderCount)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+# A holder that had missed a replacement answered with the withdrawn content
+
+Id: K1. From the project's earlier records (audit `unreliable` 221, `restart` 224). The history tester (a model) reproduced it on real processes.
+
+## How it showed
+
+The root was stopped for 7 s, during which a reorg replaced a version and three other peers saved the replacement. After it resumed, 7 to 9 of 120 calls of `Get` returned the withdrawn content.
+A cut link or a restart with the old disk does the same, at a replica too.
+
+## Cause
+
+The first answer won. Any holder answered a retry, any root answered a first attempt, and a caller took its own copy after 1 s.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| a holder stays silent until it has caught up | a sole survivor cannot know that nobody is left to catch up from, and one that is wrongly sure still wins the race |
+| a quorum of two answers | two former holders agree on the withdrawn content, and a sole survivor has no quorum |
+| the root asks its replicas on each call | one more round trip for every call, and new replicas know as little as a new root |
+| every holder answers, and the caller waits for a root's confirmation (chosen) | no cost in a settled mesh; a sole survivor answers after a wait |
+
+## Fix
+
+A replacement is saved without a holder only while another router is the root. So a root is **caught up** (`catch_up.go`) once it has kept its replicas for 7 s, the time in which every holder reports to it,
+both replicas have reported to it, it has the listed records of that version, and nothing suggests that it was cut off: no pause, no silent replica, and a share of at least three quarters.
+
+The caller (`get_candidate.go`) collects answers, and returns when such a root has answered, or else after 7 s with the record that the provider served last. Its attempts name the content that it has, so holders send only other content.
+A holder of large content sends the announcement ahead, and the caller never returns a record that it knows to be replaced. A confirmation counts only for calls that began before its attempt left.
+The root also sends the replacement to a former holder that lists the withdrawn record.
+
+No protocol can return a replacement to a caller that reaches none of its holders. Such a call returns the latest content of the holders that it can reach.
+
+## Tests
+
+`TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent` (pause, cut and restart, of each holder, signed and not), `TestSoleSurvivingHolderAnswersWithinTheTimeLimit` and `TestGetFromASettledRootTakesOneRoundTrip`.
+
+## Cost
+
+A `Get` takes up to 7 s within 7 s of a change of the feed's root or replicas, during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
+Small content now always comes from the root. A peer on the route still sends large content, and the root only confirms it.
