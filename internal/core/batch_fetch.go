@@ -307,6 +307,9 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 		n.requestCount = item.CountRequests(p.now)
 		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
+		if outcome.isNew {
+			p.awaitStoredItem(view, current)
+		}
 	}
 	// A private item that its table no longer lists was requested for an earlier subscription.
 	if f := p.feeds.find(view.id, group.isPrivate); f != nil && f.isCarried() && (!f.isPrivate || group.getTable().Find(f.id) == outcome.item) {

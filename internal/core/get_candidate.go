@@ -40,7 +40,12 @@ func (p *Peer) isJoining() bool {
 
 func (p *Peer) addOwnCandidate(get *pendingGet) {
 	f := p.feeds.getPublic(get.feed)
-	if own := f.findVersion(get.version); own != nil {
+	own := f.findVersion(get.version)
+	if own != nil && get.descriptor.Proof != nil {
+		// Its signers may have been removed since it was stored.
+		own, _ = p.options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
+	}
+	if own != nil {
 		get.addRecord(own)
 		get.isConfirmed = get.isConfirmed || p.isCaughtUp(f, get.version)
 	}

@@ -100,7 +100,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	putDescriptor(&w, f.descriptor)
 	w.PutUint64(h.rootToken)
 	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0)
-	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion} {
+	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion, sent.MaxRevision} {
 		w.PutUvarint(value)
 	}
 	store.PutID(&w, sent.Last)
@@ -127,7 +127,7 @@ func (p *Peer) readInventory(m *routed) *inventory {
 	received := &inventory{descriptor: r.GetBytes(), rootToken: r.GetUint64()}
 	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull)
 	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
-	received.MaxVersion, received.Last = received.MinVersion+r.GetUvarint(), store.ReadID(r)
+	received.MaxVersion, received.MaxRevision, received.Last = received.MinVersion+r.GetUvarint(), r.GetUvarint(), store.ReadID(r)
 	received.Added = store.ReadIDs(r, store.MaxVersionCount)
 	if r.HasFailed || m.origin.Peer == p.id {
 		return nil
@@ -166,24 +166,23 @@ func (p *Peer) handleInventory(m *routed) {
 	}
 	h.openedAt, h.reportedAt = p.now, p.now
 
-	floor, isUsable := h.history.GetFloor(p.now), received.isFull || received.rootToken == h.token
+	isUsable := received.isFull || received.rootToken == h.token
 	var requested, replaced []store.ID
 	for _, id := range received.Added {
 		switch v := h.history.Get(id); {
-		case v == nil && id.Compare(floor) >= 0:
+		case v == nil && !h.history.HasExpired(id, p.now):
 			requested = append(requested, id)
 		case v != nil && store.GetID(v.Record).GetDigest() != id.GetDigest():
 			replaced = append(replaced, id)
 		}
 	}
 	isReplica := p.noteInventory(f, m.origin.Peer, received, requested, isUsable)
-	isBehind := h.getLatest() != nil && !isReplica && received.Last.CompareVersion(store.GetID(h.getLatest())) < 0
+	isBehind := !isReplica && h.history.Supersedes(&received.Inventory)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || (isBehind && !received.isSuperseded) {
 		w := newWriter()
 		w.PutFlags(isBehind, isUsable)
 		w.PutUint64(h.token)
 		w.PutUvarint(received.Sequence)
-		store.PutID(&w, floor)
 		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
 		p.forwardRouted(p.newReply(m, wire.MsgWant, w.Bytes))
 	}
@@ -198,7 +197,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	var isBehind, isUsable bool
 	r.GetFlags(&isBehind, &isUsable)
 	token, sequence := r.GetUint64(), r.GetUvarint()
-	floor, requested := store.ReadID(r), store.ReadIDs(r, maxCopyCount)
+	requested := store.ReadIDs(r, maxCopyCount)
 	f := p.feeds.getPublic(m.feed)
 	if r.HasFailed || f == nil || f.holding == nil || sequence > p.store.GetSequence() {
 		return
@@ -207,7 +206,6 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	if isBehind {
 		h.history.MarkSuperseded(p.now)
 	}
-	h.history.DropRestored(floor)
 	if h.lastRoot != m.origin.Peer {
 		h.lastRoot, h.inventoryDelay = m.origin.Peer, holderWatchInterval
 	}

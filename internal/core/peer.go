@@ -74,6 +74,7 @@ type Peer struct {
 	lastRequestID      RequestID
 	relayBuffer        []byte
 	store              *store.Store
+	unstoredItems      unstoredItems
 	recentAnswers      []recentAnswer
 	signingKey         ed25519.PrivateKey // Derived on first use.
 	startedAt          Time
@@ -290,6 +291,7 @@ func (p *Peer) runTick() {
 	p.releaseIdleLinks()
 	p.runPlacement()
 	p.expireFetches()
+	p.holdUnstoredItems()
 	p.removeIdleFeeds()
 }
 

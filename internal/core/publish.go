@@ -175,6 +175,7 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
 func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 	version := r.GetUvarint()
+	p.confirmStoredItem(m.feed, version)
 	if r.HasFailed || (p.feeds.getPublic(m.feed) == nil && !p.isOwnItem(m.feed)) {
 		return
 	}

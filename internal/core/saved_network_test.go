@@ -39,7 +39,7 @@ type savedHost struct {
 }
 
 func (h savedHost) ReportEvent(event Event) {
-	if h.testTab.ReportEvent(event); event.Kind == EventSaved {
+	if h.testTab.ReportEvent(event); event.Kind == EventSaved && event.Feed == h.observer.id {
 		h.observer.checkSaved(h.testTab, event)
 	}
 }
@@ -77,7 +77,9 @@ func (n *savedNetwork) publish() {
 	n.after(n.descriptor.Contract.Period, n.publish)
 }
 
-func (n *savedNetwork) getLatestVersion() uint64 { return n.publications[len(n.publications)-1].Version }
+func (n *savedNetwork) getLatestVersion() uint64 {
+	return n.publications[len(n.publications)-1].Version
+}
 
 func (n *savedNetwork) serveLatest(*Descriptor) FetchResult {
 	result := n.publications[len(n.publications)-1]

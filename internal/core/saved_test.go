@@ -267,3 +267,43 @@ func TestSavedContentSurvivesRandomRestartsReorgsAndDroppedMessages(t *testing.T
 		})
 	}
 }
+
+// The old disk has one version, of a higher epoch than the mesh's, which is older than the retention.
+func TestOldDiskOfAnotherMeshDeletesNoSavedVersion(t *testing.T) {
+	t.Parallel()
+	old := newSavedNetwork(t, 1, 3, false, 300)
+	old.nextVersion = 2
+	old.run(20 * time.Second)
+	old.isHalted = true
+	for _, tab := range old.tabs {
+		tab.call(func(now Time) { tab.peer.Unsubscribe(now, old.id) })
+	}
+	old.run(12 * time.Minute)
+	for _, tab := range old.tabs {
+		// The next write is this run's last, which shows the age of the other entries.
+		tab.subscribe(newTestDescriptor("other"), SubscribeOptions{})
+	}
+	old.respond = old.buildResponse
+	old.run(10 * time.Second)
+	for seed := range uint64(6) {
+		n := newSavedNetwork(t, seed, 0, false, 300)
+		n.run(15 * time.Minute)
+		for range 3 {
+			n.disks = append(n.disks, &testDisk{entries: map[store.Key][]byte{}})
+			n.startDisk(n.disks[len(n.disks)-1])
+		}
+		n.run(30 * time.Second)
+		n.waitUntilSaved()
+		for _, disk := range n.disks {
+			disk.tab.isStopped = true
+		}
+		for _, disk := range append([]*testDisk{{entries: maps.Clone(old.disks[0].entries)}}, n.disks...) {
+			disk.start(n.testNetwork, Options{})
+		}
+		n.run(30 * time.Second)
+		n.requireHolders()
+		n.run(15 * time.Minute)
+		n.checkGet(n.disks[0].tab, slices.Max(slices.Collect(maps.Keys(n.savedIndexes))), getTimeLimit)
+		n.run(getTimeLimit)
+	}
+}

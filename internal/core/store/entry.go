@@ -24,7 +24,7 @@ type Entry struct {
 
 func buildKey(feed wire.FeedID, id ID) (key Key) {
 	w := wire.Writer{Bytes: key[:0]}
-	for _, field := range [...]uint64{uint64(feed), id[epochIndex], id[versionIndex], max(id[revisionIndex], id[signedTimeIndex])} {
+	for _, field := range [...]uint64{uint64(feed), id[epochIndex], id[versionIndex], id.getTime()} {
 		w.PutUint64(field)
 	}
 	return key

@@ -37,6 +37,9 @@ type Version struct {
 	// Holders is kept by the caller, for the other peers that have acknowledged this record.
 	Holders []wire.PeerID
 	state   writeState
+	// isLastServed marks the record of History.lastServed, and supersededAt is when another took its place, or zero.
+	isLastServed bool
+	supersededAt wire.Time
 	// sequence is the value of Store.sequence after the record was added.
 	sequence uint64
 	// replaced lists the other keys under which storage may still contain this version.
@@ -53,6 +56,8 @@ type History struct {
 	descriptor *record.Descriptor
 	versions   []Version // Ascending, with one record per ID.CompareVersion.
 	size       int
+	// lastServed has the highest revision so far. That is the last version, unless the disks have the epochs of several meshes.
+	lastServed ID
 	// supersededAt is when the peer learned of a version after the last one, or zero.
 	supersededAt wire.Time
 	isDirty      bool // The history is in Store.dirty.
@@ -143,7 +148,13 @@ func (h *History) insert(v Version) bool {
 	if v.state == statePending {
 		h.markDirty()
 	}
-	if !isFound && index == len(h.versions)-1 {
+	if cmp.Or(cmp.Compare(id[revisionIndex], h.lastServed[revisionIndex]), id.Compare(h.lastServed)) >= 0 {
+		if previous := h.GetAnyRevision(h.lastServed); previous != nil {
+			previous.isLastServed, previous.supersededAt = false, v.StoredAt
+		}
+		h.lastServed, h.versions[index].isLastServed = id, true
+	}
+	if !isFound && (index == len(h.versions)-1 || h.versions[index].isLastServed) {
 		h.supersededAt = 0
 	}
 	h.dropOldest(max(len(h.versions)-MaxVersionCount, 0))
@@ -156,11 +167,16 @@ func (h *History) addSize(size int) {
 	h.store.size += size
 }
 
+// releaseVersion precedes the removal of v from h.versions.
+func (h *History) releaseVersion(v *Version) {
+	h.addSize(-len(v.Record.Encoded))
+	h.store.queueDeletes(v.replaced...)
+	h.store.queueDeletes(buildKey(h.feed, GetID(v.Record)))
+}
+
 func (h *History) dropOldest(count int) {
-	for _, v := range h.versions[:count] {
-		h.addSize(-len(v.Record.Encoded))
-		h.store.queueDeletes(v.replaced...)
-		h.store.queueDeletes(buildKey(h.feed, GetID(v.Record)))
+	for index := range count {
+		h.releaseVersion(&h.versions[index])
 	}
 	clear(h.versions[:count])
 	h.versions = h.versions[count:]
@@ -174,49 +190,54 @@ func (h *History) IsSuperseded() bool { return h.supersededAt != 0 }
 
 // GetExpiry returns when the version at index may be dropped.
 func (h *History) GetExpiry(index int) wire.Time {
-	supersededAt := h.supersededAt
-	if index+1 < len(h.versions) {
-		supersededAt = h.versions[index+1].StoredAt
+	v, supersededAt := &h.versions[index], h.supersededAt
+	if index+1 < len(h.versions) && !v.isLastServed {
+		supersededAt = max(h.versions[index+1].StoredAt, v.supersededAt)
 	} else if supersededAt == 0 {
 		return wire.Never
 	}
-	return max(supersededAt, h.versions[index].StoredAt) + h.store.retention
+	return max(supersededAt, v.StoredAt) + h.store.retention
 }
 
 // DropExpired drops the versions whose retention has ended.
 func (h *History) DropExpired(now wire.Time) {
-	count := 0
-	for count < len(h.versions) && now >= h.GetExpiry(count) {
-		count++
+	keptCount := 0
+	for index := range h.versions {
+		if now >= h.GetExpiry(index) {
+			h.releaseVersion(&h.versions[index])
+			continue
+		}
+		if keptCount != index {
+			h.versions[keptCount] = h.versions[index]
+		}
+		keptCount++
 	}
-	h.dropOldest(count)
+	clear(h.versions[keptCount:])
+	h.versions = h.versions[:keptCount]
 }
 
-// GetFloor returns an ID below which the retention of every version has ended, held here or not.
-func (h *History) GetFloor(now wire.Time) ID {
+// HasExpired reports whether the retention of id has ended, held here or not. Epochs and version
+// numbers of different meshes have no order in time, so only a signed time or a revision shows that.
+func (h *History) HasExpired(id ID, now wire.Time) bool {
 	if len(h.versions) == 0 || now < h.versions[0].StoredAt+h.store.retention {
-		return ID{}
+		return false
 	}
-	floor := GetID(h.versions[0].Record)
-	clear(floor[revisionIndex:])
-	return floor
+	first := GetID(h.versions[0].Record)
+	return id.CompareVersion(first) < 0 && id.getTime() < first.getTime()
 }
 
-// DropRestored drops the restored versions below floor, which is another holder's GetFloor.
-func (h *History) DropRestored(floor ID) {
-	count, _ := h.search(floor)
-	if index := slices.IndexFunc(h.versions[:count], func(v Version) bool { return !v.IsRestored }); index >= 0 {
-		count = index
-	}
-	h.dropOldest(count)
+// Supersedes reports whether h has a version after all those of other, both by their ids and by their revisions.
+func (h *History) Supersedes(other *Inventory) bool {
+	return len(h.versions) > 0 && other.Last.CompareVersion(GetID(h.GetLatest())) < 0 && other.MaxRevision <= h.lastServed[revisionIndex]
 }
 
 // Inventory describes the versions of a history that are not about to expire.
 type Inventory struct {
 	// MinVersion and MaxVersion bound their version numbers, over all epochs.
 	MinVersion, MaxVersion uint64
-	// Last is the highest of their ids.
-	Last ID
+	// Last is the highest of their ids, and MaxRevision of their revisions.
+	Last        ID
+	MaxRevision uint64
 	// Added has the ascending ids of those that were added since an earlier inventory.
 	Added []ID
 	// Sequence identifies this state of the history for a later BuildInventory.
@@ -230,7 +251,7 @@ func (h *History) BuildInventory(until wire.Time, sinceSequence uint64) (Invento
 	var last *record.Record
 	for index := range h.versions {
 		if v := &h.versions[index]; h.GetExpiry(index) > until {
-			last = v.Record
+			last, inventory.MaxRevision = v.Record, max(inventory.MaxRevision, v.Record.Revision)
 			inventory.MinVersion, inventory.MaxVersion = min(inventory.MinVersion, last.Version), max(inventory.MaxVersion, last.Version)
 			if v.sequence > sinceSequence {
 				inventory.Added = append(inventory.Added, GetID(last))

@@ -28,6 +28,9 @@ func (id ID) GetVersion() uint64 { return id[versionIndex] }
 // GetDigest returns the first 8 bytes of the hash of id's content.
 func (id ID) GetDigest() uint64 { return id[digestIndex] }
 
+// getTime returns the signed publish time or the revision, of which a record has at most one.
+func (id ID) getTime() uint64 { return max(id[signedTimeIndex], id[revisionIndex]) }
+
 // Compare orders ids like their records. It also orders the revisions of one content, so that the order is total.
 func (id ID) Compare(other ID) int { return slices.Compare(id[:], other[:]) }
 

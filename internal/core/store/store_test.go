@@ -273,23 +273,33 @@ func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
 	}
 }
 
-func TestFloorDropsOnlyRestoredVersionsThatHaveExpiredElsewhere(t *testing.T) {
-	returning, current := newTestPeer(), newTestPeer()
-	for version := range uint64(4) {
-		returning.getHistory(1).Add(newRecord(testID{Version: version}, 0), returning.now)
-	}
-	returning.flush()
-	other := current.getHistory(1)
-	other.Add(newRecord(testID{Version: 2}, 0), current.now)
-	if floor := other.GetFloor(current.now + testRetention - 1); floor != (ID{}) {
-		t.Errorf("the floor is %v within the retention, expected none", floor)
-	}
-	for _, expectedCount := range []int{4, 2} {
-		h := returning.getHistory(1)
-		if h.DropRestored(other.GetFloor(current.now + testRetention)); len(h.Versions()) != expectedCount {
-			t.Errorf("%d versions remain, expected %d", len(h.Versions()), expectedCount)
+func TestOnlyVersionsThatPrecedeAFullHistoryInTimeHaveExpired(t *testing.T) {
+	p := newTestPeer()
+	h := p.getHistory(1)
+	h.Add(newRecord(testID{Epoch: 1, Version: 20, Revision: 500}, 0), p.now)
+	for id, expected := range map[testID]bool{{1, 19, 400}: true, {0, 90, 300}: true, {0, 90, 600}: false, {1, 3, 600}: false, {1, 21, 499}: false} {
+		if h.HasExpired(id.toID(), p.now+testRetention-1) || h.HasExpired(id.toID(), p.now+testRetention) != expected {
+			t.Errorf("HasExpired(%v) is true within the retention, or not %t after it", id, expected)
 		}
-		returning.restart(time.Hour)
+	}
+}
+
+func TestLastServedVersionOutlivesAnOlderOneOfAHigherEpoch(t *testing.T) {
+	p := newTestPeer()
+	h, latest := p.getHistory(1), testID{Version: 31, Revision: 900}
+	for _, id := range []testID{{1, 19, 100}, {1, 20, 200}, {0, 30, 800}, latest} {
+		h.Add(newRecord(id, 0), p.now)
+	}
+	if h.DropExpired(p.now + 2*testRetention); len(h.Versions()) != 2 || h.Get(latest.toID()) == nil {
+		t.Fatalf("versions %v remain, expected the last of each epoch", h.ListDurable(MaxVersionCount))
+	}
+	if h.Supersedes(&Inventory{Last: testID{0, 32, 950}.toID(), MaxRevision: 950}) {
+		t.Error("an older version of a higher epoch supersedes a later one")
+	}
+	p.now += 3 * testRetention
+	h.Add(newRecord(testID{2, 32, 1000}, 0), p.now)
+	if expiry := h.GetExpiry(0); expiry != p.now+testRetention {
+		t.Errorf("the superseded version expires after %v, expected %v", expiry-p.now, testRetention)
 	}
 }
 

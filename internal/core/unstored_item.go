@@ -1,0 +1,72 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A batched version is sent to its root once, and that root may have crashed. Its fetcher keeps it until the holders
+// have it, and otherwise becomes a holder itself: inventories then bring it to whichever router is the root.
+// That costs no second copy if only the confirmation was lost.
+const (
+	unstoredTimeout = 4 * time.Second
+	// maxUnstoredDelay bounds the wait of a congested peer, whose first copy may still be queued.
+	maxUnstoredDelay = 20 * time.Second
+	maxUnstoredCount = 4096
+	maxUnstoredBytes = 16 << 20
+)
+
+type unstoredItem struct {
+	feed       FeedID
+	descriptor *Descriptor
+	record     *Record
+	sentAt     Time
+}
+
+// unstoredItems has the batched versions that this peer has bought, and of which no root has confirmed the storage.
+type unstoredItems struct {
+	items []unstoredItem
+	size  int
+}
+
+func (p *Peer) awaitStoredItem(view *feed, fetched *Record) {
+	if u := &p.unstoredItems; len(u.items) < maxUnstoredCount && u.size < maxUnstoredBytes {
+		u.items, u.size = append(u.items, unstoredItem{view.id, view.descriptor, fetched, p.now}), u.size+len(fetched.Encoded)
+	}
+}
+
+func (u *unstoredItems) removeItems(isRemoved func(item *unstoredItem) bool) {
+	u.items = slices.DeleteFunc(u.items, func(item unstoredItem) bool {
+		if !isRemoved(&item) {
+			return false
+		}
+		u.size -= len(item.record.Encoded)
+		return true
+	})
+}
+
+func (p *Peer) confirmStoredItem(id FeedID, version uint64) {
+	p.unstoredItems.removeItems(func(item *unstoredItem) bool { return item.feed == id && item.record.Version == version })
+}
+
+// holdUnstoredItems makes this peer a holder of the versions whose confirmation is overdue.
+func (p *Peer) holdUnstoredItems() {
+	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
+		age := p.now - item.sentAt
+		if age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.isCongested()) {
+			return false
+		}
+		var descriptor wire.Writer
+		item.descriptor.Encode(&descriptor)
+		if f := p.openFeed(item.feed, descriptor.Bytes, false); f != nil {
+			p.openHolding(f)
+			if p.storeRecord(f, item.record, item.sentAt) {
+				f.holding.requestInventory(p.now)
+			}
+			p.scheduleFeed(f)
+		}
+		return true
+	})
+}
