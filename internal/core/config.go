@@ -102,6 +102,8 @@ type Options struct {
 type SubscribeOptions struct {
 	// IsPrivate makes the peer fetch the feed alone and send nothing about it.
 	IsPrivate bool
+	// CredentialsID differs between private feeds that one request must not name, because the driver sends them with different credentials.
+	CredentialsID uint32
 	// Restored is the Encoded field of the last Record displayed for this feed,
 	// by this peer or before a restart. No older version is displayed.
 	// It may have been signed under another FeedID, by an earlier release.

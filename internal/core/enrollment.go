@@ -157,7 +157,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	state := wire.Reader{Bytes: treeState}
 	tree := batch.Tree{Root: PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.stamp}
 	isFirstHolder, capacity := m.mode == routeToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
-	if group = p.feeds.getPublic(m.feed); isFirstHolder {
+	if group = p.feeds.getPublic(m.feed); isFirstHolder && p.feeds.mayOpenFeed() {
 		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
 	}
 	if group == nil || (!isFirstHolder && group.election == nil) {

@@ -11,9 +11,6 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// maxFeedCount bounds the feeds that a peer watches, relays and holds together.
-const maxFeedCount = 8192
-
 // feed is what a peer knows about one feed that it watches, relays or holds.
 type feed struct {
 	id              FeedID
@@ -21,6 +18,7 @@ type feed struct {
 	provider, clock providerKey
 	isWatched       bool
 	isPrivate       bool
+	openedAt        Time
 	// record is the newest version with content; proof is its latest announcement.
 	record, proof *Record
 	notice        notice
@@ -43,6 +41,8 @@ type feed struct {
 	// resolveItem is set on a watched, batched feed, and localGroup while the peer buys that feed alone.
 	resolveItem func(parameter string) *Descriptor
 	localGroup  *feed
+	// credentialsID is SubscribeOptions.CredentialsID, of a private feed and of its group.
+	credentialsID uint32
 }
 
 type feedEntry struct {
@@ -57,6 +57,8 @@ type feedSet struct {
 	deadline Time // Zero when it must be recomputed.
 	// hasIdle means that some feed may have lost its last reason to exist.
 	hasIdle bool
+	// openedCount is the number of feeds that were added since the last tick.
+	openedCount int
 }
 
 func (s *feedSet) search(id FeedID, isPrivate bool) (int, bool) {
@@ -102,23 +104,24 @@ func (s *feedSet) getDeadline() Time {
 func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
 	index, _ := p.feeds.search(id, isPrivate)
 	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate), clock: computeClockKey(descriptor, isPrivate)}
-	f.status, f.deliveryDelay = StatusUnconfirmed, p.getBackupDelay()
+	f.status, f.deliveryDelay, f.openedAt = StatusUnconfirmed, p.getBackupDelay(), p.now
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
-	p.feeds.hasIdle = true
+	p.feeds.hasIdle, p.feeds.openedCount = true, p.feeds.openedCount+1
 	p.prepareVerifier(f)
 	return f
 }
 
 // openFeed returns the public feed that another peer named, creating it if the descriptor hashes to id.
+// isLocal means that this peer's own storage named it.
 func (p *Peer) openFeed(id FeedID, encodedDescriptor []byte, isLocal bool) *feed {
 	if f := p.feeds.getPublic(id); f != nil {
-		if f.isLocalGroup() && !isLocal {
+		if f.isLocalGroup() {
 			return nil
 		}
 		return f
 	}
 	descriptor := record.DecodeDescriptor(encodedDescriptor)
-	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || len(p.feeds.entries) >= maxFeedCount || descriptor.ComputeID(p.options.Namespace) != id {
+	if descriptor == nil || (descriptor.Batch.GroupLevel != 0 && !batch.IsMeshGroup(descriptor)) || (!isLocal && !p.feeds.mayOpenFeed()) || descriptor.ComputeID(p.options.Namespace) != id {
 		return nil
 	}
 	return p.addFeed(id, descriptor, false)
@@ -230,13 +233,15 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 	switch {
 	case other != nil && other.isWatched:
 		return 0, errors.New("source " + strconv.Quote(descriptor.Source) + " is used as both public and private")
-	case f == nil && len(p.feeds.entries) >= maxFeedCount:
-		return 0, errors.New("the peer already has its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
+	case (f == nil || !f.isWatched) && p.feeds.isAtFeedLimit():
+		return 0, errors.New("the peer already watches its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
 	case f == nil:
 		if options.IsPrivate {
 			p.dropFormerPublicVersions(id)
 		}
-		f = p.addFeed(id, descriptor, options.IsPrivate)
+		if f = p.addFeed(id, descriptor, options.IsPrivate); f.isPrivate {
+			f.credentialsID = options.CredentialsID
+		}
 	case f.isWatched:
 		return id, nil
 	}

@@ -68,7 +68,7 @@ func (p *Peer) validateBatch(descriptor *Descriptor, options *SubscribeOptions) 
 // findSourceFeed returns a watched feed whose declaration lets this peer request the feeds of group, or nil.
 func (p *Peer) findSourceFeed(group *feed) *feed {
 	for _, entry := range p.feeds.entries {
-		if f := entry.feed; f.isWatched && f.isPrivate == group.isPrivate && batch.IsSameSource(f.descriptor, group.descriptor) {
+		if f := entry.feed; f.isWatched && f.isPrivate == group.isPrivate && f.credentialsID == group.credentialsID && batch.IsSameSource(f.descriptor, group.descriptor) {
 			return f
 		}
 	}
@@ -85,10 +85,10 @@ func (p *Peer) leaveGroups() {
 	}
 }
 
-// openGroup returns the group with descriptor, or nil if the peer has its limit of feeds.
+// openGroup returns the group with descriptor, which it creates if needed.
 func (p *Peer) openGroup(descriptor *Descriptor, isPrivate bool) *feed {
 	id := descriptor.ComputeID(p.options.Namespace)
-	if group := p.feeds.find(id, isPrivate); group != nil || len(p.feeds.entries) >= maxFeedCount {
+	if group := p.feeds.find(id, isPrivate); group != nil {
 		return group
 	}
 	return p.addFeed(id, descriptor, isPrivate)
@@ -103,9 +103,7 @@ func (p *Peer) openElectionFeed(f *feed) *feed {
 		return nil
 	}
 	group := p.openGroup(batch.DescribeGroup(f.descriptor, f.id, f.notice.group.level), false)
-	if group != nil {
-		group.maxRequestsPerMinute = f.maxRequestsPerMinute
-	}
+	group.maxRequestsPerMinute = f.maxRequestsPerMinute
 	return group
 }
 
@@ -123,23 +121,17 @@ func (p *Peer) reviewLocalGroup(f *feed) {
 	default:
 		return
 	}
-	if group == nil {
-		return
-	}
 	if p.reviewMembership(group); group.membership != nil {
 		group.membership.notBefore = max(group.membership.notBefore, p.now+gatherDelay)
 		p.reviewGroup(group)
 	}
 }
 
-// enrollLocally returns the first of the tab's own groups that lists f or has a vacancy, or nil.
+// enrollLocally returns the first of the tab's own groups that lists f or has a vacancy.
 func (p *Peer) enrollLocally(f *feed) *feed {
-	for index := 0; ; index++ {
+	for index := int(f.credentialsID) * maxFeedCount; ; index++ {
 		group := p.openGroup(batch.DescribeLocalGroup(f.descriptor, index), f.isPrivate)
-		if group == nil {
-			return nil
-		}
-		group.maxRequestsPerMinute = f.maxRequestsPerMinute
+		group.maxRequestsPerMinute, group.credentialsID = f.maxRequestsPerMinute, f.credentialsID
 		if item, _ := p.openElection(group).group.table.Enroll(f.id, f.descriptor, batch.Tree{}, batch.GetCapacity(group.descriptor), p.now); item != nil {
 			item.Adopt(f.record, f.descriptor.IsSigned(), f.notice.checkedAt, p.now)
 			return group

@@ -87,7 +87,7 @@ func (p *Peer) activateHolding(f *feed) *holding {
 // storeRecord adds a verified record with content to the history of a public feed, and reports whether it is new.
 func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 	h := f.holding
-	if !h.history.Add(held, storedAt) {
+	if !h.history.Admit(held, storedAt, p.now) || !h.history.Add(held, storedAt) {
 		return false
 	}
 	if newest := h.history.Get(h.newest); newest == nil || storedAt >= newest.StoredAt {
@@ -114,7 +114,9 @@ func (p *Peer) noteDurable(f *feed, records ...*Record) {
 // maintainHolding expires old versions, watches the other holders and reports to the root.
 func (p *Peer) maintainHolding(f *feed) {
 	h := f.holding
-	h.history.DropExpired(p.now)
+	if h.history.DropExpired(p.now); f.isCarried() || (f.election != nil && p.now-f.election.activeAt < currentHolderInterval) {
+		h.history.MarkUsed(p.now)
+	}
 	if h.getLatest() == nil && p.now-max(h.activeAt, h.openedAt) > currentHolderInterval {
 		p.dropHolding(f)
 		p.reviewFeed(f)

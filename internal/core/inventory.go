@@ -99,7 +99,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 	w := wire.Writer{Bytes: make([]byte, 0, 160)}
 	putDescriptor(&w, f.descriptor)
 	w.PutUint64(h.rootToken)
-	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0)
+	w.PutFlags(h.history.IsSuperseded(), h.confirmedRoot == 0, h.confirmedSequence == 0, h.history.IsIdle(p.now))
 	for _, value := range [...]uint64{sent.Sequence, sent.MinVersion, sent.MaxVersion - sent.MinVersion, sent.MaxRevision} {
 		w.PutUvarint(value)
 	}
@@ -118,14 +118,14 @@ type inventory struct {
 	descriptor []byte
 	rootToken  uint64
 	// isFull means that Added lists every version. Otherwise it is of use only to the root with rootToken.
-	isSuperseded, needsAnswer, isFull bool
+	isSuperseded, needsAnswer, isFull, isIdle bool
 }
 
 // readInventory notes m's origin as a known holder, and returns nil if m is malformed or this peer's own.
 func (p *Peer) readInventory(m *routed) *inventory {
 	r := &wire.Reader{Bytes: m.payload}
 	received := &inventory{descriptor: r.GetBytes(), rootToken: r.GetUint64()}
-	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull)
+	r.GetFlags(&received.isSuperseded, &received.needsAnswer, &received.isFull, &received.isIdle)
 	received.Sequence, received.MinVersion = r.GetUvarint(), r.GetUvarint()
 	received.MaxVersion, received.MaxRevision, received.Last = received.MinVersion+r.GetUvarint(), r.GetUvarint(), store.ReadID(r)
 	received.Added = store.ReadIDs(r, store.MaxVersionCount)
@@ -153,6 +153,9 @@ func (p *Peer) handleInventory(m *routed) {
 	if received == nil || p.selectNextHop(uint64(m.feed), 0) != nil {
 		return
 	}
+	if f := p.feeds.getPublic(m.feed); (f == nil || f.holding == nil) && !p.mayRequestCopies(f, received.isIdle) {
+		return
+	}
 	f := p.openFeed(m.feed, received.descriptor, false)
 	if f == nil {
 		return
@@ -164,8 +167,7 @@ func (p *Peer) handleInventory(m *routed) {
 	if f.root == nil {
 		return
 	}
-	h.openedAt, h.reportedAt = p.now, p.now
-
+	h.reportedAt = p.now
 	isUsable := received.isFull || received.rootToken == h.token
 	var requested, replaced []store.ID
 	for _, id := range received.Added {
@@ -177,6 +179,13 @@ func (p *Peer) handleInventory(m *routed) {
 		}
 	}
 	isReplica := p.noteInventory(f, m.origin.Peer, received, requested, isUsable)
+	if len(requested) > 0 && !p.mayRequestCopies(f, received.isIdle) {
+		// An answer without a request would confirm that this root has every version.
+		if requested = h.listReplacements(requested); len(requested) == 0 {
+			return
+		}
+	}
+	h.openedAt = p.now
 	isBehind := !isReplica && h.history.Supersedes(&received.Inventory)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || (isBehind && !received.isSuperseded) {
 		w := newWriter()

@@ -293,6 +293,7 @@ func (p *Peer) runTick() {
 	p.expireFetches()
 	p.holdUnstoredItems()
 	p.removeIdleFeeds()
+	p.limitRelayState()
 }
 
 // drawFraction returns a uniform number in [0, 1).

@@ -78,7 +78,7 @@ func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare b
 	r.queryAt, r.isQueried = p.now+r.queryDelay, true
 	w := newWriter()
 	w.PutUint64(uint64(f.id))
-	w.PutFlags(needsInventory)
+	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.now))
 	store.PutIDs(&w, ids)
 	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
 }
@@ -99,9 +99,9 @@ func (p *Peer) sendMissing(f *feed, r *replica) {
 
 // handleStoreQuery answers with the versions that are durable and those that are missing. The others await their write.
 func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
-	var needsInventory bool
+	var needsInventory, isIdle bool
 	id := FeedID(r.GetUint64())
-	r.GetFlags(&needsInventory)
+	r.GetFlags(&needsInventory, &isIdle)
 	queried := store.ReadIDs(r, maxCopyCount)
 	if r.HasFailed || p.role != roleRouter {
 		return
@@ -109,7 +109,9 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 	var stored, missing []store.ID
 	f := p.feeds.getPublic(id)
 	if f == nil || f.holding == nil {
-		p.sendStoreAck(l, id, nil, queried)
+		if p.mayRequestCopies(f, isIdle) {
+			p.sendStoreAck(l, id, nil, queried)
+		}
 		return
 	}
 	h := p.activateHolding(f)
@@ -122,6 +124,9 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 		} else if v.IsDurable() {
 			stored = append(stored, store.GetID(v.Record))
 		}
+	}
+	if len(missing) > 0 && !p.mayRequestCopies(f, isIdle) {
+		missing = h.listReplacements(missing)
 	}
 	p.reportRestored(f)
 	p.sendStoreAck(l, id, stored, missing)

@@ -29,7 +29,7 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 		return
 	}
 	p.store.Restore(p.now, entries, func(id FeedID, descriptor []byte) *store.History {
-		f := p.openFeed(id, descriptor, false)
+		f := p.openFeed(id, descriptor, true)
 		if f == nil {
 			return nil
 		}

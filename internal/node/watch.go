@@ -36,6 +36,7 @@ type State struct {
 type watch struct {
 	feed            Feed
 	subscriberCount int
+	credentialsID   uint32
 	// status is the core's status of the newest value, which is pending if there is one.
 	status  core.Status
 	pending *core.Value
@@ -169,6 +170,7 @@ type Subscription struct {
 }
 
 // Subscribe starts to watch feed. Subscriptions to one feed share the functions, the headers and the secrets of the first.
+// Those to a private feed must agree in the headers and the secrets.
 func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	id := feed.Descriptor.ComputeID(n.options.Peer.Namespace)
 	n.subscriptionMutex.Lock()
@@ -185,15 +187,19 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 		w := n.watches[id]
 		if w == nil {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
+			w.credentialsID = n.selectCredentialsID(&feed)
 			n.watches[id] = w
 			options := feed.BuildSubscribeOptions(restored.record)
-			options.RestoredEpoch, options.RestoredAge = restored.epoch, restored.age
+			options.RestoredEpoch, options.RestoredAge, options.CredentialsID = restored.epoch, restored.age, w.credentialsID
 			if _, err = n.peer.Subscribe(now, feed.Descriptor, options); err != nil {
 				delete(n.watches, id)
 				return
 			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
 			err = errors.New("feed is already subscribed with the other scope")
+			return
+		} else if feed.Source.IsPrivate && !w.feed.Source.HasSameCredentials(feed.Source) {
+			err = errors.New("private feed is already subscribed with another URL, other headers or other secrets; name the user in a parameter, or close that subscription first")
 			return
 		}
 		w.subscriberCount++

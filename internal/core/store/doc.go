@@ -6,5 +6,5 @@
 //
 //   - a later version has been known for the retention, measured on monotonic clocks only;
 //   - a later revision of the same version and epoch replaces it, in storage by the same atomic write;
-//   - it is the oldest version of a feed over MaxVersionCount, or of the largest feed while all exceed MaxBytes.
+//   - it is the oldest version of a feed over MaxVersionCount, or its feed is idle and another needs the room: see capacity.go.
 package store

@@ -61,6 +61,7 @@ type History struct {
 	// supersededAt is when the peer learned of a version after the last one, or zero.
 	supersededAt wire.Time
 	isDirty      bool // The history is in Store.dirty.
+	usage
 }
 
 // Feed returns the id of the history's feed.
@@ -145,7 +146,7 @@ func (h *History) insert(v Version) bool {
 		h.addSize(-len(old.Record.Encoded))
 	}
 	h.addSize(len(v.Record.Encoded))
-	if v.state == statePending {
+	if h.noteVersion(&v); v.state == statePending {
 		h.markDirty()
 	}
 	if cmp.Or(cmp.Compare(id[revisionIndex], h.lastServed[revisionIndex]), id.Compare(h.lastServed)) >= 0 {
@@ -163,6 +164,7 @@ func (h *History) insert(v Version) bool {
 }
 
 func (h *History) addSize(size int) {
+	h.store.feedCount += min(h.size+size, 1) - min(h.size, 1)
 	h.size += size
 	h.store.size += size
 }
@@ -279,6 +281,8 @@ type Store struct {
 	retention time.Duration
 	histories []*History
 	size      int
+	// feedCount is the number of histories that are not empty.
+	feedCount int
 	// sequence counts the records that have been added.
 	sequence uint64
 	writer
@@ -318,7 +322,7 @@ func (h *History) Close() {
 	h.store.histories = slices.DeleteFunc(h.store.histories, func(other *History) bool { return other == h })
 }
 
-// evictExcess takes from the largest history, so that a feed with large content cannot shorten the retention of smaller ones.
+// evictExcess takes from the largest history. After Admit there is no excess, but storage whose deletes have failed can have one.
 func (s *Store) evictExcess() {
 	for s.size > MaxBytes {
 		slices.MaxFunc(s.histories, func(a, b *History) int { return cmp.Compare(a.size, b.size) }).dropOldest(1)

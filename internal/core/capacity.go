@@ -1,0 +1,157 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/tree"
+)
+
+// The feeds that the application watches, the held versions and the state that other peers have asked for each have their own limit,
+// so none of them can keep out another. The last is soft state: a child subscribes again, and a member repeats its round.
+const (
+	// maxFeedCount bounds the feeds that the application watches.
+	maxFeedCount = 8192
+	// maxRelayBytes bounds the state for other peers. A feed without a held version counts relayEntryBytes, so there are at most 8,192.
+	maxRelayBytes   = 64 << 20
+	relayEntryBytes = 8 << 10
+	// tableItemBytes is about the memory of one batch.Item.
+	tableItemBytes = 2 << 10
+	// maxOpenedPerTick bounds the feeds that messages add between two checks of maxRelayBytes.
+	maxOpenedPerTick = 4096
+	// minCheckedFeedCount feeds can exceed maxRelayBytes.
+	minCheckedFeedCount = 32
+	// maxConnectionCount is the number of providers from which those that this peer has never used are forgotten.
+	maxConnectionCount = 256
+)
+
+// isAtFeedLimit reports whether the application watches maxFeedCount feeds.
+func (s *feedSet) isAtFeedLimit() bool {
+	if len(s.entries) < maxFeedCount {
+		return false
+	}
+	count := 0
+	for _, entry := range s.entries {
+		count += compareBools(entry.feed.isWatched, false)
+	}
+	return count >= maxFeedCount
+}
+
+// mayOpenFeed reports whether a message may add a feed.
+func (s *feedSet) mayOpenFeed() bool { return s.openedCount < maxOpenedPerTick }
+
+// mayRequestCopies reports whether the store has room for versions of f, which may be nil, from a history of which isIdle is store.History.IsIdle.
+func (p *Peer) mayRequestCopies(f *feed, isIdle bool) bool {
+	var history *store.History
+	if f != nil && f.holding != nil {
+		history = f.holding.history
+	}
+	return p.store.MakeRoom(history, isIdle, p.now)
+}
+
+// computeRelayBytes estimates the memory that f takes only for other peers, outside the store.
+func (f *feed) computeRelayBytes() (size int) {
+	if f.isWatched || f.isLocalGroup() || f.membership != nil {
+		return 0
+	}
+	if f.holding.getLatest() == nil {
+		size = relayEntryBytes
+	}
+	records := [4]*Record{f.record, f.proof}
+	if e := f.election; e != nil {
+		if records[2] = e.record; e.pending != nil {
+			size += len(e.pending.payload) + len(e.pending.record)
+		}
+		if e.group != nil {
+			size += tableItemBytes * len(e.group.table.ListItems())
+		}
+	}
+	if f.root != nil {
+		records[3] = f.root.stored
+	}
+	for index, kept := range records {
+		if kept != nil && len(kept.Encoded) > maxBodyBytes && kept != f.holding.getLatest() && !slices.Contains(records[:index], kept) {
+			size += len(kept.Encoded)
+		}
+	}
+	return size
+}
+
+// getUseTime returns when f last had an update. A root keeps the election of a feed with watchers active by itself.
+func (f *feed) getUseTime() Time {
+	if f.election != nil && !f.hasChildren() {
+		return max(f.openedAt, f.acceptedAt, f.election.activeAt)
+	}
+	return max(f.openedAt, f.acceptedAt)
+}
+
+// relayUsage is the state that one neighbor's subscriptions keep or, if child is nil, the state without a subscriber.
+type relayUsage struct {
+	child *link
+	size  int
+	feeds []*feed
+}
+
+// listRelayUsage divides each feed's bytes among its children.
+func (p *Peer) listRelayUsage() (usages []*relayUsage) {
+	for _, entry := range p.feeds.entries {
+		size, children := entry.feed.computeRelayBytes(), entry.feed.node.ListChildren()
+		if len(children) == 0 {
+			children = []tree.Child[*link]{{}}
+		}
+		for _, c := range children[:len(children)*min(size, 1)] {
+			index := slices.IndexFunc(usages, func(u *relayUsage) bool { return u.child == c.Link })
+			if index < 0 {
+				index, usages = len(usages), append(usages, &relayUsage{child: c.Link})
+			}
+			usages[index].size, usages[index].feeds = usages[index].size+size/len(children), append(usages[index].feeds, entry.feed)
+		}
+	}
+	return usages
+}
+
+func (s *feedSet) sumRelayBytes() (size int) {
+	for _, entry := range s.entries {
+		size += entry.feed.computeRelayBytes()
+	}
+	return size
+}
+
+// limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
+func (p *Peer) limitRelayState() {
+	if s := &p.fetcher; len(s.connections) > maxConnectionCount {
+		s.connections = slices.DeleteFunc(s.connections, func(c connection) bool { return c.usedAt == 0 && c.throttledUntil <= p.now })
+	}
+	if p.feeds.openedCount = 0; len(p.feeds.entries) < minCheckedFeedCount {
+		return
+	}
+	for excess := p.feeds.sumRelayBytes() - maxRelayBytes; excess > 0; excess = p.feeds.sumRelayBytes() - maxRelayBytes {
+		largest := slices.MaxFunc(p.listRelayUsage(), func(a, b *relayUsage) int { return cmp.Compare(a.size, b.size) })
+		slices.SortStableFunc(largest.feeds, func(a, b *feed) int { return cmp.Compare(a.getUseTime(), b.getUseTime()) })
+		// Another neighbor may use the most after that.
+		excess = min(excess, largest.size/2+1)
+		for index := 0; excess > 0 && index < len(largest.feeds); index++ {
+			f := largest.feeds[index]
+			excess -= f.computeRelayBytes() / max(len(f.node.ListChildren()), 1)
+			p.releaseRelayState(f, largest.child)
+		}
+		p.removeIdleFeeds()
+	}
+}
+
+// releaseRelayState ends the subscription of child, which may be nil. Without another, f keeps only its held versions.
+func (p *Peer) releaseRelayState(f *feed, child *link) {
+	if f.node.RemoveChild(child); !f.hasChildren() {
+		if f.record, f.holdingUntil = nil, 0; f.holding.getLatest() == nil {
+			p.dropHolding(f)
+		}
+		p.forgetTimes(f)
+	}
+	p.reviewFeed(f)
+}
+
+// listReplacements returns those of ids of which h has an earlier revision. A full store takes them too.
+func (h *holding) listReplacements(ids []store.ID) []store.ID {
+	return slices.DeleteFunc(ids, func(id store.ID) bool { return h.history.GetAnyRevision(id) == nil })
+}

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A holder cannot tell a real feed from an invented one. So no version gives way to another feed within its retention, and a
+// full store refuses instead, which leaves the new version unsaved. Only an idle history gives way: one that has had no version for that long.
+//
+// The last part of the capacity is kept for feeds that change, which a feed shows with its second version.
+const (
+	// Idle histories give way from MaxIdleFeedCount histories on. MaxFeedCount bounds all.
+	MaxIdleFeedCount = 8192
+	MaxFeedCount     = 12288
+	// A first version is refused beyond firstVersionFeedCount histories or firstVersionBytes.
+	firstVersionFeedCount = 11264
+	firstVersionBytes     = 90 << 20
+	// A history of over largeHistoryBytes grows only while the store has under sharedBytes. So does an idle one.
+	largeHistoryBytes = 6 << 20
+	sharedBytes       = 84 << 20
+)
+
+// usage is what the limits need to know of a history.
+type usage struct {
+	// newestAt is the highest StoredAt so far. usedAt is that, or the last time of MarkUsed if it is later.
+	newestAt, usedAt wire.Time
+	// hasNewVersion means that a version was added that was not restored.
+	hasNewVersion bool
+	// refused is the first version that the empty history has refused, or zero.
+	refused ID
+}
+
+func (u *usage) noteVersion(v *Version) {
+	u.newestAt, u.usedAt, u.hasNewVersion = max(u.newestAt, v.StoredAt), max(u.usedAt, v.StoredAt), u.hasNewVersion || !v.IsRestored
+}
+
+// MarkUsed makes h the last idle history to give way, because its feed is watched.
+func (h *History) MarkUsed(now wire.Time) { h.usedAt = now }
+
+// IsIdle reports whether h has had no version within the retention.
+func (h *History) IsIdle(now wire.Time) bool { return now-h.newestAt >= h.store.retention }
+
+// Admit precedes Add. It makes room for added, and reports whether the store has enough.
+func (h *History) Admit(added *record.Record, storedAt, now wire.Time) bool {
+	s, id, size := h.store, GetID(added), len(added.Encoded)
+	switch old := h.GetAnyRevision(id); {
+	case h.Get(id) != nil:
+		return true
+	case old != nil:
+		// The withdrawn content must not stay, so the feed's own versions give way too.
+		s.makeRoom(h, size-len(old.Record.Encoded), MaxBytes, now)
+		for h.GetAnyRevision(id) != nil && s.size+size-len(h.GetAnyRevision(id).Record.Encoded) > MaxBytes {
+			h.dropOldest(1)
+		}
+		return h.GetAnyRevision(id) != nil || s.size+size <= MaxBytes
+	case s.admitSize(h, size, now-storedAt, h.refused != (ID{}) && h.refused != id, now):
+		return true
+	}
+	h.refused = cmp.Or(h.refused, id)
+	return false
+}
+
+// MakeRoom reports whether h, which may be nil, would admit any record from another holder's history, of which isIdle is IsIdle.
+// A peer asks for no copy otherwise, because it would be sent again and again.
+func (s *Store) MakeRoom(h *History, isIdle bool, now wire.Time) bool {
+	if h == nil {
+		h = &History{store: s}
+	}
+	var age time.Duration
+	if isIdle {
+		age = s.retention
+	}
+	return s.admitSize(h, record.MaxContentBytes+maxAnnouncementBytes, age, false, now)
+}
+
+// maxAnnouncementBytes allows for the part of a record that is not its content.
+const maxAnnouncementBytes = 16 << 10
+
+func (s *Store) admitSize(h *History, size int, age time.Duration, hasChanged bool, now wire.Time) bool {
+	isEmpty := len(h.versions) == 0
+	maxBytes, maxCount := MaxBytes, MaxFeedCount
+	switch {
+	case age >= s.retention && (isEmpty || h.IsIdle(now)):
+		// Holders whose idle histories displaced each other would copy them without end.
+		return s.size+size <= sharedBytes && (!isEmpty || s.feedCount < MaxIdleFeedCount)
+	case h.size+size > largeHistoryBytes:
+		maxBytes = sharedBytes
+	case isEmpty && !hasChanged:
+		maxBytes, maxCount = firstVersionBytes, firstVersionFeedCount
+	}
+	s.makeRoom(h, size, maxBytes, now)
+	return s.size+size <= maxBytes && (!isEmpty || s.feedCount < maxCount)
+}
+
+// makeRoom empties histories other than h, the least recently used first, until size more bytes are within maxBytes and an empty h
+// is within MaxIdleFeedCount, or none can give way. Idle ones can. The age of restored ones is unknown, so those beyond the limits of idle ones can too.
+func (s *Store) makeRoom(h *History, size, maxBytes int, now wire.Time) {
+	for {
+		lacksBytes, lacksEntry := s.size+size > maxBytes, len(h.versions) == 0 && s.feedCount >= MaxIdleFeedCount
+		if !lacksBytes && !lacksEntry {
+			return
+		}
+		var idle, restored *History
+		restoredBytes, restoredCount := 0, 0
+		for _, other := range s.histories {
+			switch {
+			case other == h || len(other.versions) == 0:
+			case other.IsIdle(now):
+				idle = selectLeastUsed(idle, other)
+			case !other.hasNewVersion:
+				restored, restoredBytes, restoredCount = selectLeastUsed(restored, other), restoredBytes+other.size, restoredCount+1
+			}
+		}
+		if idle == nil && ((lacksBytes && restoredBytes > sharedBytes) || (lacksEntry && restoredCount > MaxIdleFeedCount)) {
+			idle = restored
+		}
+		if idle == nil {
+			return
+		}
+		idle.dropOldest(len(idle.versions))
+	}
+}
+
+// selectLeastUsed returns other if least is nil.
+func selectLeastUsed(least, other *History) *History {
+	if least == nil || other.usedAt < least.usedAt {
+		return other
+	}
+	return least
+}

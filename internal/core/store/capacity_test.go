@@ -1,0 +1,124 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+var (
+	smallRecord = newRecord(testID{}, 0)
+	largeRecord = newRecord(testID{}, record.MaxContentBytes-100)
+)
+
+// offerVersion admits and adds a copy of template with version, and reports whether h has taken it.
+func offerVersion(h *History, template *record.Record, version uint64, storedAt, now wire.Time) bool {
+	offered := *template
+	offered.Version = version
+	return h.Admit(&offered, storedAt, now) && h.Add(&offered, storedAt)
+}
+
+// fillWithFeeds adds feeds with one version until the store refuses one, or has taken maxCount.
+func fillWithFeeds(s *Store, template *record.Record, now wire.Time, maxCount int) (histories []*History) {
+	for len(histories) < maxCount {
+		h := s.Open(wire.FeedID(len(s.histories)), nil)
+		if !offerVersion(h, template, 1, now, now) {
+			break
+		}
+		histories = append(histories, h)
+	}
+	return histories
+}
+
+func TestNoVersionGivesWayToAnotherFeedWithinItsRetention(t *testing.T) {
+	for seed := range uint64(4) {
+		s, random, now := New(Options{Retention: testRetention}), rand.New(rand.NewPCG(seed, 0)), time.Hour
+		type offer struct {
+			history *History
+			version uint64
+			at      wire.Time
+		}
+		var taken []offer
+		for feed := range 5 << (3 * seed) {
+			s.Open(wire.FeedID(feed), nil)
+		}
+		for version := range uint64(3000) {
+			now += 500 * time.Millisecond
+			h := s.histories[random.IntN(1+random.IntN(len(s.histories)))]
+			if h.DropExpired(now); offerVersion(h, [...]*record.Record{smallRecord, largeRecord, largeRecord}[random.IntN(3)], version, now, now) {
+				taken = append(taken, offer{h, version, now})
+			}
+			for index := len(taken) - 1; version%100 == 0 && index >= 0 && now-taken[index].at < testRetention; index-- {
+				if o := taken[index]; o.history.Find(o.version) == nil {
+					t.Fatalf("seed %d: version %d was dropped after %v, expected at least %v", seed, o.version, now-o.at, testRetention)
+				}
+			}
+		}
+		if err := s.CheckInvariants(); err != nil || len(taken) < 1500 || len(taken) == 3000 {
+			t.Errorf("seed %d: %d of 3000 versions were taken, expected most but not all; invariants: %v", seed, len(taken), err)
+		}
+	}
+}
+
+func TestFeedsThatChangeHaveRoomBesideNewOnes(t *testing.T) {
+	for _, template := range []*record.Record{smallRecord, largeRecord} {
+		s, now := New(Options{Retention: testRetention}), time.Hour
+		if count := len(fillWithFeeds(s, template, now, 2*MaxFeedCount)); count > firstVersionFeedCount || s.size > firstVersionBytes {
+			t.Fatalf("the store took %d feeds with %d bytes, expected at most %d and %d", count, s.size, firstVersionFeedCount, firstVersionBytes)
+		}
+		h := s.Open(0, nil)
+		for index, version := range []uint64{1, 1, 2, 3, 1} {
+			if isTaken := offerVersion(h, template, version, now, now); isTaken != (index >= 2) {
+				t.Errorf("offer %d, of version %d, was taken: %t; expected that from the first other version on", index, version, isTaken)
+			}
+		}
+	}
+}
+
+func TestIdleFeedsGiveWayToNewVersionsButNotToEachOther(t *testing.T) {
+	for _, template := range []*record.Record{smallRecord, largeRecord} {
+		s, now := New(Options{Retention: testRetention}), time.Hour
+		idle := fillWithFeeds(s, template, now, MaxIdleFeedCount)
+		now += testRetention
+		idle[0].MarkUsed(now)
+		if s.MakeRoom(nil, true, now) || offerVersion(s.Open(0, nil), template, 1, now-testRetention, now) || s.feedCount != len(idle) {
+			t.Error("a full store has room for an idle feed")
+		}
+		if count := len(fillWithFeeds(s, template, now, 100)); count != 100 || idle[0].GetLatest() == nil || idle[1].GetLatest() != nil || s.feedCount != len(idle) {
+			t.Errorf("%d of 100 new feeds were taken and the store has %d, expected all, each in place of an idle one that is not used", count, s.feedCount)
+		}
+	}
+}
+
+func TestRestoredFeedsLeaveRoomForNewOnes(t *testing.T) {
+	for template, count := range map[*record.Record]int{smallRecord: MaxFeedCount, largeRecord: MaxBytes / len(largeRecord.Encoded)} {
+		s, now := New(Options{Retention: testRetention}), time.Hour
+		for feed := range count {
+			s.Open(wire.FeedID(feed), nil).insert(Version{Record: template, StoredAt: now, IsRestored: true, state: stateDurable})
+		}
+		if takenCount := len(fillWithFeeds(s, template, now, 10)); takenCount != 10 {
+			t.Errorf("%d of 10 new feeds were taken beside %d restored ones, expected all", takenCount, count)
+		}
+		if fillWithFeeds(s, template, now, MaxFeedCount); len(s.histories[count-min(count*6/7, MaxIdleFeedCount)].versions) == 0 {
+			t.Error("restored feeds have given way below the limits of idle ones")
+		}
+	}
+}
+
+func TestFullStoreTakesAReplacementFromItsOwnFeed(t *testing.T) {
+	s, now := New(Options{Retention: testRetention}), time.Hour
+	h := s.Open(0, nil)
+	offerVersion(h, largeRecord, 1, now, now)
+	offerVersion(h, smallRecord, 2, now, now)
+	for s.size+len(largeRecord.Encoded) <= MaxBytes {
+		s.Open(1, nil).Add(largeRecord, now)
+	}
+	feedCount, replacement := s.feedCount, *largeRecord
+	replacement.Revision = 1
+	if !offerVersion(h, &replacement, 2, now, now) || h.Find(2).Revision != 1 || s.feedCount != feedCount {
+		t.Errorf("version 2 has revision %d and %d feeds remain, expected 1 and %d", h.Find(2).Revision, s.feedCount, feedCount)
+	}
+}
