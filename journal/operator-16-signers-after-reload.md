@@ -5,11 +5,9 @@
 **How it showed.** With one key a digit short in the remote file, a reloaded tab refused the provider's current key and showed content
 signed with the retired one.
 
-**Cause.** The previous signers were kept only in memory, and the invalid file replaced the stored one. The previous cap was lost likewise,
-and a new tab used the bundle's signers for `fetchDirect` until its first read had ended.
+**Cause.** The previous signers were kept only in memory, and the invalid file replaced the stored one. The previous cap was lost likewise.
 
-**Fix.** The tab stores the resolved configuration and not the file, and takes previous values from the last one that any tab stored. Stored
-signers apply from the start. An open tab stores its configuration again if the application clears localStorage.
+**Fix.** The tab stores the resolved configuration and not the file, and takes previous values from the last one that any tab stored. An open tab stores its configuration again if the application clears localStorage.
 
 **Test.** "after a reload, invalid signers and an invalid cap are replaced by those of the last valid file" in `js/test/rollout.test.ts`.
 

@@ -47,13 +47,26 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 	own.failedAt, own.failureCount = p.now, min(own.failureCount+1, 100)
 	own.status = o.getFailureStatus()
 	if o.outcome == OutcomeThrottled {
-		c.throttledUntil = max(c.throttledUntil, p.now+o.retryAfter)
+		if p.caps.throttledUntil == nil {
+			p.caps.throttledUntil = map[providerKey]Time{}
+		}
+		key := getThrottleKey(q.feed)
+		p.caps.throttledUntil[key] = max(p.caps.throttledUntil[key], p.now+o.retryAfter)
 	}
+}
+
+// getThrottleKey is equal for the feeds that one Retry-After stops. A provider name that is only the
+// default, the source's key, does not declare one account for all endpoints: every Ethereum chain has the same.
+func getThrottleKey(f *feed) providerKey {
+	if f.descriptor.Provider == f.descriptor.Source {
+		return f.clock
+	}
+	return f.provider
 }
 
 // getCooldownEnd returns the time before which this peer's own failures and caps allow no request for f.
 func (p *Peer) getCooldownEnd(f *feed) Time {
-	end := max(f.cooldown.until, p.getConnection(f).throttledUntil)
+	end := max(f.cooldown.until, p.caps.throttledUntil[getThrottleKey(f)])
 	if end <= p.now && !p.hasRequestToken(f) {
 		return p.now + capCooldown
 	}

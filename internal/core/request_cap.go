@@ -28,6 +28,8 @@ type sourceCap struct {
 type requestCaps struct {
 	tabWide *requestCap // Nil without a cap.
 	sources []*sourceCap
+	// throttledUntil has the end of each Retry-After that this peer has received, by getThrottleKey.
+	throttledUntil map[providerKey]Time
 }
 
 // getExtraPeriod returns the time between extra tokens, or zero if there are none.

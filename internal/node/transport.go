@@ -48,7 +48,7 @@ type warmConnection struct {
 
 func newWarmTransport() *warmTransport {
 	t := &warmTransport{origins: map[string]*warmOrigin{}, pool: &http.Transport{
-		Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, IdleConnTimeout: warmIdleTimeout, MaxIdleConnsPerHost: maxWarmConnectionCount,
+		Proxy: selectProxy, ForceAttemptHTTP2: true, IdleConnTimeout: warmIdleTimeout, MaxIdleConnsPerHost: maxWarmConnectionCount,
 		// A request that is canceled leaves an HTTP/2 connection open, so only a ping detects a dead one.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second, PingTimeout: 5 * time.Second},
 	}}
@@ -83,7 +83,7 @@ func (t *warmTransport) RoundTrip(request *http.Request) (*http.Response, error)
 	}
 	t.mutex.Unlock()
 	if connection == nil {
-		return t.pool.RoundTrip(request)
+		return t.pool.RoundTrip(preventRepeat(request))
 	}
 	return connection.RoundTrip(request)
 }

@@ -29,14 +29,18 @@ func findHeader(headers []Header, name string) string {
 	return ""
 }
 
-// parseRetryAfter reads a delay in seconds, or a date relative to the Date header.
+// parseRetryAfter reads a delay in seconds, or a date relative to the Date header. CORS hides
+// that header by default, and the device's clock then replaces it.
 func parseRetryAfter(headers []Header) time.Duration {
 	text := findHeader(headers, "Retry-After")
 	milliseconds, ok := parseFixedPoint(text, 3)
 	if !ok {
 		retryAt, hasRetryAt := parseHTTPDate(text)
 		sentAt, hasSentAt := parseHTTPDate(findHeader(headers, "Date"))
-		if !hasRetryAt || !hasSentAt || retryAt < sentAt {
+		if !hasSentAt {
+			sentAt = uint64(max(time.Now().UnixMilli(), 0))
+		}
+		if !hasRetryAt || retryAt < sentAt {
 			return 0
 		}
 		milliseconds = retryAt - sentAt

@@ -50,6 +50,8 @@ export class FeedController<T> implements EngineSubscriber {
   private comparator: ShadowComparator | undefined;
 
   private unsubscribeFromEngine: (() => void) | undefined;
+  /** The result of `getStorageKey` that the engine knows. */
+  private storageKey: string | undefined;
   private meshCandidate: Candidate<T> | undefined;
   private meshStatus: CoreStatus = 'unconfirmed';
   private meshRequestError: Error | undefined;
@@ -107,7 +109,6 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.isClosed) return;
     if (mode !== this.mode) {
       this.mode = mode;
-      this.context.engine.updateStorageKey(this);
       clearTimeout(this.handoverTimer);
       this.handoverTimer = mode === 'mesh' && this.poller ? setTimeout(() => this.endHandover(), HANDOVER_TIMEOUT_MS) : undefined;
       if (mode !== 'mesh') this.display.withdraw('mesh');
@@ -250,6 +251,9 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   private publishState(): void {
+    const storageKey = this.getStorageKey();
+    if (storageKey !== this.storageKey) this.context.engine.updateStorageKey(this);
+    this.storageKey = storageKey;
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
     clearTimeout(this.expiryTimer);
@@ -282,7 +286,8 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.poller) return this.pollOutcome instanceof Error && this.pollOutcome.kind === 'rejected' ? this.pollOutcome : undefined;
     if (!this.unsubscribeFromEngine) return undefined;
     const requestError = this.meshStatus === 'provider_rejected' ? (this.itemError ?? this.meshRequestError ?? this.rejectedError) : undefined;
-    return this.sourceError ?? this.context.engine.loadError ?? requestError;
+    const { loadError, hasRun } = this.context.engine;
+    return this.sourceError ?? (navigator.onLine && !hasRun ? loadError : undefined) ?? requestError;
   }
 
   private getStaleReason(): StaleReason {

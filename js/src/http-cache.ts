@@ -1,86 +1,86 @@
+import { toError } from './errors.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
 const MAX_URL_COUNT = 4096;
 /** The request headers that need no preflight, by the Fetch standard. `Content-Type` is JSON in practice, which needs one. */
 const SAFELISTED_HEADER = /^(accept|accept-language|content-language)$/i;
 
-/**
- * How a request avoids the browser's HTTP cache:
- * - `no-store`: by the cache mode, which makes Chromium skip its preflight cache too;
- * - `uncacheable`: not at all, because the provider's responses cannot be reused; each one is checked;
- * - `header`: by a `Cache-Control` request header, if the provider's preflight allows it.
- */
-type Bypass = 'no-store' | 'uncacheable' | 'header';
-
-interface UrlState {
-  /** The bypass for the next GET. */
-  bypass: Bypass;
-  /** Whether the preflight allows the header, once that is known. */
-  isHeaderAllowed?: boolean;
-}
-
 export interface UncachedRequest extends HttpRequest {
   isStream: boolean;
   isPrivate: boolean;
-  /** Replaces the global `fetch`. It may add headers that need a preflight. */
+  /** Replaces the global `fetch`. */
   fetch?: ((url: string, init: RequestInit) => Promise<Response>) | undefined;
 }
 
-/** Reports whether a browser may have answered with `response` without asking the server (RFC 9111, section 4). */
-function isReusable({ headers, status, redirected }: Response): boolean {
-  const directives = headers.get('Cache-Control') ?? '';
-  if (redirected) return true;
-  if (/(^|,)\s*no-(store|cache)\s*(,|$)/i.test(directives)) return false;
-  if (/stale-while-revalidate/i.test(directives)) return true;
-  const maxAge = /(?:^|,)\s*max-age\s*="?(\d+)/i.exec(directives)?.[1];
-  if (maxAge !== undefined) return Number(maxAge) > 0;
-  // Chromium keeps these statuses for ever.
-  return headers.has('Expires') || headers.has('Last-Modified') || status === 300 || status === 410;
+/** `fetch` refuses `user:password@` in a URL. As in a native peer, it becomes the `Authorization` header, unless the source has one. */
+function moveUserInfo(request: UncachedRequest): UncachedRequest {
+  const [, scheme, userInfo, remainder] = /^(https?:\/\/)([^/?#]*)@(.*)$/i.exec(request.url) ?? [];
+  if (userInfo === undefined) return request;
+  const url = `${scheme}${remainder}`;
+  if (request.headers.some(([name]) => name.toLowerCase() === 'authorization')) return { ...request, url };
+  const bytes = String.fromCharCode(...new TextEncoder().encode(userInfo.includes(':') ? userInfo : `${userInfo}:`));
+  const credentials = btoa(bytes.replace(/%([0-9a-f]{2})/gi, (_, digits: string) => String.fromCharCode(parseInt(digits, 16))));
+  return { ...request, url, headers: [...request.headers, ['Authorization', `Basic ${credentials}`]] };
 }
 
-/** Sends requests so that a preflight is cached wherever that is possible, and a cached response is never used. */
+/**
+ * Sends requests that the browser's HTTP cache cannot answer.
+ * The cache mode `no-store` makes Chromium skip its preflight cache too, so a GET with a preflight uses a
+ * `Cache-Control` request header instead, if the provider allows it.
+ */
 export class UncachedFetcher {
-  /** The state of each URL that needs a preflight, least recently used first. */
-  private readonly states = new Map<string, UrlState>();
+  /** The URLs whose next GET may use the header, least recently used first. */
+  private readonly eligibleUrls = new Set<string>();
+  /** Whether the preflight of each URL without its query allows the header, once that is known. */
+  private readonly isHeaderAllowed = new Map<string, boolean>();
+  /** Until the task of its `load` and `pageshow` events has ended, a page that was reached with Back prefers the cache. */
+  private isLoading = typeof document !== 'undefined';
 
-  async send(request: UncachedRequest, signal: AbortSignal): Promise<Response> {
-    const { method, url, body } = request;
-    const sendAs = (bypass: Bypass): Promise<Response> => {
-      const headers: HttpRequest['headers'] = bypass === 'header' ? [...request.headers, ['Cache-Control', 'no-cache']] : request.headers;
-      return (request.fetch ?? fetch)(url, { method, headers, body, cache: bypass === 'no-store' ? 'no-store' : 'default', signal });
+  constructor() {
+    if (!this.isLoading) return;
+    const waitForLoad = (): void => {
+      if (document.readyState === 'complete') setTimeout(() => (this.isLoading = false));
+      else document.addEventListener('readystatechange', waitForLoad, { once: true });
     };
-    // Browsers do not cache the response to a POST.
-    if (method === 'POST') return sendAs('uncacheable');
-    const hasPreflight = request.headers.some(([name]) => !SAFELISTED_HEADER.test(name));
-    // An open stream would hold the cache's lock on its URL.
-    if (url.startsWith('/') || request.isStream || !(hasPreflight || request.fetch)) return sendAs('no-store');
+    waitForLoad();
+  }
 
-    // Until its load event, a page that was reached with Back prefers the cache, whatever the response says.
-    const isLoading = typeof document !== 'undefined' && document.readyState !== 'complete';
-    // A request that fails leaves no state.
-    const state = this.states.get(url) ?? { bypass: 'no-store' };
-    this.states.delete(url);
-    const bypass = isLoading ? 'no-store' : state.bypass;
-    let response: Response | undefined;
+  /** The message of its error has no URL, which can hold credentials. */
+  async send(request: UncachedRequest, signal: AbortSignal): Promise<Response> {
     try {
-      response = await sendAs(bypass);
+      return await this.sendWithoutCache(moveUserInfo(request), signal);
     } catch (error) {
-      // If the preflight has refused the header, the provider has not seen the request.
-      if (bypass !== 'header' || state.isHeaderAllowed || signal.aborted) throw error;
+      const message = toError(error).message.replace(/\bhttps?:\/\/\S+/gi, '(URL)').replaceAll(request.url, request.url.length > 1 ? '(URL)' : '/');
+      throw message === toError(error).message ? error : new Error(message);
     }
-    if (bypass === 'header') state.isHeaderAllowed = response !== undefined;
-    if (!response || (bypass === 'uncacheable' && isReusable(response))) {
-      response?.body?.cancel().catch(() => undefined);
-      response = await sendAs('no-store');
-    }
+  }
 
-    // The other two bypasses let the browser write the response to its disk.
-    const mayBeStored = !request.isPrivate || /no-store/i.test(response.headers.get('Cache-Control') ?? '');
-    if (!response.ok || !mayBeStored) state.bypass = 'no-store';
-    else if (!isReusable(response)) state.bypass = 'uncacheable';
-    else state.bypass = hasPreflight && state.isHeaderAllowed !== false ? 'header' : 'no-store';
-    this.states.set(url, state);
-    if (this.states.size > MAX_URL_COUNT) this.states.delete(this.states.keys().next().value ?? '');
+  private async sendWithoutCache(request: UncachedRequest, signal: AbortSignal): Promise<Response> {
+    const { method, url, headers, body } = request;
+    const sendWith = (init: RequestInit): Promise<Response> => (request.fetch ?? fetch)(url, { method, headers, body, signal, ...init });
+    // Browsers do not cache the response to a POST.
+    if (method === 'POST') return sendWith({ cache: 'default' });
+    const hasPreflight = !url.startsWith('/') && headers.some(([name]) => !SAFELISTED_HEADER.test(name));
+    // An open stream would hold the cache's lock on its URL.
+    if (request.isStream || !hasPreflight) return sendWith({ cache: 'no-store' });
+
+    const [path = ''] = url.split('?');
+    let response: Response | undefined;
+    // A request that fails leaves its URL ineligible.
+    if (this.eligibleUrls.delete(url) && !this.isLoading && this.isHeaderAllowed.get(path) !== false) {
+      try {
+        response = await sendWith({ cache: 'default', headers: [...headers, ['Cache-Control', 'no-cache']] });
+      } catch (error) {
+        // If the preflight has refused the header, the provider has not seen the request.
+        if (this.isHeaderAllowed.get(path) || signal.aborted) throw error;
+      }
+      this.isHeaderAllowed.set(path, response !== undefined);
+    }
+    response ??= await sendWith({ cache: 'no-store' });
+
+    // With the header, the browser may write the response to its disk.
+    if (response.ok && (!request.isPrivate || /no-store/i.test(response.headers.get('Cache-Control') ?? ''))) this.eligibleUrls.add(url);
+    for (const urls of [this.eligibleUrls, this.isHeaderAllowed]) if (urls.size > MAX_URL_COUNT) urls.delete(urls.keys().next().value ?? '');
     return response;
   }
 }

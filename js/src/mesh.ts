@@ -60,6 +60,8 @@ class PageMesh implements Mesh {
   private modes = new Map<string, Mode>();
   /** The feed of each pending `get`. */
   private readonly pendingGets = new Set<{ feed: FeedDefinition; onModeKnown(): void }>();
+  /** The calls of `fetchDirect` that wait for the remote configuration. */
+  private readonly configWaiters: (() => void)[] = [];
   private readonly abortController = new AbortController();
   private readonly context: FeedContext;
   /** Undefined on a server. */
@@ -161,6 +163,10 @@ class PageMesh implements Mesh {
     const definition = getDefinition(feed);
     const { client, caps, emit } = this.context;
     this.abortController.signal.throwIfAborted();
+    if (this.lacksSigners(definition)) {
+      await new Promise<void>((resolve) => this.configWaiters.push(resolve));
+      this.abortController.signal.throwIfAborted();
+    }
     caps.takeDirectToken(definition);
     const startedAt = performance.now();
     let error: Error | undefined;
@@ -195,6 +201,7 @@ class PageMesh implements Mesh {
     this.subscriptions.clear();
     this.modes.clear();
     for (const pending of this.pendingGets) pending.onModeKnown();
+    for (const resolve of this.configWaiters.splice(0)) resolve();
     engine.failGets(error);
     engine.disable(true);
     store.close();
@@ -204,8 +211,13 @@ class PageMesh implements Mesh {
     return this.getState(feed).epoch ?? 0;
   }
 
-  private getMode({ key, options }: FeedDefinition): Mode | undefined {
-    return options.scope === 'private' ? 'direct' : this.rollout?.getMode(key);
+  /** Reports whether `feed` is an oracle's, and the first read of the remote configuration, which may replace its signers, has not ended. */
+  private lacksSigners(feed: FeedDefinition): boolean {
+    return feed.format.prepare !== undefined && this.rollout !== undefined && this.rollout.getMode() === undefined;
+  }
+
+  private getMode(feed: FeedDefinition): Mode | undefined {
+    return feed.options.scope === 'private' && !this.lacksSigners(feed) ? 'direct' : this.rollout?.getMode(feed.key);
   }
 
   /** Gives `changed` their modes. The engine runs if a public feed needs it or, in a tab without one, if the default mode does. */
@@ -216,6 +228,7 @@ class PageMesh implements Mesh {
     context.engine.reportRequestCap();
     context.client.signers = JSON.stringify({ ...context.options.signers, ...rollout.getSigners() });
     context.engine.reportSigners();
+    if (rollout.getMode()) for (const resolve of this.configWaiters.splice(0)) resolve();
 
     const previousModes = this.modes;
     this.modes = new Map();

@@ -1,4 +1,5 @@
 import { ProviderError } from './direct/provider-error.ts';
+import { RetryDelays } from './direct/retry-after.ts';
 import { UncachedFetcher } from './http-cache.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 
@@ -10,6 +11,7 @@ export class ProviderClient {
   requestCount = 0;
   /** The signer sets that this tab accepts from oracles, by source key, in JSON. */
   signers = '{}';
+  readonly retryDelays = new RetryDelays();
   private readonly fetcher = new UncachedFetcher();
 
   send({ options }: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {

@@ -59,7 +59,12 @@ export class RequestCap {
 /** What the caps need to know about a feed. */
 export interface CappedFeed {
   readonly key: string;
-  readonly options: { readonly scope: 'public' | 'private'; readonly maxRequestsPerMinute?: number };
+  readonly options: { readonly scope: 'public' | 'private'; readonly maxRequestsPerMinute?: number; readonly chainId?: number };
+}
+
+/** Returns a key that is equal for the feeds that share a cap, as provider.Source.CapKey does. All chains have the same default source keys. */
+export function getCapKey({ key, options: { maxRequestsPerMinute, chainId } }: CappedFeed): string {
+  return maxRequestsPerMinute === undefined ? key : JSON.stringify([key, maxRequestsPerMinute, chainId]);
 }
 
 interface SourceCap {
@@ -127,8 +132,9 @@ export class RequestCaps {
     for (const cap of caps) cap.charge(now);
   }
 
-  private getSource({ key, options }: CappedFeed): SourceCap {
-    const source = this.sources.get(key) ?? { cap: new RequestCap(options.maxRequestsPerMinute), heldUntil: 0 };
+  private getSource(feed: CappedFeed): SourceCap {
+    const key = getCapKey(feed);
+    const source = this.sources.get(key) ?? { cap: new RequestCap(feed.options.maxRequestsPerMinute), heldUntil: 0 };
     this.sources.set(key, source);
     return source;
   }

@@ -25,9 +25,12 @@ export class RolloutController {
   private lastConfig: ResolvedConfig | undefined;
   private storedText: string | undefined;
   private rollbackTimer: ReturnType<typeof setTimeout> | undefined;
+  /** When `rollbackTimer` fires, by `performance.now`. */
+  private rollbackAt = Infinity;
   private readTimer: ReturnType<typeof setTimeout> | undefined;
   private firstReadTimer: ReturnType<typeof setTimeout> | undefined;
   private isClosed = false;
+  private readonly device: number;
   private readonly percentile: number;
   private readonly options: MeshOptions;
   private readonly onChange: () => void;
@@ -37,12 +40,12 @@ export class RolloutController {
     this.options = options;
     this.onChange = onChange;
     this.onError = onError;
-    this.percentile = (getDeviceId(options.namespace) / 2 ** 32) * 100;
+    this.device = getDeviceId(options.namespace);
+    this.percentile = (this.device / 2 ** 32) * 100;
     if (options.remoteConfigUrl === undefined) {
       this.config = buildConfig(options.mode ?? 'mesh');
       return;
     }
-    this.readStoredConfig();
     this.firstReadTimer = setTimeout(() => this.applyFallback(), FIRST_READ_TIMEOUT_MS);
     void this.readConfig(options.remoteConfigUrl);
   }
@@ -62,9 +65,8 @@ export class RolloutController {
     return this.config?.maxRequestsPerMinute ?? Infinity;
   }
 
-  /** Until the first read ends, it returns the stored signers, because `fetchDirect` and private sources do not wait for the file. */
   getSigners(): Signers | undefined {
-    return (this.config ?? this.lastConfig)?.signers;
+    return this.config?.signers;
   }
 
   close(): void {
@@ -86,7 +88,9 @@ export class RolloutController {
         this.applyConfig(config);
         for (const problem of problems) this.onError(new Error(`remoteConfigUrl ${url} has an invalid field: ${problem}`));
       } else if (this.config && readSetting(this.options.namespace, 'remote-config') === undefined) {
-        this.storeConfig(this.config); // The application has cleared localStorage.
+        // The application has cleared localStorage.
+        this.storeConfig(this.config);
+        writeSetting(this.options.namespace, 'device', String(this.device));
       }
     } catch (error) {
       if (this.isClosed) return;
@@ -124,23 +128,27 @@ export class RolloutController {
 
   private applyConfig(config: ResolvedConfig): void {
     clearTimeout(this.firstReadTimer);
-    if (this.config) {
-      // Each source that is in mesh mode now stays in it until this tab's random time.
-      const keys = [this.configBeforeRollback, this.config].flatMap((known) => Object.keys(known?.sources ?? {}));
-      this.configBeforeRollback = {
-        mode: this.getMode() ?? 'direct',
-        sources: Object.fromEntries(keys.map((key) => [key, this.getMode(key) ?? 'direct'])),
-      };
+    const keys = [this.configBeforeRollback, this.config, config].flatMap((known) => Object.keys(known?.sources ?? {}));
+    const listModes = (): string => JSON.stringify([undefined, ...keys].map((key) => this.getMode(key)));
+    // Each source that is in mesh mode now stays in it until this tab's random time.
+    const current = { mode: this.getMode() ?? 'direct', sources: Object.fromEntries(keys.map((key) => [key, this.getMode(key) ?? 'direct'])) };
+    [this.config, this.configBeforeRollback] = [config, undefined];
+    const configuredModes = listModes();
+    this.configBeforeRollback = current;
+    if (listModes() === configuredModes) return this.endRollback();
+    // A further edit of the file keeps that time, unless it is beyond the new window.
+    if (this.rollbackAt > performance.now() + config.rollbackWindowMs) {
+      const delayMs = Math.random() * config.rollbackWindowMs;
       clearTimeout(this.rollbackTimer);
-      this.rollbackTimer = setTimeout(
-        () => {
-          this.configBeforeRollback = undefined;
-          this.onChange();
-        },
-        Math.random() * config.rollbackWindowMs,
-      );
+      this.rollbackAt = performance.now() + delayMs;
+      this.rollbackTimer = setTimeout(() => this.endRollback(), delayMs);
     }
-    this.config = config;
+    this.onChange();
+  }
+
+  private endRollback(): void {
+    clearTimeout(this.rollbackTimer);
+    [this.configBeforeRollback, this.rollbackAt] = [undefined, Infinity];
     this.onChange();
   }
 }

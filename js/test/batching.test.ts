@@ -132,3 +132,54 @@ test("the page verifies each item of the mesh's request with that item's paramet
   await advance(1);
   expect(worker.findMessages('items_checked')).toEqual([{ type: 'items_checked', request: 1, verdicts: [true, false] }]);
 });
+
+test.for([true, false])('an outage with HTTP 404 costs a few requests, and ends in one batch (feeds were live: %s)', async (wereLive) => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  subscribeAll(mesh, source, listIds(48));
+  if (wereLive) await advance(100);
+  respond = () => new Response('', { status: 404 });
+  expect(await countRequests(10)).toBeLessThanOrEqual(wereLive ? 7 : 12);
+  expect(listIds(48).filter((id) => mesh.getState(source.withParameters({ id })).status !== 'error')).toEqual([]);
+  respond = () => undefined;
+  for (requests = []; requests.length === 0; ) await advance(250);
+  await advance(1000);
+  expectLive(mesh, source, listIds(48));
+  await advance(PERIOD_MS);
+  expect(await countRequests(3)).toBe(3);
+});
+
+test.for([1, 2, 3, 4])('after %i refusals that no feed has caused, the feeds return to one request per period', async (refusalCount) => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  subscribeAll(mesh, source, listIds(48));
+  await advance(100);
+  requests = [];
+  respond = () => (requests.length <= refusalCount ? new Response('', { status: 404 }) : undefined);
+  await advance(4 * PERIOD_MS);
+  expect(await countRequests(3)).toBe(3);
+  expectLive(mesh, source, listIds(48));
+});
+
+test.for<[string, (index: number) => boolean]>([
+  ['one in each half', (index) => index === 0 || index === 47],
+  ['every fourth', (index) => index % 4 === 0],
+  ['all but the last four', (index) => index < 44],
+])('refused values do not stop the other feeds: %s', async ([, isRefused]) => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  const validIds = listIds(48).filter((_, index) => !isRefused(index));
+  respond = (ids) => (ids.some((id) => !validIds.includes(id)) ? new Response('', { status: 404 }) : undefined);
+  subscribeAll(mesh, source, listIds(48));
+  await advance(15 * PERIOD_MS);
+  expectLive(mesh, source, validIds);
+  requests = [];
+  await advance(3 * PERIOD_MS);
+  expect(requests.filter((ids) => ids.length > 1).map(({ length }) => length)).toEqual([validIds.length, validIds.length, validIds.length]);
+});
+
+test('feeds stay divided for a provider that refuses every large request', async () => {
+  const [mesh, source] = [openMesh({ mode: 'direct' }), declareCoins()];
+  respond = (ids) => (ids.length > 6 ? new Response('', { status: 414 }) : undefined);
+  subscribeAll(mesh, source, listIds(48));
+  await advance(15 * PERIOD_MS);
+  expectLive(mesh, source, listIds(48));
+  expect(await countRequests(10)).toBe(80);
+});

@@ -1,6 +1,7 @@
 import { IDBFactory, IDBKeyRange, IDBObjectStore } from 'fake-indexeddb';
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import type { Bytes } from '../src/engine/messages.ts';
+import { waitForRequest } from '../src/value-store.ts';
 import { HeldStore } from '../src/worker/held-store.ts';
 
 const onError = vi.fn<(message: string) => void>();
@@ -60,4 +61,19 @@ test('without IndexedDB nothing is restored and no write succeeds', async () => 
   expect(await restoreNumbers('shop')).toEqual([]);
   expect(await new HeldStore('shop', onError).commit()).toBe(false);
   expect(onError).toHaveBeenCalledTimes(2);
+});
+
+test('tabs that write to one database have one device id, whatever each proposes', async () => {
+  const stores = [new HeldStore('shop', onError), new HeldStore('shop', onError)];
+  expect(await Promise.all(stores.map((store, index) => store.readDevice(7 + index)))).toEqual([7, 7]);
+  expect(await Promise.all(stores.map((store) => store.commit()))).toEqual([true, true]);
+  expect(await restoreNumbers('shop')).toEqual([]);
+});
+
+test('after the database was deleted and has another device id, a running tab does not write to it', async () => {
+  const running = new HeldStore('shop', onError);
+  await running.readDevice(7);
+  await waitForRequest(indexedDB.deleteDatabase('fetchmesh-held-1/shop'));
+  expect(await new HeldStore('shop', onError).readDevice(8)).toBe(8);
+  expect(await running.commit()).toBe(false);
 });

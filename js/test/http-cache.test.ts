@@ -1,4 +1,4 @@
-import { expect, test } from 'vitest';
+import { expect, test, vi } from 'vitest';
 import { UncachedFetcher, type UncachedRequest } from '../src/http-cache.ts';
 
 const KEY_HEADER: UncachedRequest['headers'] = [['x-api-key', 'demo']];
@@ -24,20 +24,41 @@ test('a POST keeps the preflight cache', async () => {
   expect(await listBypasses({ method: 'POST' }, [CACHEABLE, CACHEABLE])).toEqual(['default', 'default']);
 });
 
-test.for<Record<string, string>>([{}, { 'Cache-Control': 'no-cache, max-age=60' }, { 'Cache-Control': 'max-age=0', 'Last-Modified': 'x' }])(
-  'a GET whose response has %j keeps the preflight cache',
-  async (headers) => expect(await listBypasses({}, [headers, headers, headers])).toEqual(['no-store', 'default', 'default']),
+test.for<Record<string, string>>([{}, CACHEABLE, { 'Cache-Control': 'max-age=0, stale-while-revalidate=9' }, { Expires: 'x' }, { 'Last-Modified': 'x' }])(
+  'a GET whose responses alternate between max-age=0 and %j is sent once, and always bypasses the cache',
+  async (headers) => {
+    const expired = { 'Cache-Control': 'max-age=0' };
+    expect(await listBypasses({}, [expired, headers, expired, headers])).toEqual(['no-store', 'header', 'header', 'header']);
+  },
 );
 
-test.for<Record<string, string>>([CACHEABLE, { 'Cache-Control': 'max-age=0, stale-while-revalidate=9' }, { Expires: 'x' }, { 'Last-Modified': 'x' }])(
-  'a response with %j may come from the cache, so it is requested again and later bypassed by a header',
-  async (headers) => expect(await listBypasses({}, [{}, headers, headers])).toEqual(['no-store', 'default', 'no-store', 'header']),
-);
+test('only the cache mode is used until the task of the load event has ended', async () => {
+  vi.stubGlobal('document', { readyState: 'complete' });
+  const bypasses = await listBypasses({}, [CACHEABLE, CACHEABLE]);
+  vi.unstubAllGlobals();
+  expect(bypasses).toEqual(['no-store', 'no-store']);
+});
 
 test('a header that the preflight refuses is tried once, and fails no request', async () => {
   expect(await listBypasses({}, [CACHEABLE, CACHEABLE, CACHEABLE], false)).toEqual(['no-store', 'header', 'no-store', 'no-store']);
 });
 
 test('the response of a private source is never written to the cache', async () => {
-  expect(await listBypasses({ isPrivate: true }, [{}, { 'Cache-Control': 'no-store' }, { 'Cache-Control': 'no-store' }])).toEqual(['no-store', 'no-store', 'default']);
+  expect(await listBypasses({ isPrivate: true }, [{}, { 'Cache-Control': 'no-store' }, { 'Cache-Control': 'no-store' }])).toEqual(['no-store', 'no-store', 'header']);
+});
+
+test.for([
+  ['https://user:p%40ss@api.test/v1?a=@', 'https://api.test/v1?a=@', `Basic ${btoa('user:p@ss')}`],
+  ['https://token@api.test', 'https://api.test', `Basic ${btoa('token:')}`],
+  ['https://api.test/@user', 'https://api.test/@user', null],
+])('the user information of %s is sent as a header', async ([url, expectedUrl, expectedHeader]) => {
+  const fetch = (sentUrl: string, init: RequestInit): Promise<Response> => Promise.resolve(Response.json([sentUrl, new Headers(init.headers).get('Authorization')]));
+  const response = await new UncachedFetcher().send({ method: 'GET', url: String(url), headers: [], body: undefined, isStream: false, isPrivate: false, fetch }, new AbortController().signal);
+  expect(await response.json()).toEqual([expectedUrl, expectedHeader]);
+});
+
+test.for(['https://user:SECRET@api.test/SECRET', '/prices?key=SECRET'])('an error does not name the URL %s', async (url) => {
+  const fetch = (sentUrl: string): Promise<Response> => Promise.reject(new TypeError(`cannot fetch ${sentUrl} now`));
+  const sending = new UncachedFetcher().send({ method: 'GET', url, headers: [], body: undefined, isStream: false, isPrivate: false, fetch }, new AbortController().signal);
+  await expect(sending).rejects.toThrow('cannot fetch (URL) now');
 });

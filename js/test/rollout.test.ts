@@ -1,6 +1,7 @@
 // @vitest-environment happy-dom
 import { expect, test, vi } from 'vitest';
-import type { RemoteConfig } from '../src/index.ts';
+import { OracleFormat } from '../src/direct/oracle-format.ts';
+import { oracle, type RemoteConfig } from '../src/index.ts';
 import { parseRemoteConfig } from '../src/remote-config.ts';
 import { selectMode } from '../src/rollout.ts';
 import { advance, declarePrices, events, FakeWorker, getWorker, openMesh, server, watchFeed } from './page.ts';
@@ -297,4 +298,32 @@ test('after a reload, invalid signers and an invalid cap are replaced by those o
     expect(getWorker().findMessages('set_request_cap')).toMatchObject([{ perMinute: 7 }]);
     reloaded.close();
   }
+});
+
+test('further edits of the file do not postpone a rollback', async () => {
+  vi.spyOn(Math, 'random').mockReturnValue(0.5);
+  server.remoteConfig = { mode: 'mesh' };
+  const mesh = openMesh(REMOTE);
+  await watchFeed(mesh, prices);
+  const modes = [];
+  for (let edit = 0; edit < 4; edit++) {
+    server.remoteConfig = { mode: 'direct', rollbackWindowMs: 10_000, maxRequestsPerMinute: 100 + edit };
+    await advance(2000);
+    modes.push(mesh.getStats().modes.prices);
+  }
+  expect(modes).toEqual(['mesh', 'mesh', 'direct', 'direct']);
+});
+
+test("an oracle's fetchDirect and private feed wait for the file, which may replace the signers", async () => {
+  const prepare = vi.spyOn(OracleFormat.prototype, 'prepare').mockRejectedValue(new Error('no verifier'));
+  vi.stubGlobal('fetch', () => new Promise((resolve) => setTimeout(resolve, 500, Response.json({ mode: 'direct' }))));
+  const mesh = openMesh(REMOTE);
+  const feed = oracle({ scheme: 'pyth-pro-ed25519', scope: 'private', url: 'https://oracle.test' }).withParameters({ id: 1 });
+  mesh.subscribe(feed, () => undefined);
+  const result = expect(mesh.fetchDirect(feed)).rejects.toThrow('no verifier');
+  await advance(499);
+  expect(prepare).toHaveBeenCalledTimes(0);
+  await advance(10);
+  expect(prepare).toHaveBeenCalledTimes(2);
+  await result;
 });

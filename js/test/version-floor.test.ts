@@ -154,3 +154,17 @@ test.for([{}, { version: 'version' }])('the publish time of one user does not ke
   await advance('version' in layout ? 21_000 : 0);
   expect(second.getState(feed).data).toBe(200);
 });
+
+test('a decode function that changes its argument changes neither the content nor the stored value', async () => {
+  const feed = declarePrices({ decode: (bytes) => Number(new TextDecoder().decode(bytes.reverse())) });
+  server.price = 123;
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  expect(new TextDecoder().decode(mesh.getState(feed).content)).toBe('123');
+  expect((await watchFeed(openMesh(), feed)).at(-1)).toBe('stale unconfirmed v1 321');
+});
+
+test.for(['parse', 'decode'])('the Worker stores no record that %s may reject', async (name) => {
+  await watchFeed(openMesh(), declarePrices({ [name]: Number }));
+  expect(getWorker().findMessages('set_storage_key').at(-1)?.storageKey).toBeUndefined();
+});

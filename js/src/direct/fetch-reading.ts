@@ -4,10 +4,10 @@ import { readBody, type ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
 import { ProviderError } from './provider-error.ts';
+import { parseRetryAfter } from './retry-after.ts';
 
 const REQUEST_TIMEOUT_MS = 15_000;
 const PREPARE_TIMEOUT_MS = 120_000;
-const MAX_RETRY_AFTER_MS = 86_400_000;
 const MAX_CONTENT_BYTES = 256 << 10;
 /** The statuses with which providers refuse a whole batch for one unknown value, or for its size. */
 const DIVISIBLE_STATUSES = [400, 404, 413, 414, 422, 431];
@@ -44,18 +44,20 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
   const controller = new AbortController();
   const abort = (): void => controller.abort(signal.reason);
   let timer: ReturnType<typeof setTimeout> | undefined;
+  let response: Response | undefined;
   signal.addEventListener('abort', abort);
   try {
     if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
     const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
-    const response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
+    response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
     if (!response.ok) throw classifyStatus(response);
     let body = new Uint8Array();
     for await (body of readBody(response, false));
     const [receivedAt, wallClock] = [performance.now(), Date.now()];
-    const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => first.format.parseResponse(body, response.headers, client.signers));
+    const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
+    const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
     const decodeItem = async (feed: FeedDefinition<T>, index: number): Promise<DirectResult<T>> => {
       const reading = readItem(index);
       const { length } = reading.content;
@@ -65,7 +67,11 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {
     controller.abort();
-    throw toProviderError(error);
+    // A JSON-RPC throttle has the status 200.
+    const { message, kind, isDivisible } = toProviderError(error);
+    const failure = new ProviderError(message, kind, response ? parseRetryAfter(response.headers) : 0, isDivisible);
+    for (const feed of feeds) client.retryDelays.add(feed, failure);
+    throw failure;
   } finally {
     clearTimeout(timer);
     signal.removeEventListener('abort', abort);
@@ -78,12 +84,10 @@ export function buildEntry({ reading, wallClock }: PolledResponse, epoch: number
   return { epoch, version, revision: 0n, content, publishedAt, record: undefined };
 }
 
-function classifyStatus({ status, headers }: Response): ProviderError {
+function classifyStatus({ status }: Response): ProviderError {
   // Binance answers 418 to clients that ignore 429.
   const isThrottled = status === 429 || status === 418;
   const isRejected = status >= 400 && status < 500 && status !== 408 && status !== 425;
-  const retryAfter = headers.get('Retry-After') ?? '';
-  const retryAfterMs = Number(retryAfter) * 1000 || Date.parse(retryAfter) - Date.parse(headers.get('Date') ?? '') || 0;
   const kind = isThrottled ? 'throttled' : isRejected ? 'rejected' : 'failed';
-  return new ProviderError(`provider returned HTTP ${status}`, kind, Math.min(retryAfterMs, MAX_RETRY_AFTER_MS), DIVISIBLE_STATUSES.includes(status));
+  return new ProviderError(`provider returned HTTP ${status}`, kind, 0, DIVISIBLE_STATUSES.includes(status));
 }

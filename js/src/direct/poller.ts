@@ -3,12 +3,11 @@ import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
+import { Bisection, type BisectionMember } from './bisection.ts';
 import { fetchReadings, type DirectResult } from './fetch-reading.ts';
 import type { ProviderError } from './provider-error.ts';
 
 const MAX_BACKOFF_MS = 60_000;
-/** Feeds that were divided among smaller requests try a full one again after this time. */
-const DIVISION_LIFETIME_MS = 600_000;
 /** Absorbs the rounding errors in a sum of `BatchFormat.weight`. */
 const WEIGHT_TOLERANCE = 1e-9;
 /** How long before the end of a lease the poll that renews it should be answered, and the least wait for that poll. */
@@ -26,14 +25,14 @@ export interface PollContext {
   client: ProviderClient;
   caps: RequestCaps;
   /** The running pollers by `BatchFormat.key`. */
-  pollers: Map<string, Set<Poller<unknown>>>;
+  pollers: Map<string, { siblings: Set<Poller<unknown>>; bisection: Bisection }>;
 }
 
 /**
  * Polls one feed at its interval, within the caps, and backs off while requests fail. A poll also requests the feeds
  * that can share its request, earliest due time first, so feeds that started at different times fall into one phase.
  */
-export class Poller<T> {
+export class Poller<T> implements BisectionMember {
   /** Set from when a poll has to wait for a cap until its result. */
   isCapped = false;
   private isStopped = false;
@@ -45,8 +44,9 @@ export class Poller<T> {
   private lastDurationMs = 0;
   private failure: ProviderError | undefined;
   private failureCount = 0;
-  /** Set after a request has failed that one of its feeds may have caused to fail. */
-  private division: { maxFeedCount: number; expiresAt: number } | undefined;
+  /** Set while the provider refuses a request that has only this feed. */
+  private isRefusedAlone = false;
+  private readonly bisection: Bisection;
   /** Includes this poller. */
   private readonly siblings: Set<Poller<unknown>>;
   private readonly context: PollContext;
@@ -57,8 +57,10 @@ export class Poller<T> {
     this.context = context;
     this.feed = feed;
     this.listener = listener;
-    this.siblings = (context.pollers.get(this.getBatchKey()) ?? new Set()).add(this);
-    context.pollers.set(this.getBatchKey(), this.siblings);
+    const shared = context.pollers.get(this.getBatchKey()) ?? { siblings: new Set(), bisection: new Bisection() };
+    context.pollers.set(this.getBatchKey(), shared);
+    this.siblings = shared.siblings.add(this);
+    this.bisection = shared.bisection;
     this.schedule(0);
   }
 
@@ -76,9 +78,24 @@ export class Poller<T> {
     if (delayMs >= RENEWAL_MARGIN_MS && performance.now() + delayMs < this.dueAt) this.schedule(delayMs);
   }
 
+  scheduleRetry(failureCount: number): void {
+    // The end of the open request schedules the next one.
+    if (this.request) return;
+    this.cancelPoll();
+    this.schedule(failureCount > 0 ? this.getBackoffMs(failureCount) * (1 + Math.random() / 2) : 0);
+  }
+
+  reportFailure(error: ProviderError): void {
+    if (this.isStopped) return;
+    this.failure = error;
+    this.isCapped = false;
+    this.listener.onResult(error);
+  }
+
   stop(): void {
     this.isStopped = true;
     this.cancelPoll();
+    this.bisection.remove(this);
     if (this.request?.members.every((member) => member.isStopped)) this.request.abortController.abort();
     if (this.siblings.delete(this) && this.siblings.size === 0) this.context.pollers.delete(this.getBatchKey());
   }
@@ -101,14 +118,23 @@ export class Poller<T> {
 
   private queuePoll(): void {
     this.timer = undefined;
+    const delay = this.context.client.retryDelays.get(this.feed);
+    if (delay) {
+      this.schedule(Math.ceil(delay.retryAfterMs));
+      return this.reportFailure(delay);
+    }
     this.cancelWait = this.context.caps.queuePoll(this.feed, () => void this.poll());
     this.isCapped = this.request === undefined;
     if (this.isCapped) this.listener.onCapped();
   }
 
-  private getMaxFeedCount(now: number): number {
-    if (this.failure?.isDivisible) return 1;
-    return this.division && this.division.expiresAt > now ? this.division.maxFeedCount : Infinity;
+  private getMaxFeedCount(): number {
+    return this.isRefusedAlone ? 0 : this.bisection.getMaxFeedCount(this);
+  }
+
+  private getBackoffMs(failureCount: number): number {
+    const { pollIntervalMs } = this.feed;
+    return Math.max(Math.min(pollIntervalMs * 2 ** (failureCount - 1), MAX_BACKOFF_MS), pollIntervalMs);
   }
 
   /** Returns this poller, and the siblings that fit into its request. */
@@ -117,12 +143,12 @@ export class Poller<T> {
     const now = performance.now();
     const { format, options } = this.feed;
     if (!format.batch) return members;
-    const maxFeedCount = this.getMaxFeedCount(now);
+    const maxFeedCount = this.getMaxFeedCount();
     let { weight } = format.batch;
     for (const sibling of [...this.siblings].sort((a, b) => a.dueAt - b.dueAt)) {
       if (members.length >= maxFeedCount) break;
       const isThrottled = sibling.failure?.retryAfterMs && sibling.dueAt > Math.max(now, this.dueAt) + 1;
-      if (sibling === this || sibling.request || isThrottled || sibling.feed.options.fetch !== options.fetch || sibling.getMaxFeedCount(now) !== maxFeedCount) continue;
+      if (sibling === this || sibling.request || isThrottled || sibling.feed.options.fetch !== options.fetch || sibling.getMaxFeedCount() !== maxFeedCount) continue;
       const nextWeight = weight + (sibling.feed.format.batch?.weight ?? Infinity);
       if (nextWeight > 1 + WEIGHT_TOLERANCE) continue;
       weight = nextWeight;
@@ -152,22 +178,18 @@ export class Poller<T> {
     if (abortController.signal.aborted) return;
     const durationMs = performance.now() - startedAt;
 
-    if (error?.isDivisible && members.length > 1) {
-      for (const member of members) member.divideRequest(Math.ceil(members.length / 2));
-    } else {
-      // The feed that fails by itself is found, so the others need no division.
-      if (error?.isDivisible && !this.failure?.isDivisible) for (const sibling of this.siblings) sibling.division = undefined;
+    const running = members.filter((member) => !member.isStopped);
+    // A feed that has left may have caused the refusal.
+    const isOutdated = error?.isDivisible && running.length === 1 && members.length > 1;
+    if (error) for (const member of members) member.request = undefined;
+    if (isOutdated) {
+      running[0]?.scheduleRetry(0);
+    } else if (!this.bisection.handleResult(running, error, this.feed.pollIntervalMs)) {
       const finished = outcomes.map(async (outcome, index) => members[index]?.finishPoll(await outcome, startedAt, backoffFactor));
       await finished[0];
       if (members.length === 1) error = this.failure;
     }
     this.listener.onRequestFinished(durationMs, error);
-  }
-
-  private divideRequest(maxFeedCount: number): void {
-    this.request = undefined;
-    this.division = { maxFeedCount, expiresAt: performance.now() + DIVISION_LIFETIME_MS };
-    if (!this.isStopped) this.schedule(0);
   }
 
   private finishPoll(outcome: DirectResult<T> | ProviderError, startedAt: number, backoffFactor: number): void {
@@ -176,9 +198,9 @@ export class Poller<T> {
     const { pollIntervalMs } = this.feed;
     this.failure = outcome instanceof Error ? outcome : undefined;
     this.failureCount = this.failure ? this.failureCount + 1 : 0;
+    this.isRefusedAlone = this.failure?.isDivisible ?? false;
     if (this.failure) {
-      const backoffMs = Math.min(pollIntervalMs * 2 ** (this.failureCount - 1), MAX_BACKOFF_MS);
-      this.schedule(Math.max(backoffMs, pollIntervalMs, this.failure.retryAfterMs) * backoffFactor);
+      this.schedule(Math.max(this.getBackoffMs(this.failureCount), this.failure.retryAfterMs) * backoffFactor);
     } else {
       this.lastDurationMs = performance.now() - startedAt;
       this.schedule(startedAt + pollIntervalMs - performance.now());

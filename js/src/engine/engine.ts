@@ -18,6 +18,8 @@ const UNRESPONSIVE_AFTER_MS = 3000;
 const RESTART_AFTER_MS = 15_000;
 const LOAD_TIMEOUT_MS = 120_000;
 const MAX_RESTART_DELAY_MS = 60_000;
+/** A Worker that has run in this page and does not load again most likely lacks the network, whose return fires no event behind a router. */
+const MAX_RELOAD_DELAY_MS = 4000;
 /** The time that a closing peer gets to send its last packets. */
 const CLOSE_DELAY_MS = 500;
 /** core.GetTimeout. It also covers the time before the Worker runs. */
@@ -74,6 +76,8 @@ interface Session {
 export class Engine {
   /** Why the last Worker could not start, until one does. */
   loadError: Error | undefined;
+  /** Set once a Worker has started, which shows that the site serves it and the browser can run it. */
+  hasRun = false;
   private session: Session | undefined;
   private isEnabled = false;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
@@ -195,7 +199,11 @@ export class Engine {
   }
 
   reportOnline(): void {
-    this.post({ type: 'online' });
+    if (!this.isEnabled || this.session?.isRunning) return this.post({ type: 'online' });
+    // A load that has failed or is pending began without the network.
+    this.disable(false);
+    this.loadError = undefined;
+    this.enable();
   }
 
   /** Counts `elapsedMs` of the page's running time toward the Worker's silence. */
@@ -214,7 +222,7 @@ export class Engine {
   }
 
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
-    const workerBaseUrl = canWorkerFetch(subscriber.feed) ? document.baseURI : undefined;
+    const workerBaseUrl = canWorkerFetch(subscriber.feed) && !this.client.retryDelays.get(subscriber.feed) ? document.baseURI : undefined;
     this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), ...subscriber.startSubscription(), workerBaseUrl });
     this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
@@ -297,10 +305,11 @@ export class Engine {
   private handleFailure(message: string): void {
     if (!this.isEnabled) return;
     const error = new Error(`the mesh engine failed: ${message}`);
+    const maxDelayMs = this.hasRun && !this.session?.isRunning ? MAX_RELOAD_DELAY_MS : MAX_RESTART_DELAY_MS;
     if (!this.session?.isRunning) this.loadError = error;
     else if (performance.now() - this.session.startedAt > MAX_RESTART_DELAY_MS) this.failureCount = 0;
     this.endSession(false);
-    const delayMs = Math.min(1000 * 2 ** this.failureCount++, MAX_RESTART_DELAY_MS);
+    const delayMs = Math.min(1000 * 2 ** this.failureCount++, maxDelayMs);
     clearTimeout(this.restartTimer);
     this.restartTimer = setTimeout(() => this.startSession(), delayMs * (0.5 + Math.random()));
     this.emit({ type: 'error', error });
@@ -312,7 +321,7 @@ export class Engine {
     this.sessionStats = stats;
     session.silenceMs = 0;
     if (!session.isRunning) {
-      session.isRunning = true;
+      session.isRunning = this.hasRun = true;
       this.loadError = undefined;
       this.reportVisibility();
       this.reportRequestCap();

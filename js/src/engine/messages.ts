@@ -1,4 +1,5 @@
 // The messages between the page and the Worker. Each `postMessage` of the Worker is an array.
+import type { RetryHint } from '../direct/retry-after.ts';
 import type { HttpRequest } from '../sources/feed-definition.ts';
 import type { MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
@@ -64,7 +65,7 @@ export type RequestCommand =
   | { type: 'fetch_sent'; request: number; handle: number }
   | { type: 'check_content'; request: number; content: Bytes }
   | { type: 'check_items'; request: number; items: ItemCheck[] }
-  | { type: 'finish_fetch'; request: number; message: string; durationMs?: number };
+  | { type: 'finish_fetch'; request: number; message: string; durationMs?: number; retryHint?: RetryHint | undefined };
 
 export type PageMessage =
   | LinkReport

@@ -1,3 +1,5 @@
+import { ProviderError } from '../direct/provider-error.ts';
+import { readRetryHint, type RetryHint } from '../direct/retry-after.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
@@ -16,8 +18,9 @@ interface OpenRequest {
   owner: RequestOwner;
   /** Unset if the Worker has sent the request. */
   abortController?: AbortController;
-  /** Unset if the request was refused by a cap. */
+  /** Unset if the request was refused by a cap or a `Retry-After`. */
   startedAt?: number;
+  retryHint?: RetryHint;
 }
 
 /** Reports whether the Worker may send a feed's requests. The application's `fetch` and the source's cap exist only in the page. */
@@ -63,11 +66,13 @@ export class RequestRunner {
     this.post({ type: 'items_checked', request, verdicts: results.map(({ status }) => status === 'fulfilled') });
   }
 
-  /** `durationMs` is set if the Worker has sent the request. */
-  finish({ request, message, durationMs }: Extract<RequestCommand, { type: 'finish_fetch' }>): void {
+  /** `durationMs` and `retryHint` are set if the Worker has sent the request. */
+  finish({ request, message, durationMs, retryHint }: Extract<RequestCommand, { type: 'finish_fetch' }>): void {
     const open = this.requests.get(request);
     this.requests.delete(request);
     open?.abortController?.abort();
+    const hint = retryHint ?? open?.retryHint;
+    if (open && message && hint) this.client.retryDelays.add(open.owner.feed, new ProviderError(message, hint.isThrottled ? 'throttled' : 'failed', hint.retryAfterMs));
     if (open?.startedAt !== undefined) open.owner.handleRequestFinished(durationMs ?? performance.now() - open.startedAt, message ? new Error(message) : undefined);
   }
 
@@ -80,9 +85,16 @@ export class RequestRunner {
     const abortController = new AbortController();
     const open: OpenRequest = { owner, abortController };
     this.requests.set(request, open);
+    const delay = this.client.retryDelays.get(owner.feed);
+    if (delay) {
+      // A new Worker, or one that did not send the request, learns the rest of the delay from this repetition of the provider's answer.
+      const headers = `retry-after\n${Math.ceil(delay.retryAfterMs / 1000)}`;
+      return this.post({ type: 'response', request, status: delay.kind === 'throttled' ? 429 : 503, headers, body: new Uint8Array() });
+    }
     this.caps.takeMeshToken(owner.feed);
     open.startedAt = performance.now();
     const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream);
+    open.retryHint = readRetryHint(response);
     await reportResponse(request, response, isStream, this.post);
   }
 

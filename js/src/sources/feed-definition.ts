@@ -92,7 +92,7 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly document: string;
   readonly isVersioned: boolean;
   readonly contract: Contract;
-  /** Set if the source has `trust.verify` or `validate`. */
+  /** Set if this page may reject content that another peer has accepted, because the source has `trust.verify`, `decode`, `parse` or `validate`. */
   readonly hasVerifier: boolean;
   readonly pollIntervalMs: number;
   readonly format: DirectFormat;
@@ -165,8 +165,9 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
   const label = [key, sortedParameters, options.scope, verify ? 'verify' : options.trust];
   const decode = async (content: Uint8Array, batchedValue: string | undefined): Promise<T> => {
     const itemParameters = batchedParameter && batchedValue ? { ...parameters, [batchedParameter]: batchedValue } : parameters;
-    if (verify) checkVerdict('trust.verify', await verify(content, itemParameters));
-    return declaration.parse(content);
+    // The application's functions may change their argument, and `content` is stored and compared.
+    if (verify) checkVerdict('trust.verify', await verify(content.slice(), itemParameters));
+    return declaration.parse(content.slice());
   };
   const contract = buildContract(options.timing, isVersioned, options.maxVersionsPerSecond);
   const dataIdentity = [...label, declaration.identity, declaration.endpoint];
@@ -183,7 +184,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     document: JSON.stringify(declaration.document),
     isVersioned,
     contract,
-    hasVerifier: verify !== undefined || ('validate' in options && options.validate !== undefined),
+    hasVerifier: verify !== undefined || Object.entries(options).some(([name, value]) => name !== 'fetch' && typeof value === 'function'),
     pollIntervalMs: getPollIntervalMs(options),
     format,
     decode: (content, batchedValue) => withTimeout('checking the content', DECODE_TIMEOUT_MS, decode(content, batchedValue)),

@@ -6,6 +6,7 @@ import { HeldStore } from './held-store.ts';
 import { Links } from './links.ts';
 import { Outbox } from './outbox.ts';
 import { Requests } from './requests.ts';
+import { SiblingWatch } from './sibling-watch.ts';
 import { TrackerSockets } from './tracker-sockets.ts';
 import { WasmPeer } from './wasm-peer.ts';
 
@@ -22,6 +23,7 @@ const formatId = (id: bigint): string => toUnsigned(id).toString(16).padStart(16
 /** Connects the WebAssembly module to the page, the data channels and the trackers. */
 export class Driver {
   private statsTimer: ReturnType<typeof setInterval> | undefined;
+  private siblings: SiblingWatch | undefined;
   private linkCount = 0;
   private isHidden = false;
   private isThrottled = false;
@@ -55,8 +57,10 @@ export class Driver {
   }
 
   async start(module: WebAssembly.Module): Promise<void> {
-    const { namespace, device, trackers, isMobile, isReceiveOnly, hasDirectFallback } = this.options;
-    await this.peer.instantiate(module, this.createImports());
+    const { namespace, trackers, isMobile, isReceiveOnly, hasDirectFallback } = this.options;
+    // The page's device id is in localStorage, which an application may clear while the held versions stay.
+    const reading = isReceiveOnly ? this.options.device : this.heldStore.readDevice(this.options.device);
+    const [device] = await Promise.all([reading, this.peer.instantiate(module, this.createImports())]);
     const seed = crypto.getRandomValues(new Uint8Array(32));
     this.peer.call('start', [Date.now(), device, trackers.length, isMobile, isReceiveOnly, hasDirectFallback], namespace, seed);
     this.peer.call('setSigners', [], this.options.signers);
@@ -65,7 +69,11 @@ export class Driver {
       this.peer.call('readStats', []);
       this.repeatDeferredMessages(); // This retries a load that failed.
     }, STATS_INTERVAL_MS);
-    if (!isReceiveOnly) void this.heldStore.restore((keysAndValues) => this.peer.call('restoreHeld', [], ...keysAndValues));
+    if (isReceiveOnly) return;
+    const restoreHeld = (): void => void this.heldStore.restore((keysAndValues) => this.peer.call('restoreHeld', [], ...keysAndValues));
+    // The mesh gives a version to one tab of a browser, so the others take over its rows when it stops.
+    this.siblings = new SiblingWatch(namespace, restoreHeld);
+    restoreHeld();
   }
 
   handleMessage(message: PageMessage): void {
@@ -114,6 +122,7 @@ export class Driver {
         peer.call('closePeer', []);
         peer.stop();
         this.heldStore.close();
+        this.siblings?.close();
         clearInterval(this.statsTimer);
     }
   }
@@ -167,7 +176,10 @@ export class Driver {
 
       deleteHeld: (...key) => heldStore.addChange(peer.viewBytes(...key).slice()),
       putHeld: (keyAddress, keySize, ...value) => heldStore.addChange(peer.viewBytes(keyAddress, keySize).slice(), peer.viewBytes(...value).slice()),
-      commitHeld: () => void heldStore.commit().then((isSuccess) => peer.call('handleWriteResult', [isSuccess])),
+      commitHeld: () => {
+        this.siblings?.reportWrite();
+        void heldStore.commit().then((isSuccess) => peer.call('handleWriteResult', [isSuccess]));
+      },
 
       preconnect: (handle) => outbox.post({ type: 'preconnect', handle }),
       fetch: (request, handle, ...slices) => requests.start({ type: 'fetch', request, handle, httpRequest: peer.readRequest(slices), isStream: slices[8] !== 0 }),

@@ -1,7 +1,14 @@
+import { readRetryHint, type RetryHint } from '../direct/retry-after.ts';
 import type { RequestCommand, RequestReport } from '../engine/messages.ts';
 import { describeFailure, reportResponse } from '../engine/request-reports.ts';
 import { UncachedFetcher } from '../http-cache.ts';
 import type { Outbox } from './outbox.ts';
+
+interface SentRequest {
+  abortController: AbortController;
+  startedAt: number;
+  retryHint?: RetryHint;
+}
 
 /**
  * The Worker's side of the provider requests. The page's side is RequestRunner, which counts every request,
@@ -13,7 +20,7 @@ export class Requests {
   private readonly fetcher = new UncachedFetcher();
   /** The page's base URL, by the handle of each subscription whose requests the Worker sends. */
   private readonly baseUrls = new Map<number, string>();
-  private readonly sent = new Map<number, { abortController: AbortController; startedAt: number }>();
+  private readonly sent = new Map<number, SentRequest>();
   private readonly outbox: Outbox;
   private readonly report: (report: RequestReport) => void;
 
@@ -32,11 +39,13 @@ export class Requests {
     const baseUrl = this.baseUrls.get(handle);
     if (baseUrl === undefined || this.isCapped) return this.outbox.post(command);
     const abortController = new AbortController();
-    this.sent.set(request, { abortController, startedAt: performance.now() });
+    const sent: SentRequest = { abortController, startedAt: performance.now() };
+    this.sent.set(request, sent);
     this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
     const send = async (): Promise<void> => {
       const url = new URL(httpRequest.url, baseUrl).href;
       const response = await this.fetcher.send({ ...httpRequest, url, isStream, isPrivate: false }, abortController.signal);
+      sent.retryHint = readRetryHint(response);
       await reportResponse(request, response, isStream, this.report);
     };
     send().catch((error: unknown) => this.report(describeFailure(request, error)));
@@ -47,6 +56,8 @@ export class Requests {
     if (!sent) return this.outbox.post({ type: 'finish_fetch', request, message });
     this.sent.delete(request);
     sent.abortController.abort();
-    this.outbox.postTelemetry({ type: 'finish_fetch', request, message, durationMs: performance.now() - sent.startedAt });
+    const { startedAt, retryHint } = sent;
+    // The page must know a delay before it is frozen.
+    this.outbox[retryHint?.retryAfterMs ? 'post' : 'postTelemetry']({ type: 'finish_fetch', request, message, durationMs: performance.now() - startedAt, retryHint });
   }
 }

@@ -1,0 +1,45 @@
+import { Deadline } from '../deadline.ts';
+import type { FeedDefinition } from '../sources/feed-definition.ts';
+import { ProviderError } from './provider-error.ts';
+
+const MAX_RETRY_AFTER_MS = 86_400_000;
+
+/** Reads a delay in seconds, or a date. CORS hides `Date` by default, and the device's clock then replaces it. */
+export function parseRetryAfter(headers: Headers): number {
+  const text = headers.get('Retry-After') ?? '';
+  const delayMs = Number.isNaN(Number(text)) ? Date.parse(text) - (Date.parse(headers.get('Date') ?? '') || Date.now()) : Number(text) * 1000;
+  return Math.min(Math.max(delayMs || 0, 0), MAX_RETRY_AFTER_MS);
+}
+
+/** What a response to one of the mesh engine's requests asks for if the engine finds that the request has failed. */
+export interface RetryHint {
+  retryAfterMs: number;
+  isThrottled: boolean;
+}
+
+/** A JSON-RPC throttle has the status 200. */
+export function readRetryHint({ status, headers }: Response): RetryHint {
+  return { retryAfterMs: parseRetryAfter(headers), isThrottled: [200, 418, 429].includes(status) };
+}
+
+/** The `Retry-After` delays that a page has received. They outlive subscriptions, freezes and changes of mode. */
+export class RetryDelays {
+  private readonly delays = new Map<string, { deadline: Deadline; error: ProviderError }>();
+
+  /** A throttle applies to all feeds with the same URL template and credentials, and another failure to `feed` alone. */
+  add(feed: FeedDefinition, error: ProviderError): void {
+    if (error.retryAfterMs <= (this.get(feed)?.retryAfterMs ?? 0)) return;
+    for (const [key, { deadline }] of this.delays) if (deadline.hasPassed()) this.delays.delete(key);
+    this.delays.set(feed.requestSettings + (error.kind === 'throttled' ? '' : feed.id), { deadline: Deadline.after(error.retryAfterMs), error });
+  }
+
+  /** Returns the failure whose delay has not ended, with the remaining time. */
+  get(feed: FeedDefinition): ProviderError | undefined {
+    for (const key of [feed.requestSettings, feed.requestSettings + feed.id]) {
+      const delay = this.delays.get(key);
+      const remainingMs = delay?.deadline.getRemainingMs() ?? 0;
+      if (delay && remainingMs > 0) return new ProviderError(delay.error.message, delay.error.kind, remainingMs);
+    }
+    return undefined;
+  }
+}

@@ -1,0 +1,69 @@
+// @vitest-environment happy-dom
+import { expect, test, vi } from 'vitest';
+import { ethereum } from '../src/index.ts';
+import { advance, declarePrices, FakeWorker, formatState, getWorker, openMesh, server, watchFeed } from './page.ts';
+
+const prices = declarePrices({ pollIntervalMs: 1000 });
+const HTTP_REQUEST = { method: 'GET', url: '/prices', headers: [], body: undefined };
+
+function freezeAndResume(): void {
+  for (const type of ['freeze', 'resume']) document.dispatchEvent(new Event(type));
+}
+
+test.for(['freeze', 'new subscription', 'other feed of the source'])('polling keeps Retry-After across a %s', async (trigger) => {
+  Object.assign(server, { status: 429, headers: { 'Retry-After': '60' } });
+  const mesh = openMesh({ mode: 'direct' });
+  const source = declarePrices({ url: '/prices/{id}', pollIntervalMs: 1000 });
+  const unsubscribe = mesh.subscribe(source.withParameters({ id: 1 }), () => undefined);
+  await advance(1);
+  if (trigger === 'freeze') freezeAndResume();
+  else unsubscribe();
+  await advance(1500);
+  Object.assign(server, { status: 200, headers: {} });
+  const states = await watchFeed(mesh, source.withParameters({ id: trigger.startsWith('other') ? 2 : 1 }));
+  await advance(58_000);
+  expect([server.requestTimes.length, states.at(-1)]).toEqual([1, 'loading provider_throttled']);
+  await advance(1000);
+  expect(states.at(-1)).toBe('live v1 100');
+});
+
+test("the Retry-After of the mesh's request outlives its Worker", async () => {
+  await watchFeed(openMesh(), prices);
+  const finish = { type: 'finish_fetch', request: 1, message: 'provider returned HTTP 429', retryHint: { retryAfterMs: 60_000, isThrottled: true } } as const;
+  getWorker().send({ type: 'fetch_sent', request: 1, handle: getWorker().getHandle() }, finish);
+  freezeAndResume();
+  await advance(10_000);
+  const worker = getWorker();
+  worker.send({ type: 'fetch', request: 1, handle: worker.getHandle(), httpRequest: HTTP_REQUEST, isStream: false });
+  await advance(1);
+  expect(worker.findMessages('subscribe').at(-1)?.workerBaseUrl).toBeUndefined();
+  expect(worker.findMessages('response')).toMatchObject([{ status: 429, headers: 'retry-after\n50' }]);
+  expect(server.requestTimes).toEqual([]);
+});
+
+test.for([[undefined, 5], [5, undefined], [5, 5], [3, 5]])('two chains with the default keys have their own caps, %j', async (caps) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const counts = [];
+  for (const [index, maxRequestsPerMinute] of caps.entries()) {
+    const chain = ethereum({ scope: 'public', trust: 'trustPeers', url: `/rpc/${index}`, chainId: 10 + index, blockTimeMs: 2000, maxRequestsPerMinute });
+    for (let call = 0; call < 10; call++) await mesh.fetchDirect(chain.blocks()).catch(() => undefined);
+    counts.push(server.requestTimes.splice(0).length);
+  }
+  expect(counts).toEqual(caps.map((cap) => cap ?? 10));
+});
+
+test.for([true, false])('a tab that resumes without a network is stale, and rejoins within seconds of its return (online event: %s)', async (hasEvent) => {
+  const mesh = openMesh();
+  await watchFeed(mesh, prices);
+  await getWorker().display(1, 100);
+  const onLine = vi.spyOn(navigator, 'onLine', 'get').mockReturnValue(!hasEvent);
+  FakeWorker.canLoad = false;
+  freezeAndResume();
+  await advance(75_000);
+  expect(formatState(mesh.getState(prices))).toBe(`stale ${hasEvent ? 'offline' : 'worker_unresponsive'} v1 100`);
+  FakeWorker.canLoad = true;
+  onLine.mockReturnValue(true);
+  if (hasEvent) window.dispatchEvent(new Event('online'));
+  await advance(hasEvent ? 1 : 6100);
+  expect(mesh.getStats().engine).toBe('running');
+});
