@@ -38,10 +38,11 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 		}
 		for index, subscription := range subscriptions {
 			meshtest.WaitUntil(t, "the lagging provider has answered", func() bool {
-				if state := subscription.State(); state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale {
+				state := subscription.State()
+				if state.HasValue && (state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale) {
 					t.Fatalf("source %d: got %+v, expected the stored version 1079, stale", index, state)
 				}
-				return requestCounts[index].Load() >= 2
+				return state.HasValue && requestCounts[index].Load() >= 2
 			})
 		}
 		mesh.Close()

@@ -12,8 +12,8 @@ import (
 const (
 	// leaseMargin ends every lease early, to cover the errors of link offsets.
 	leaseMargin = 130 * time.Millisecond
-	// catchUpTimeout is how long a new subscription waits for the mesh before it shows an outdated value.
-	catchUpTimeout = FreshnessBound
+	// catchUpTimeout is how long a new subscription waits in an undivided mesh before it shows an outdated value. No peer is fetching the feed then.
+	catchUpTimeout = requestTimeout + FreshnessBound
 	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
 	floorReviewInterval = 2 * time.Second
 	// overlapMargin keeps the errors of link offsets from making consecutive requests seem to overlap.
@@ -40,16 +40,22 @@ type display struct {
 type floor struct {
 	restoredAt, reviewedAt Time
 	// isOld means that the record's times or its age in storage show it to be out of date.
-	isOld   bool
-	history record.History
+	isOld bool
+	// isSigned means that the record has a valid signature of the provider, so that its position is certain.
+	isSigned bool
+	history  record.History
 }
 
-// startDisplay begins with the restored value. Its signature is not checked: an earlier release signed it for another feed id.
+// startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
 func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && restored.HasContent && sha256.Sum256(restored.Content) == restored.Hash {
 		isOld := options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
 		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld}
+		if f.descriptor.IsSigned() {
+			_, err := p.options.VerifyRecord(f.id, f.descriptor, options.Restored)
+			f.floor.isSigned = err == nil
+		}
 	}
 	p.updateDisplay(f, OriginPeer)
 }
@@ -71,6 +77,9 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	previousStatus := f.status
 	status, changeAt := p.evaluateLease(f)
 	isLive, isShown := status == StatusLive, false
+	if f.catchUpUntil != 0 && p.mayMissResults(f) {
+		f.catchUpUntil = p.now + catchUpTimeout
+	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
 		if isShown = p.advanceDisplay(f, isLive); isShown {
 			p.notePublication(f)
@@ -102,10 +111,17 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	p.host.Display(Value{Feed: f.id, Record: f.displayed, Epoch: f.epoch, Status: f.status, Origin: origin})
 }
 
+// mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.
+func (p *Peer) mayMissResults(f *feed) bool { return p.getElectionShare(f) < 1 }
+
 // isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.
 // It is also true if the next request was due before this peer started, because an earlier run may have displayed that result.
 func (p *Peer) isOutdated(f *feed) bool {
 	dueAt := max(f.notice.dueAt, f.notice.checkedAt)
+	if p.mayMissResults(f) && max(f.notice.leaseAt, f.notice.checkedAt) < p.startedAt {
+		// The due time is only that of this side.
+		return true
+	}
 	return f.proof == nil || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
 }
 
@@ -119,7 +135,7 @@ func (p *Peer) releaseRestored(f *feed) bool {
 		return true
 	}
 	if p.now < f.catchUpUntil {
-		f.staleAt = min(cmp.Or(f.staleAt, never), f.catchUpUntil)
+		f.staleAt = min(cmp.Or(f.staleAt, never), f.catchUpUntil, p.now+floorReviewInterval)
 	}
 	return false
 }
@@ -136,6 +152,9 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		if f.catchUpUntil == 0 {
 			return false
 		}
+	case order < 0 && f.floor != nil && f.floor.isSigned && !p.isDisplayedInFuture(f):
+		// Any relay can replay the provider's earlier records.
+		return false
 	case previous != nil && f.floor == nil && (p.mayPrecedeDisplayed(f) || f.hasOverlappingRecord()):
 		return false
 	case previous == nil || (order > 0 && next.Version >= previous.Version && (f.floor == nil || !p.isPublishedBeforeDisplayed(f))):
@@ -160,15 +179,21 @@ func (f *feed) hasOverlappingRecord() bool {
 
 // isPublishedBeforeDisplayed is false if the displayed record's publish time is in the future.
 func (p *Peer) isPublishedBeforeDisplayed(f *feed) bool {
-	displayedTime := f.displayed.PublishedAt
-	return f.record.PublishedAt != 0 && f.record.PublishedAt < displayedTime &&
-		displayedTime <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
+	return f.record.PublishedAt != 0 && f.record.PublishedAt < f.displayed.PublishedAt && !p.isDisplayedInFuture(f)
+}
+
+func (p *Peer) isDisplayedInFuture(f *feed) bool {
+	return f.displayed.PublishedAt > p.getWallClock()+record.WallClockTolerance.Milliseconds()
 }
 
 // mayPrecedeDisplayed reports whether f.record can be older than the displayed record, whatever their order. Each side of a partition
 // counts its own epochs, so only a later publish time, or a lease that starts after displayedAt, shows that one of another epoch is not.
 // The margins exceed the error of a lease from a lagging replica. They are finite, so that no wrong publish time is permanent.
 func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
+	if f.descriptor.Contract.HasReorgs && f.record.Version == f.displayed.Version {
+		// A reorg can lead to an earlier publish time.
+		return p.isPublishedBeforeDisplayed(f) && !f.record.IsServedAfter(f.displayed)
+	}
 	if f.record.Epoch == f.displayed.Epoch {
 		// A slow response is judged without the record that another member has fetched meanwhile.
 		return p.isPublishedBeforeDisplayed(f) && f.notice.leaseAt <= f.displayedAt

@@ -264,3 +264,26 @@ func TestLaggingFirstResponseIsNotRenumberedAboveTheStoredRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestReorgToAnEarlierPublishTimeIsFollowed(t *testing.T) {
+	runWithAndWithoutBatches(t, "sampled", func(t *testing.T, batchLimit int) {
+		n := newTestNetwork(t, 8)
+		s := newOrderedSource(n, Contract{HasReorgs: true}, batchLimit)
+		s.publishedAt = testEpoch
+		s.publish(100)
+		s.subscribe(n.tabs)
+		n.run(10 * time.Second)
+		s.publish(101)
+		n.run(4 * time.Second)
+		orphanedAt := s.publishedAt
+		canonical := s.publish(101)
+		s.publishedAt = orphanedAt - 1000
+		n.run(6 * time.Second)
+		for _, tab := range n.tabs {
+			if shown := string(tab.values[s.id].Record.Content); shown != canonical {
+				t.Errorf("tab %d shows %q, expected %q", tab.index, shown, canonical)
+			}
+		}
+		s.requireStoredContent(101, canonical)
+	})
+}

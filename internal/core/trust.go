@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 )
 
@@ -91,6 +92,11 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 	o.evidence = e.evidence
 	fetched := p.parseResult(f, result)
 	if fetched == nil {
+		// Without heartbeats, a provider that has restarted its numbering holds the request until one side gives up.
+		isSilent := q.heartbeatAt == 0 && p.now-q.sentAt > 2*schedule.HeartbeatInterval
+		if q.isLongPoll && (result.Outcome == OutcomeUnchanged || isSilent) {
+			o.evidence.History.NoteDoubt()
+		}
 		return e.record, false
 	}
 	context := p.buildLeaseObservation(q, result)
@@ -121,10 +127,15 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 func (p *Peer) reconcileResponse(f *feed, fetched *Record, evidence *lease.Evidence) bool {
 	contract, known := &f.descriptor.Contract, f.election.record
 	response := record.Response{GeneratedAfter: evidence.CheckedAt, ReceivedAt: p.now, MaxTime: record.MaxUnixMilliseconds}
-	if f.record.Compare(known) > 0 && !evidence.History.Reconcile(contract, f.record, fetched, f.acceptedAt, &response) {
+	// A batch's table has only the start of the known hash, so positions decide.
+	isBeyondRound := func(r *Record) bool {
+		return r != nil && (known == nil || r.GetPosition().Compare(known.GetPosition()) > 0)
+	}
+	if isBeyondRound(f.record) && !evidence.History.Reconcile(contract, f.record, fetched, f.acceptedAt, &response) {
 		return false
 	}
-	if f.displayed.Compare(known) > 0 && f.displayed.Compare(f.record) > 0 {
+	// A restored value lends fetched its number only to raise it: other content may have come between the two.
+	if isBeyondRound(f.displayed) && f.displayed.Compare(f.record) > 0 && f.displayed.Compare(fetched) > 0 {
 		evidence.History.Reconcile(contract, f.displayed, fetched, f.displayedAt, &response)
 	}
 	return true

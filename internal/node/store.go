@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -24,13 +25,15 @@ import (
 // A state directory has one bbolt database. Its bucket "meta" has the keys "format" and
 // "device", which is the big-endian core.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
 // "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
-// maps an id of release 0.1.0 to the FeedID that has taken over its record. "saved" maps
+// maps an id of release 0.1.0 to the FeedID to which an earlier release has copied its record. "saved" maps
 // a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket.
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
 	// lockTimeout covers a previous process that is still exiting.
 	lockTimeout = time.Second
+	// unknownAge makes a record without a time of writing count as old.
+	unknownAge = time.Duration(math.MaxInt64)
 )
 
 var (
@@ -47,7 +50,7 @@ var (
 type storedValue struct {
 	record []byte
 	epoch  uint64
-	// age is the time since the write, or zero if unknown. Only load sets it.
+	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
 	age time.Duration
 }
 
@@ -220,28 +223,35 @@ func putEntry(transaction *bbolt.Tx, bucketName []byte, feed core.FeedID, value 
 	return bucket.Put(encodeKey(feed), value)
 }
 
-// load gives a record of release 0.1.0 to the first feed that asks for it. That release did not tell
-// endpoints apart, and the record must not appear under each of them. It stays in place, for a downgrade.
 func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err error) {
-	var format1Record []byte
+	var needsMigration bool
 	err = s.database.View(func(transaction *bbolt.Tx) error {
-		if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
-			value.epoch = binary.BigEndian.Uint64(epoch)
-		}
-		if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
-			value.age = time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt))))
-		}
-		if value.record = getEntry(transaction, recordsBucket, feed); value.record == nil && getEntry(transaction, successorsBucket, format1ID) == nil {
-			format1Record = getEntry(transaction, recordsBucket, format1ID)
-		}
+		value, needsMigration = readValue(transaction, feed), hasFormat1Record(transaction, feed, format1ID)
 		return nil
 	})
-	if err != nil || format1Record == nil {
+	if err != nil || !needsMigration {
 		return value, err
 	}
-	return storedValue{record: format1Record}, s.database.Update(func(transaction *bbolt.Tx) error {
-		return errors.Join(putEntry(transaction, recordsBucket, feed, format1Record), putEntry(transaction, successorsBucket, format1ID, encodeKey(feed)), putChecksum(transaction, feed))
+	err = s.database.Update(func(transaction *bbolt.Tx) error {
+		err := moveFormat1Record(transaction, feed, format1ID)
+		value = readValue(transaction, feed)
+		return err
 	})
+	return value, err
+}
+
+func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
+	value := storedValue{record: getEntry(transaction, recordsBucket, feed), age: unknownAge}
+	if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
+		value.epoch = binary.BigEndian.Uint64(epoch)
+	}
+	if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
+		// A write in the future shows only that the clock has been set back.
+		if age := time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt)))); age >= 0 {
+			value.age = age
+		}
+	}
+	return value
 }
 
 func (s diskStore) save(records map[core.FeedID]storedValue) error {

@@ -1,7 +1,7 @@
 import { getMaxInterval, type Contract, type Sample } from './lease/contract.ts';
-import { CONTRADICTION_COUNT, CONTRADICTION_TIME, isOfHigherMagnitude, WALL_CLOCK_TOLERANCE } from './lease/history.ts';
+import { CONTRADICTION_COUNT, CONTRADICTION_TIME, isOfHigherMagnitude, isWithinReplicaLag, WALL_CLOCK_TOLERANCE } from './lease/history.ts';
 
-/** A sequence that will reach the shown version within this time is a lagging replica. */
+/** A sequence that will reach the shown version within this time is a lagging replica, even if a peer may have forged that version. */
 const MAX_CATCH_UP_MS = 60_000;
 /** A response that has not changed for this long is the provider's current state, unless the contract requires a newer one. */
 const QUIET_TIME_MS = 20_000;
@@ -27,15 +27,21 @@ export class Contradiction {
     const isRepeated = ++this.count >= CONTRADICTION_COUNT && elapsedMs >= CONTRADICTION_TIME;
     const hasTimes = shown.publishedAt !== 0 && current.publishedAt !== 0;
     const isShownInFuture = shown.publishedAt > Math.max(Date.now(), current.publishedAt) + WALL_CLOCK_TOLERANCE;
+    const [maxInterval] = getMaxInterval(this.contract, current);
+    // A node that is syncing returns any low version, with an old time or none.
+    const isOverdue = hasTimes && maxInterval !== 0 && Math.min(Date.now(), shown.publishedAt) - current.publishedAt > maxInterval + WALL_CLOCK_TOLERANCE;
+    if (isOverdue) return false;
+    const hasLostTime = shown.publishedAt !== 0 && current.publishedAt === 0;
+    const isShownGlitch = isOfHigherMagnitude(shown.version, current.version) && !(hasLostTime && !isShownFromPeer);
     // No replica is in such a state. Between two answers of the provider, the second may be the wrong one.
-    if (isShownInFuture || isOfHigherMagnitude(shown.version, current.version) || (hasTimes && current.publishedAt > shown.publishedAt)) {
+    if (isShownInFuture || isShownGlitch || (hasTimes && current.publishedAt > shown.publishedAt)) {
       return isShownFromPeer || this.count > 1;
     }
     // An earlier time that advances will pass the shown one.
     if (hasTimes && !isShownFromPeer) return false;
     const growth = Number(current.version - first.version);
+    if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / elapsedMs)) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
-    const [maxInterval] = getMaxInterval(this.contract, current);
-    return isRepeated && elapsedMs >= QUIET_TIME_MS && (maxInterval === 0 || maxInterval > elapsedMs);
+    return isRepeated && !(hasLostTime && !isShownFromPeer) && elapsedMs >= QUIET_TIME_MS && (maxInterval === 0 || maxInterval > elapsedMs);
   }
 }

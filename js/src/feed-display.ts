@@ -59,6 +59,8 @@ export class FeedDisplay<T> {
   private contradiction: Contradiction | undefined;
   /** The latest time at which the provider may have returned `lastEntry`, unless the current subscription of the core has delivered it. */
   private confirmedBy: Deadline | undefined;
+  /** The `performance.now()` at which the mesh delivered `lastEntry`, unless it is from a poll or from storage. */
+  private deliveredAt: number | undefined;
   private isProcessing = false;
   private needsProcessing = false;
   private readonly feed: FeedDefinition<T>;
@@ -140,7 +142,7 @@ export class FeedDisplay<T> {
 
   /** Sets the candidate's lease and returns its entry at or after the last one, or undefined if it must not be shown. */
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
-    const judged = this.pollJudge.judge(this.lastEntry, polled);
+    const judged = this.pollJudge.judge(this.lastEntry, polled, this.deliveredAt);
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;
@@ -157,7 +159,7 @@ export class FeedDisplay<T> {
     if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch >= last.epoch ? entry : { ...entry, epoch: last.epoch };
     if (entry.version < last.version && feed.isVersioned) {
       this.contradiction ??= new Contradiction(feed.contract);
-      const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
+      const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && !this.mayBeReplay(entry, last) && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
       return isAbandoned ? { ...entry, epoch: Math.max(entry.epoch, last.epoch + 1) } : undefined;
     }
     const asLast = { ...entry, epoch: last.epoch, version: last.version, revision: last.revision };
@@ -169,6 +171,12 @@ export class FeedDisplay<T> {
     if (!isLater) return undefined;
     if (!feed.isVersioned) return { ...asLast, version: last.version + 1n };
     return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
+  }
+
+  /** Any relay can repeat what the provider has signed, so only a signed time shows that a lower version is the later one. */
+  private mayBeReplay({ publishedAt = 0 }: Entry, { publishedAt: lastTime = 0 }: StoredEntry): boolean {
+    const { trust } = this.feed.options;
+    return typeof trust === 'object' && 'publicKey' in trust && publishedAt <= lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE;
   }
 
   /** Without the provider's versions, a version is a time on its fetcher's clock, and does not order a record after a poll of this browser. */
@@ -206,6 +214,7 @@ export class FeedDisplay<T> {
     this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };
+    this.deliveredAt = candidate.polled ? undefined : performance.now();
     this.value = buildValue(entry, data, candidate.origin);
     this.confirmations = { [candidate.transport]: candidate };
   }

@@ -55,7 +55,10 @@ export class ValueStore {
     this.onError = onError;
   }
 
-  /** Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. Rejects if that is unknown. */
+  /**
+   * Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. Rejects if that is unknown.
+   * It moves the row of `format1Feed`, which no later feed id may inherit, and which that release would show again after a rollback.
+   */
   async read(feed: string, format1Feed?: string): Promise<StoredEntry | undefined> {
     const [rows, format1Rows] = await this.run((database) => {
       const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
@@ -65,7 +68,13 @@ export class ValueStore {
     });
     this.isUnavailable = false;
     const [highest, format1Row] = [rows.at(-1), format1Rows.at(-1)];
-    if (format1Row && (!highest || (highest.epoch === 0 && highest.version < format1Row.version))) return { ...format1Row, epoch: 0 };
+    if (format1Feed !== undefined && format1Row) {
+      const isLater = !highest || (highest.version < format1Row.version && (highest.epoch === 0 || highest.storedAt < format1Row.storedAt));
+      const inherited = isLater ? { ...format1Row, epoch: highest?.epoch ?? 0 } : undefined;
+      // A private feed's row has nothing to show, and must not be copied under a key that names its parameters.
+      if (format1Row.content) await this.replaceRows(format1Feed, feed, inherited);
+      if (inherited) return inherited;
+    }
     if (!highest) return undefined;
 
     // A tab that never saw a wrong version stays in a lower epoch. If it wrote last, it has the newest content.
@@ -78,7 +87,7 @@ export class ValueStore {
 
   /** Resolves when the entry is committed, or has failed. */
   async write(feed: string, entry: StoredEntry): Promise<void> {
-    const key = [feed, ...[entry.epoch, entry.version, entry.revision].map((value) => value.toString(16).padStart(16, '0'))];
+    const key = buildKey(feed, entry);
     const writing = this.run((database) => {
       const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
       const store = transaction.objectStore(STORE_NAME);
@@ -107,6 +116,19 @@ export class ValueStore {
     this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
   }
 
+  /** Deletes the rows of `previousFeed`, and writes `row` for `feed` in the same transaction. */
+  private async replaceRows(previousFeed: string, feed: string, row: Row | undefined): Promise<void> {
+    const writing = this.run((database) => {
+      const transaction = database.transaction(STORE_NAME, 'readwrite');
+      const store = transaction.objectStore(STORE_NAME);
+      if (row) store.put(row, buildKey(feed, row));
+      store.delete(IDBKeyRange.bound([previousFeed], [previousFeed, []]));
+      transaction.commit();
+      return waitForTransaction(transaction);
+    });
+    await withTimeout('writing', STORAGE_TIMEOUT_MS, writing).catch((error: unknown) => this.reportError(error));
+  }
+
   private async run<T>(operation: (database: IDBDatabase) => Promise<T>): Promise<T> {
     const opening = (this.database ??= this.open());
     try {
@@ -126,6 +148,10 @@ export class ValueStore {
     cleanEntries(database).catch(() => undefined); // The next tab tries again.
     return database;
   }
+}
+
+function buildKey(feed: string, { epoch, version, revision }: StoredEntry): string[] {
+  return [feed, ...[epoch, version, revision].map((value) => value.toString(16).padStart(16, '0'))];
 }
 
 /** Reports whether `feed` is the key of a private feed as earlier releases wrote it: a namespace and an id, both in JSON. */

@@ -89,10 +89,12 @@ type History struct {
 	clock           feedClock
 	// rate is the recent peak growth of the version per second, or zero if unknown.
 	rate float64
-	// digests identify the latest contents of a feed that has no publish times.
+	// digests identify the latest contents of a feed that has no publish times, and otherwise those of the known version if it can have reorgs.
 	digests        []uint16
 	amendmentCount uint8
 	dispute        dispute
+	// isInDoubt means that a request which named the known version has ended without showing that the provider still has it.
+	isInDoubt bool
 }
 
 const digestCount = 8
@@ -103,6 +105,12 @@ func (h *History) IsFirstAmendment() bool { return h.amendmentCount == 1 }
 // GetHeldVersion returns the version of the last response, if its verdict was VerdictHeld.
 func (h *History) GetHeldVersion() uint64 { return h.dispute.lastVersion }
 
+// NoteDoubt takes in a long poll that did not confirm the known version and returned no other content.
+func (h *History) NoteDoubt() { h.isInDoubt = true }
+
+// IsKnownInDoubt reports whether the provider may have left the known version for a lower one. A long poll would then never be answered.
+func (h *History) IsKnownInDoubt() bool { return h.isInDoubt || h.dispute.count > 0 }
+
 // Judge compares fetched with known, which may be nil, and adds it to the history. If the verdict is accepted and
 // the provider has not signed fetched, it sets the Epoch, Revision and, in an unversioned feed, Version that order it.
 func (h *History) Judge(contract *Contract, known, fetched *Record, response *Response) Verdict {
@@ -110,6 +118,7 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 	if !verdict.IsAccepted() {
 		return verdict
 	}
+	h.isInDoubt = false
 	if d := &h.dispute; verdict == VerdictSame && d.isLater && d.count > 1 {
 		// The known record precedes the disputed ones, so it may be from a lagging replica. It cancels only one of them.
 		d.count--
@@ -137,7 +146,10 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 		return verdict
 	}
 	h.generatedBefore = response.GeneratedBefore
-	if fetched.PublishedAt == 0 && !contract.IsUnversioned {
+	if fetched.PublishedAt != 0 && verdict == VerdictNew {
+		h.digests = nil
+	}
+	if (fetched.PublishedAt == 0 || contract.HasReorgs) && !contract.IsUnversioned {
 		// Copies of a History share no appended element.
 		h.digests = append(slices.Clip(h.digests[max(len(h.digests)-digestCount+1, 0):]), computeDigest(fetched))
 	}
@@ -161,8 +173,10 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return VerdictLagging
 	case isSameVersion && fetched.Hash == known.Hash:
 		return h.holdBack(contract, isInFuture, VerdictSame, fetched, response)
-	case isSameVersion && !isSigned && (isEarlier || h.mayPrecede(known, fetched, response)):
+	case isSameVersion && !isSigned && h.mayPrecede(known, fetched, response):
 		return VerdictLagging
+	case isSameVersion && !isSigned && isEarlier:
+		return h.classifyEarlierContent(contract, fetched, response)
 	case contract.IsUnversioned:
 		return h.holdBack(contract, isInFuture, VerdictNew, fetched, response)
 	case isSameVersion:
@@ -183,11 +197,31 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	}
 	h.addDispute(contract, true, fetched, response)
 	d := &h.dispute
-	isKnownGlitch := h.rate == 0 && isOfHigherMagnitude(known.Version, fetched.Version)
-	if d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime && (d.hasAdvanced || isKnownGlitch) {
+	if h.rate == 0 && d.hasAdvanced && !isKnownInFuture && isWithinReplicaLag(known, fetched, d.getRate(response)) {
+		// Only the disputed responses show how fast the feed grows.
+		return VerdictLagging
+	}
+	// A response that has lost its publish time is the likelier glitch.
+	isKnownGlitch := h.rate == 0 && isOfHigherMagnitude(known.Version, fetched.Version) && (known.PublishedAt == 0 || fetched.PublishedAt != 0)
+	if d.hasLasted(response) && (d.hasAdvanced || isKnownGlitch) {
 		return VerdictNewEpoch
 	}
 	return VerdictHeld
+}
+
+// classifyEarlierContent judges other content of the known version with an earlier publish time. A lagging replica returns that after a reorg,
+// but a reorg can also lead to it. Content that the feed has already replaced must last for ContradictionTime, and any other must repeat.
+func (h *History) classifyEarlierContent(contract *Contract, fetched *Record, response *Response) Verdict {
+	switch {
+	case !contract.HasReorgs || contract.IsUnversioned:
+		return VerdictLagging
+	case !slices.Contains(h.digests, computeDigest(fetched)):
+		return h.holdBack(contract, true, VerdictAmended, fetched, response)
+	}
+	if h.addDispute(contract, false, fetched, response); h.dispute.hasLasted(response) {
+		return VerdictAmended
+	}
+	return VerdictLagging
 }
 
 // mayPrecede reports whether fetched, whose version does not order it, can be older than known.
@@ -239,9 +273,18 @@ func (h *History) isNearHeldVersion(contract *Contract, fetched *Record, respons
 func (d *dispute) isConfirmed(response *Response) bool {
 	if !d.isConsistent {
 		// A new numbering can grow faster than any bound from the old one.
-		return d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime
+		return d.hasLasted(response)
 	}
 	return d.count >= contradictionCount || (d.count > 1 && (response.Fetcher == 0 || response.Fetcher != d.fetcher))
+}
+
+// getRate returns the growth of the disputed versions per second.
+func (d *dispute) getRate(response *Response) float64 {
+	return float64(d.lastVersion-d.version) / max(response.ReceivedAt-d.startedAt, time.Second).Seconds()
+}
+
+func (d *dispute) hasLasted(response *Response) bool {
+	return d.count >= contradictionCount && response.ReceivedAt-d.startedAt >= ContradictionTime
 }
 
 // getElapsed returns the time in which the version grew from known's to fetched's, or zero if unknown.
@@ -285,11 +328,13 @@ func (h *History) observeGrowth(contract *Contract, known, fetched *Record, resp
 
 // couldBeReplica reports whether the lower version in fetched is one that the feed has recently been through.
 func (h *History) couldBeReplica(known, fetched *Record) bool {
-	if slices.Contains(h.digests, computeDigest(fetched)) {
-		return true
-	}
+	return slices.Contains(h.digests, computeDigest(fetched)) || isWithinReplicaLag(known, fetched, h.rate)
+}
+
+// isWithinReplicaLag reports whether a feed that grows by rate per second gets from fetched to known within maxReplicaLag.
+func isWithinReplicaLag(known, fetched *Record, rate float64) bool {
 	distance := known.Version - fetched.Version
-	return distance == 1 || (distance < fetched.Version && float64(distance) <= h.rate*maxReplicaLag.Seconds())
+	return distance == 1 || (distance < fetched.Version && float64(distance) <= rate*maxReplicaLag.Seconds())
 }
 
 func computeDigest(r *Record) uint16 { return binary.BigEndian.Uint16(r.Hash[:]) + uint16(r.Version) }
@@ -317,7 +362,7 @@ func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict,
 // Encode writes h with its times relative to stamp.
 func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 	d := &h.dispute
-	w.PutFlags(h.seenAt != 0, d.count > 0, d.isLower, d.hasAdvanced, d.isLater, h.generatedBefore != 0, h.clock != feedClock{}, h.clock.isSet)
+	w.PutFlags(h.seenAt != 0, d.count > 0, h.isInDoubt, h.generatedBefore != 0, h.clock != feedClock{}, h.clock.isSet)
 	if h.generatedBefore != 0 {
 		w.PutDuration(h.generatedBefore - stamp)
 	}
@@ -334,6 +379,7 @@ func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 		}
 	}
 	if d.count > 0 {
+		w.PutFlags(d.isLower, d.hasAdvanced, d.isLater)
 		w.PutByte(d.count)
 		w.PutUvarint(d.version)
 		w.PutUint64(uint64(d.fetcher))
@@ -347,7 +393,7 @@ func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 	*h = History{}
 	d := &h.dispute
 	var hasVersion, hasDispute, hasResponse, hasClock bool
-	r.GetFlags(&hasVersion, &hasDispute, &d.isLower, &d.hasAdvanced, &d.isLater, &hasResponse, &hasClock, &h.clock.isSet)
+	r.GetFlags(&hasVersion, &hasDispute, &h.isInDoubt, &hasResponse, &hasClock, &h.clock.isSet)
 	if hasResponse {
 		h.generatedBefore = stamp + min(r.GetDuration(), 0)
 	}
@@ -362,6 +408,7 @@ func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 		}
 	}
 	if hasDispute {
+		r.GetFlags(&d.isLower, &d.hasAdvanced, &d.isLater)
 		d.count, d.version, d.fetcher = min(r.GetByte(), contradictionCount), r.GetUvarint(), wire.PeerID(r.GetUint64())
 		d.startedAt, d.lastVersion = stamp+min(r.GetDuration(), 0), r.GetUvarint()
 	}

@@ -35,7 +35,8 @@ function classifyRpcError(failure: JsonNode): FailureKind {
 
 function buildReading(numberKey: string, number: number, timestamp: number, members: object): Reading {
   const content = new TextEncoder().encode(JSON.stringify({ [numberKey]: number, timestamp, ...members }));
-  return { version: BigInt(number), publishedAt: timestamp * 1000 || undefined, content };
+  // A syncing node returns a timestamp of zero, which must not pass for no time.
+  return { version: BigInt(number), publishedAt: Math.max(timestamp * 1000, 1), content };
 }
 
 function parseBlock(block: JsonNode): Reading {

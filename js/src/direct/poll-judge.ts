@@ -1,7 +1,7 @@
 import { Contradiction } from '../contradiction.ts';
 import { Deadline } from '../deadline.ts';
 import { Clock } from '../lease/clock.ts';
-import type { Sample } from '../lease/contract.ts';
+import type { Contract, Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
 import { hasSameContent, isAccepted } from '../lease/history.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
@@ -44,6 +44,12 @@ function isAtSamePosition(a: Sample | undefined, b: StoredEntry | undefined): bo
   return a?.epoch === b?.epoch && a?.version === b?.version && a?.revision === b?.revision;
 }
 
+/** record.IsUnordered: reports whether only the times of their requests can show `next` to be later than `previous`. */
+function isUnordered(contract: Contract, previous: Sample, next: Sample): boolean {
+  const isPublishedLater = previous.publishedAt !== 0 && next.publishedAt > previous.publishedAt;
+  return (contract.isUnversioned || next.version === previous.version) && !hasSameContent(previous, next) && !isPublishedLater;
+}
+
 /** Gives each polled response of one feed its position and its lease. */
 export class PollJudge {
   private provider: ProviderState | undefined;
@@ -62,8 +68,11 @@ export class PollJudge {
     this.providers = providers;
   }
 
-  /** Returns the response as a sample at or after `shown`, or undefined if it must not be shown. */
-  judge(shown: StoredEntry | undefined, response: PolledResponse): { sample: Sample; lease: Deadline } | undefined {
+  /**
+   * Returns the response as a sample at or after `shown`, or undefined if it must not be shown.
+   * `deliveredAt` is the `performance.now()` at which the mesh delivered `shown`, if it did.
+   */
+  judge(shown: StoredEntry | undefined, response: PolledResponse, deliveredAt = -Infinity): { sample: Sample; lease: Deadline } | undefined {
     const { feed } = this;
     const { contract } = feed;
     const provider = this.providers.get(feed);
@@ -81,6 +90,8 @@ export class PollJudge {
     const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling };
 
     let { known } = this;
+    // The request may have been answered before the one whose result the mesh has delivered meanwhile.
+    if (known && response.sentAt < deliveredAt && isUnordered(contract, known, fetched)) return undefined;
     const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
     if (known && isAbandoned) {
       if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined)) return undefined;
@@ -101,11 +112,12 @@ export class PollJudge {
   }
 
   /** Reports whether `fetched` seems to be older than a shown value for which there is no history. */
-  private mayPrecede(shown: Sample, fetched: Sample, { reading: { ageMs }, wallClock }: PolledResponse): boolean {
+  private mayPrecede(shown: Sample, fetched: Sample, { reading: { ageMs }, wallClock, sentAt, receivedAt }: PolledResponse): boolean {
     const isEarlier = fetched.publishedAt !== 0 && fetched.publishedAt < shown.publishedAt;
     if (!this.feed.contract.isUnversioned && fetched.version !== shown.version) return fetched.version < shown.version || (isEarlier && shown.epoch > 0);
     if (hasSameContent(shown, fetched)) return false;
-    // Without the provider's versions, the version is the time of the request.
-    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageMs !== undefined && wallClock - ageMs - RESOLUTION < shown.version);
+    // Without the provider's versions, the version is the earliest time at which the content can have been generated. The latest is about RESOLUTION and a round trip after that.
+    const generatedAfter = wallClock - (receivedAt - sentAt) - (ageMs ?? 0) - RESOLUTION;
+    return isEarlier || (this.feed.contract.isUnversioned && !fetched.publishedAt && ageMs !== undefined && generatedAfter - RESOLUTION - (receivedAt - sentAt) < shown.version);
   }
 }

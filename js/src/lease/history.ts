@@ -45,8 +45,16 @@ interface Dispute {
 }
 
 /** Responses that disagree confirm a dispute only if it lasts: a new numbering can grow faster than any bound from the old one. */
-function isConfirmed({ isConsistent, count, startedAt }: Dispute, response: ResponseTimes): boolean {
-  return isConsistent || (count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME);
+function isConfirmed(dispute: Dispute, response: ResponseTimes): boolean {
+  return dispute.isConsistent || hasLasted(dispute, response);
+}
+
+function hasLasted({ count, startedAt }: Dispute, response: ResponseTimes): boolean {
+  return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME;
+}
+
+function hasReorgs(contract: Contract): boolean {
+  return 'hasReorgs' in contract && contract.hasReorgs === true;
 }
 
 export function isAccepted(verdict: Verdict): boolean {
@@ -55,6 +63,12 @@ export function isAccepted(verdict: Verdict): boolean {
 
 export function isOfHigherMagnitude(version: bigint, other: bigint): boolean {
   return version / MAGNITUDE_FACTOR > other;
+}
+
+/** Reports whether a feed that grows by `rate` per second gets from `fetched` to `known` within MAX_REPLICA_LAG. */
+export function isWithinReplicaLag(known: Sample, fetched: Sample, rate: number): boolean {
+  const distance = known.version - fetched.version;
+  return distance === 1n || (distance < fetched.version && Number(distance) <= (rate * MAX_REPLICA_LAG) / 1000);
 }
 
 export function hasSameContent(known: Sample, fetched: Sample): boolean {
@@ -74,7 +88,7 @@ export class History {
   private generatedBefore = 0;
   /** The recent peak growth of the version per second, or zero if unknown. */
   private rate = 0;
-  /** Identify the latest contents of a feed that has no publish times. */
+  /** Identify the latest contents of a feed that has no publish times, and otherwise those of the known version if it can have reorgs. */
   private digests: bigint[] = [];
   private dispute: Dispute | undefined;
 
@@ -85,7 +99,7 @@ export class History {
     // The known sample precedes the disputed ones, so it may be from a lagging replica. It cancels only one of them.
     if (verdict === 'same' && this.dispute?.isLater && this.dispute.count > 1) this.dispute.count--;
     else this.dispute = undefined;
-    assignPosition(contract, known, fetched, verdict, BigInt(Math.floor(Math.max(response.wallClock, 0))));
+    assignPosition(contract, known, fetched, verdict, BigInt(Math.floor(Math.max(response.wallClock - (response.receivedAt - response.generatedAfter), 1))));
     if (verdict === 'new') this.observeGrowth(contract, known, fetched, response);
     else if (verdict === 'new_epoch') [this.seenAt, this.rate, this.digests] = [response.receivedAt, 0, []];
     else this.seenAt ||= response.receivedAt;
@@ -94,7 +108,8 @@ export class History {
       return verdict;
     }
     this.generatedBefore = response.generatedBefore;
-    if (!fetched.publishedAt && !contract.isUnversioned) this.digests = [...this.digests, computeDigest(fetched)].slice(-DIGEST_COUNT);
+    if (fetched.publishedAt && verdict === 'new') this.digests = [];
+    if ((!fetched.publishedAt || hasReorgs(contract)) && !contract.isUnversioned) this.digests = [...this.digests, computeDigest(fetched)].slice(-DIGEST_COUNT);
     return verdict;
   }
 
@@ -110,8 +125,12 @@ export class History {
     const isEarlier = hasTimes && fetched.publishedAt < known.publishedAt && !isKnownInFuture;
     if (contract.isUnversioned || fetched.version === known.version) {
       if (hasSameContent(known, fetched)) return holdBack('same');
-      if (isEarlier || this.mayPrecede(known, fetched, response)) return 'lagging';
-      return holdBack(contract.isUnversioned ? 'new' : 'amended');
+      if (this.mayPrecede(known, fetched, response)) return 'lagging';
+      if (!isEarlier) return holdBack(contract.isUnversioned ? 'new' : 'amended');
+      // A lagging replica returns an earlier time after a reorg, but a reorg can also lead to one.
+      if (!hasReorgs(contract) || contract.isUnversioned) return 'lagging';
+      if (!this.digests.includes(computeDigest(fetched))) return holdBack('amended', true);
+      return hasLasted(this.addDispute(contract, false, fetched, response), response) ? 'amended' : 'lagging';
     }
     // A higher version with an earlier time is left over from the previous epoch.
     if (isEarlier && (fetched.version < known.version || known.epoch > 0)) return 'lagging';
@@ -122,9 +141,13 @@ export class History {
       return isConfirmed(dispute, response) ? 'new_epoch' : 'held';
     }
     if (!isKnownInFuture && this.couldBeReplica(known, fetched)) return 'lagging';
-    const { count, startedAt, hasAdvanced } = this.addDispute(contract, true, fetched, response);
-    const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version);
-    return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME && (hasAdvanced || isKnownGlitch) ? 'new_epoch' : 'held';
+    const dispute = this.addDispute(contract, true, fetched, response);
+    // Without a history, only the disputed responses show how fast the feed grows.
+    const disputedRate = (1000 * Number(fetched.version - dispute.version)) / Math.max(response.receivedAt - dispute.startedAt, 1000);
+    if (this.rate === 0 && dispute.hasAdvanced && !isKnownInFuture && isWithinReplicaLag(known, fetched, disputedRate)) return 'lagging';
+    // A response that has lost its publish time is the likelier glitch.
+    const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version) && (!known.publishedAt || fetched.publishedAt !== 0);
+    return hasLasted(dispute, response) && (dispute.hasAdvanced || isKnownGlitch) ? 'new_epoch' : 'held';
   }
 
   /** Reports whether `fetched`, whose version does not order it, can be older than `known`. */
@@ -184,18 +207,16 @@ export class History {
 
   /** Reports whether the lower version in `fetched` is one that the feed has recently been through. */
   private couldBeReplica(known: Sample, fetched: Sample): boolean {
-    if (this.digests.includes(computeDigest(fetched))) return true;
-    const distance = known.version - fetched.version;
-    return distance === 1n || (distance < fetched.version && Number(distance) <= (this.rate * MAX_REPLICA_LAG) / 1000);
+    return this.digests.includes(computeDigest(fetched)) || isWithinReplicaLag(known, fetched, this.rate);
   }
 }
 
-/** Places `fetched` at or after `known`. Where the provider's version cannot, the time of the request does. */
-function assignPosition(contract: Contract, known: Sample | undefined, fetched: Sample, verdict: Verdict, wallClock: bigint): void {
+/** Places `fetched` at or after `known`. Where the provider's version cannot, `fetchTime` does: the earliest calendar time at which it can have been generated. */
+function assignPosition(contract: Contract, known: Sample | undefined, fetched: Sample, verdict: Verdict, fetchTime: bigint): void {
   const { epoch = 0, version = 0n, revision = 0n } = known ?? {};
-  const getSuccessor = (previous: bigint): bigint => (wallClock > previous ? wallClock : previous + 1n);
+  const getSuccessor = (previous: bigint): bigint => (fetchTime > previous ? fetchTime : previous + 1n);
   fetched.epoch = verdict === 'new_epoch' ? epoch + 1 : epoch;
   if (verdict === 'same') [fetched.version, fetched.revision] = [version, revision];
-  else if (verdict === 'amended') fetched.revision = getSuccessor(revision);
   else if (contract.isUnversioned) fetched.version = getSuccessor(version);
+  else fetched.revision = verdict === 'amended' ? getSuccessor(revision) : fetchTime;
 }

@@ -1,0 +1,62 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// longPollHost answers a tab's requests like a provider that holds each until its version exceeds the named one.
+type longPollHost struct {
+	*testTab
+	source        *testSource
+	hasHeartbeats bool
+}
+
+func (h longPollHost) Fetch(request FetchRequest) {
+	const checkInterval, holdTime = 100 * time.Millisecond, 20 * time.Second
+	var check func(elapsed time.Duration)
+	check = func(elapsed time.Duration) {
+		result := h.source.build()
+		isHeld := request.HasKnownVersion && result.Version <= request.KnownVersion
+		if isHeld && h.hasHeartbeats {
+			result.Outcome, result.IsHeartbeat = OutcomeUnchanged, elapsed < holdTime
+		} else if isHeld {
+			result = FetchResult{Outcome: OutcomeFailed}
+		}
+		isLast := !isHeld || elapsed >= holdTime
+		if isLast || (h.hasHeartbeats && elapsed > 0 && elapsed%schedule.HeartbeatInterval == 0) {
+			h.callAfter(testLatency, func(now Time) { h.peer.HandleFetchResult(now, request.ID, result) })
+		}
+		if !isLast {
+			h.network.after(checkInterval, func() { check(elapsed + checkInterval) })
+		}
+	}
+	h.network.after(testLatency, func() { check(0) })
+}
+
+func TestLongPollFollowsARestartedNumbering(t *testing.T) {
+	for _, kind := range []string{"signed", "times", "no times"} {
+		for _, tabCount := range []int{1, 8} {
+			for _, hasHeartbeats := range []bool{true, false} {
+				t.Run(fmt.Sprint(kind, "/", tabCount, " tabs/heartbeats ", hasHeartbeats), func(t *testing.T) {
+					t.Parallel()
+					n := newTestNetwork(t, tabCount)
+					s := newTestSource(n, 2*time.Second, kind)
+					s.descriptor.Contract.Timing, s.descriptor.Contract.MinInterval = record.TimingLongPoll, 2*time.Second
+					for _, tab := range n.tabs {
+						tab.peer.host = longPollHost{tab, s, hasHeartbeats}
+					}
+					n.subscribeAll(s.descriptor)
+					n.run(time.Minute)
+					s.requireRecovery(FreshnessBound)
+					s.shift -= s.getVersion()
+					s.requireRecovery(2 * recoveryLimit)
+				})
+			}
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package core
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+func TestSignedRecordOfAnotherSourceIsRejected(t *testing.T) {
+	knownbug.ExpectFailure(t, "guards-8", "verifies as a record of source", func(t *testing.T) {
+		prices, volumes := newTestDescriptor("eth"), newTestDescriptor("eth")
+		volumes.Source = "volumes"
+		result := newTestNetwork(t, 0).buildResponse(volumes)
+		signed := Record{
+			Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
+			HasContent: true, Content: result.Content, Hash: sha256.Sum256(result.Content),
+		}
+		if _, err := record.Verify(prices.ComputeID("test"), prices, signed.Encode()); err == nil {
+			t.Errorf("a response of source %q verifies as a record of source %q", volumes.Source, prices.Source)
+		}
+	})
+}
+
+func TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion(t *testing.T) {
+	knownbug.ExpectFailure(t, "K5", `shows version \d+ after`, func(t *testing.T) {
+		n := newTestNetwork(t, 4)
+		descriptor := newTestDescriptor("eth")
+		id := n.subscribeAll(descriptor)
+		n.run(10 * time.Second)
+		old := n.tabs[0].values[id].Record
+		n.run(time.Minute)
+		shown := n.tabs[0].values[id].Record
+		n.tabs[0].isStopped, n.isTrackerDown = true, true
+		restarted := n.addTab(Options{})
+		restarted.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+		if n.run(time.Minute); restarted.values[id].Record != nil && restarted.values[id].Record.Version < shown.Version {
+			t.Errorf("the peer shows version %d after %d", restarted.values[id].Record.Version, shown.Version)
+		}
+	})
+}

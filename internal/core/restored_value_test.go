@@ -1,0 +1,156 @@
+package core
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// The peer has shown the large side's versions, and then restarts on a side that cannot reach the provider.
+func TestRestartedPeerOnAnOutdatedSideShowsNoEarlierVersion(t *testing.T) {
+	for _, disk := range []string{"empty", "old"} {
+		for _, kind := range []string{"signed", "no times"} {
+			t.Run(disk+"/"+kind, func(t *testing.T) {
+				t.Parallel()
+				n := newTestNetwork(t, 20)
+				s := newTestSource(n, 2*time.Second, kind)
+				id := n.subscribeAll(s.descriptor)
+				n.run(20 * time.Second)
+				var options SubscribeOptions
+				if disk == "old" {
+					options = SubscribeOptions{Restored: n.tabs[0].values[id].Record.Encoded, RestoredAge: time.Minute}
+				}
+				isOnSmallSide := func(tab *testTab) bool { return tab.index%10 < 3 }
+				n.partition(func(tab *testTab) int { return compareBools(isOnSmallSide(tab), false) })
+				failRequest := func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+				for _, tab := range n.tabs {
+					if isOnSmallSide(tab) {
+						tab.alterResponse = failRequest
+					}
+				}
+				n.run(20 * time.Second)
+				shownVersion, restarted := n.tabs[5].values[id].Record.Version, n.addTab(Options{})
+				restarted.alterResponse = failRequest
+				restarted.subscribe(s.descriptor, options)
+				for end := n.now + 2*time.Minute; n.now < end && restarted.values[id].Record == nil; n.run(sampleInterval) {
+					if end-n.now < time.Minute {
+						n.isCut = nil
+					}
+				}
+				if first := restarted.values[id]; first.Record == nil || first.Record.Version < shownVersion {
+					t.Errorf("the first value is %+v, expected at least version %d", first.Record, shownVersion)
+				}
+			})
+		}
+	}
+}
+
+func TestOutdatedValueIsShownIfNoPeerFetches(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 6)
+	descriptor := newTestDescriptor("eth")
+	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+	n.run(10 * time.Second)
+	old := n.tabs[0].values[id].Record
+	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, id) })
+	n.run(time.Minute)
+	tab := n.addTab(Options{IsReceiveOnly: true})
+	tab.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+	if n.run(catchUpTimeout + 10*time.Second); tab.values[id].Record == nil || tab.values[id].Status == StatusLive {
+		t.Errorf("the tab shows %+v, expected a stale value", tab.values[id])
+	}
+}
+
+func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		restoredAt, replayedAt int64
+		firstReplayedVersion   uint64
+	}{
+		"without times":                {0, 0, 3200},
+		"higher version of an old run": {testEpoch, testEpoch - 3_600_000, 9000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 0)
+			descriptor, tab := newTestDescriptor("eth"), n.addTab(Options{IsReceiveOnly: true})
+			encodeSigned := func(version uint64, publishedAt int64) []byte {
+				signed := Record{Version: version, PublishedAt: publishedAt, HasContent: true, Content: fmt.Append(nil, version)}
+				signed.Hash = sha256.Sum256(signed.Content)
+				signed.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, version, signed.Hash, publishedAt, 0, 0))
+				return signed.Encode()
+			}
+			id := tab.subscribe(descriptor, SubscribeOptions{Restored: encodeSigned(5000, test.restoredAt)})
+			for index := range uint64(15) {
+				n.run(2 * time.Second)
+				tab.call(func(now Time) {
+					p, f := tab.peer, tab.peer.feeds.get(id)
+					p.HandleTimer(now)
+					replayed := p.verifyRecord(f, encodeSigned(test.firstReplayedVersion+index, test.replayedAt), p.id)
+					p.acceptUpdate(f, replayed, notice{checkedAt: p.now, leaseAt: p.now, dueAt: p.now + 2*time.Second}, nil, OriginPeer, p.now)
+				})
+			}
+			if value := tab.values[id]; value.Record.Version != 5000 || value.Status == StatusLive {
+				t.Errorf("the tab shows version %d as %v, expected stale version 5000", value.Record.Version, value.Status)
+			}
+		})
+	}
+}
+
+// restartWatchers replaces every tab with one that has its last value, and holds nothing.
+func (n *testNetwork) restartWatchers(descriptor *Descriptor) {
+	id, stopped := descriptor.ComputeID("test"), n.listRunning()
+	for _, tab := range stopped {
+		tab.isStopped = true
+	}
+	for _, tab := range stopped {
+		restarted := n.addTab(Options{})
+		restarted.values[id] = tab.values[id]
+		restarted.subscribe(descriptor, SubscribeOptions{Restored: tab.values[id].Record.Encoded})
+		n.run(time.Second)
+	}
+}
+
+func TestLaggingReplicaStartsNoEpochAfterARestart(t *testing.T) {
+	for _, lag := range []time.Duration{30 * time.Second, 3 * time.Minute} {
+		t.Run(lag.String(), func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 4)
+			s := newTestSource(n, 2*time.Second, "no times")
+			id := n.subscribeAll(s.descriptor)
+			n.run(4 * time.Minute)
+			n.respond = func(*Descriptor) FetchResult { return n.buildEarlier(lag, s.build) }
+			n.restartWatchers(s.descriptor)
+			n.run(40 * time.Second)
+			n.respond = func(*Descriptor) FetchResult { return s.build() }
+			s.requireRecovery(2 * time.Minute)
+			for _, tab := range n.listRunning() {
+				if epoch := tab.values[id].Epoch; epoch != 0 {
+					t.Errorf("tab %d shows epoch %d, expected 0", tab.index, epoch)
+				}
+			}
+		})
+	}
+}
+
+// The content has changed and changed back since the only fetcher last showed it.
+func TestReturningContentDoesNotReuseARestoredVersion(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 4)
+	descriptor := &Descriptor{Source: "flag", Contract: Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}}
+	n.respond = func(*Descriptor) FetchResult { return FetchResult{Content: []byte("a")} }
+	buildStored := func(content string, age time.Duration) *Record {
+		version := uint64(testEpoch + (n.now - age).Milliseconds())
+		return &Record{Version: version, Hash: sha256.Sum256([]byte(content)), HasContent: true, Content: []byte(content), Signer: make([]byte, 32)}
+	}
+	watcher, between := n.addTab(Options{IsReceiveOnly: true}), buildStored("b", time.Minute)
+	id := n.tabs[0].subscribe(descriptor, SubscribeOptions{Restored: buildStored("a", 2*time.Minute).Encode()})
+	watcher.subscribe(descriptor, SubscribeOptions{Restored: between.Encode()})
+	n.run(15 * time.Second)
+	if value := watcher.values[id]; string(value.Record.Content) != "a" || value.Epoch != 0 || value.Record.Version <= between.Version {
+		t.Errorf("the watcher shows %q as version %d of epoch %d, expected \"a\" after version %d of epoch 0", value.Record.Content, value.Record.Version, value.Epoch, between.Version)
+	}
+}
