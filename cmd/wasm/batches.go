@@ -25,7 +25,11 @@ func (d *driver) handleBatchResponse(id uint32, r *request, response provider.Re
 		}
 	}
 	if len(r.checkedIndexes) == 0 {
-		d.finishRequest(id, result.FetchResult, "")
+		var message string
+		if err := result.FailIfUnsigned(); err != nil {
+			message = err.Error()
+		}
+		d.finishRequest(id, result.FetchResult, message)
 		return
 	}
 	r.unchecked = &result.FetchResult

@@ -22,6 +22,9 @@ func (f Feed) requestBatch(ctx context.Context, fetch core.FetchRequest) (provid
 			result.FailItem(index, feeds[index].VerifySignature(item, f.Proofs))
 		}
 	}
+	if err == nil {
+		err = result.FailIfUnsigned()
+	}
 	return result, err
 }
 

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
+)
+
+func TestUnknownSignersFailTheRequestAndNotItsItems(t *testing.T) {
+	const scheme = "pyth-pro-ed25519"
+	oracle, routes := &mockoracle.Server{}, http.NewServeMux()
+	oracle.AddRoutes(routes)
+	document, err := json.Marshal(map[string]any{
+		"kind": "oracle", "scheme": scheme, "scope": "private", "url": meshtest.StartServer(t, routes),
+		"signers": mockoracle.Generation(0).ListSigners()[scheme], "batch": map[string]any{"limit": 10},
+	})
+	requireSuccess(t, err)
+	source, err := provider.ParseSource(document)
+	requireSuccess(t, err)
+	parsed, err := source.NewFeed(map[string]string{"id": "1"})
+	requireSuccess(t, err)
+	feed, request := Feed{Feed: parsed, Fetch: http.DefaultClient.Do, Proofs: proof.NewVerifier(nil)}, core.FetchRequest{Items: []core.FetchItem{{Parameter: "1"}, {Parameter: "2"}}}
+	if result, err := feed.requestBatch(t.Context(), request); err != nil || len(result.Items) != 2 || result.Items[1].Outcome != core.OutcomeContent {
+		t.Fatalf("with the current signers got %+v and %v, expected two items", result, err)
+	}
+	oracle.SetGeneration(1)
+	result, err := feed.requestBatch(t.Context(), request)
+	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != core.OutcomeFailed || result.Items != nil || result.ItemError != core.ItemErrorNone {
+		t.Errorf("after a rotation got %+v and %v, expected a failure of the whole request", result, err)
+	}
+}
