@@ -290,6 +290,7 @@ func (p *Peer) runTick() {
 	p.runGossip()
 	p.releaseIdleLinks()
 	p.runPlacement()
+	p.bypassStaleParents()
 	p.expireFetches()
 	p.holdUnstoredItems()
 	p.removeIdleFeeds()

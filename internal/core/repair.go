@@ -77,7 +77,7 @@ func (p *Peer) scheduleRepair(f *feed, previousDueAt Time) {
 	if dueAt == 0 {
 		dueAt = p.now
 	}
-	dueAt = min(dueAt, max(f.notice.leaseAt, p.now)+2*maxRepairInterval)
+	dueAt = min(dueAt, min(max(f.notice.leaseAt, p.now), p.getMaxLeaseTime(f))+2*maxRepairInterval)
 	f.repairAt = max(dueAt+f.deliveryDelay, p.now) + p.getOverdueMargin()
 	if probeAt := dueAt + f.deliveryDelay - p.getBackupDelay(); probeAt > p.now {
 		f.probeAt = probeAt

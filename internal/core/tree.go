@@ -30,6 +30,7 @@ type subscription struct {
 	backup      *link
 	backupUntil Time
 	bypassed    PeerID // The failed parent that the last subscriber named, or zero.
+	bypass      bypass
 	// backupWinCount counts the consecutive updates that the backup delivered before the parent.
 	backupWinCount uint8
 	// reported and reportedFlags are what the parent knows of this subtree.

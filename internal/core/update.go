@@ -197,7 +197,8 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 	if l == f.parent && order >= 0 {
 		p.noteHop(f, last, record.HasContent || !f.isLarge())
 	}
-	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); isFirst || (order == 0 && p.now-f.acceptedAt < p.getBackupDelay()) {
+	if isFirst := order > 0 || (order == 0 && f.proof != nil && record.AsOf > f.proof.AsOf); !f.isParentUnderTest(l, record) &&
+		(isFirst || (order == 0 && p.now-f.acceptedAt < p.getBackupDelay())) {
 		p.noteDelivery(f, l, isFirst)
 	}
 	if order > 0 && !record.HasContent {

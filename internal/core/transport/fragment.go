@@ -48,6 +48,7 @@ type bulkTransfer struct {
 // Assembly collects the fragments of one incoming message.
 type Assembly struct {
 	id           uint16
+	kind         wire.MessageType
 	startedAt    wire.Time
 	fragments    [][]byte
 	missingCount int
@@ -210,10 +211,10 @@ func (t *Transport) handleFragment(l *Link, r *wire.Reader) {
 	if position < 0 {
 		t.expireAssemblies(l, maxAssembliesPerLink-1)
 		position = len(l.assemblies)
-		l.assemblies = append(l.assemblies, &Assembly{id: id, startedAt: t.now, fragments: make([][]byte, count), missingCount: count})
+		l.assemblies = append(l.assemblies, &Assembly{id: id, startedAt: t.now, fragments: make([][]byte, count), missingCount: count, kind: kind})
 	}
 	a := l.assemblies[position]
-	if count != len(a.fragments) || a.fragments[index] != nil {
+	if count != len(a.fragments) || kind != a.kind || a.fragments[index] != nil {
 		return
 	}
 	a.fragments[index] = slices.Clone(r.Bytes)

@@ -1,0 +1,65 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// The repair of a tree is timed by notices, which a parent can invent. A signed feed's lease is not,
+// so a watcher whose feed stays stale takes a backup whatever its parent has announced.
+const (
+	// The delay doubles with each backup that delivers nothing, because the provider or the contract is then the cause.
+	minBypassDelay         = 3 * time.Second
+	maxBypassDoublingCount = 6
+	// bypassResetTime without a stale mark restores minBypassDelay.
+	bypassResetTime = 2 * time.Minute
+)
+
+// bypass is a watcher's own test of its parent.
+type bypass struct {
+	// liveAt and staleSeenAt are the last ticks at which the feed was live or tested, and at which it was not live.
+	liveAt, staleSeenAt Time
+	doublingCount       uint8
+	// isActive means that the backup was taken for this test, so only a new value from the parent ends it.
+	isActive bool
+}
+
+// bypassStaleParents runs on each tick.
+func (p *Peer) bypassStaleParents() {
+	for _, entry := range p.feeds.entries {
+		f, b := entry.feed, &entry.feed.bypass
+		if !f.isWatched || f.parent == nil || !f.descriptor.IsSigned() {
+			continue
+		}
+		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.now-b.staleSeenAt > bypassResetTime {
+			b.doublingCount = 0
+		}
+		if f.status != StatusLive {
+			b.staleSeenAt = p.now
+		}
+		// From its second step on, the repair takes backups itself.
+		if f.status == StatusLive || f.proof == nil || f.repairCount > 1 || b.liveAt == 0 {
+			b.liveAt = p.now
+		} else if p.now-b.liveAt >= minBypassDelay<<b.doublingCount && !p.isCongested() && p.takeRepairToken() {
+			b.liveAt, b.doublingCount, b.isActive = p.now, min(b.doublingCount+1, maxBypassDoublingCount), true
+			p.setBackup(f, p.selectBackup(f), p.now+backupInterval)
+			p.scheduleFeed(f)
+		}
+	}
+}
+
+// isParentUnderTest reports whether an update with received from l must leave f's backup in place.
+func (f *feed) isParentUnderTest(l *link, received *Record) bool {
+	return l == f.parent && f.bypass.isActive && (f.status != StatusLive || !received.HasContent || received.Compare(f.record) <= 0)
+}
+
+// getMaxLeaseTime returns the latest time at which the contract lets the lease of a version that exists now start.
+func (p *Peer) getMaxLeaseTime(f *feed) Time {
+	contract := &f.descriptor.Contract
+	interval := max(contract.Period, contract.MinInterval)
+	if contract.Timing == record.TimingHint && f.proof != nil {
+		interval = max(interval, time.Duration(f.proof.NextAt-p.getWallClock())*time.Millisecond)
+	}
+	return p.now + interval
+}

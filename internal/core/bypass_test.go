@@ -1,0 +1,68 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// findRelayedLeaf adds leaves until one has a parent that is not the root of the feed.
+func (n *testNetwork) findRelayedLeaf(descriptor *Descriptor) (child, parent *testTab) {
+	for range 40 {
+		child = n.addTab(Options{IsReceiveOnly: true})
+		id := child.subscribe(descriptor, SubscribeOptions{})
+		n.run(15 * time.Second)
+		l := child.peer.feeds.get(id).parent
+		if parent = n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.id == l.peer })]; parent.peer.feeds.get(id).root == nil {
+			return child, parent
+		}
+	}
+	n.t.Fatal("every leaf is a child of the root")
+	return nil, nil
+}
+
+func TestParentThatWithholdsBehindItsNoticesIsBypassed(t *testing.T) {
+	// Each returns what the parent sends every 100 ms, from the signed records of the start, of now, and of a quarter of the time since the start.
+	for name, choose := range map[string]func(first, current, delayed *Record, elapsed time.Duration) ([]byte, notice){
+		"one far due time": func(first, _, _ *Record, elapsed time.Duration) ([]byte, notice) {
+			if elapsed > 0 {
+				return nil, notice{}
+			}
+			return first.Encoded, notice{leaseAt: 24 * time.Hour, dueAt: 24 * time.Hour}
+		},
+		"repeated failures": func(first, _, _ *Record, elapsed time.Duration) ([]byte, notice) {
+			return first.Encoded, notice{dueAt: time.Second + 4*elapsed, failure: StatusProviderFailed}
+		},
+		"no content": func(_, current, _ *Record, _ time.Duration) ([]byte, notice) {
+			return current.Announcement, notice{dueAt: time.Second}
+		},
+		"old records": func(_, _, delayed *Record, _ time.Duration) ([]byte, notice) {
+			return delayed.Encoded, notice{dueAt: 4 * time.Second}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, descriptor := newTestNetwork(t, 8), newTestDescriptor("eth")
+			id := n.subscribeAll(descriptor)
+			child, parent := n.findRelayedLeaf(descriptor)
+			parent.peer.SetFaults(Faults{RewriteRecord: func(FeedID, []byte) []byte { return nil }})
+			var records []*Record
+			for start := n.now; n.now < start+21*time.Second; n.run(100 * time.Millisecond) {
+				response := n.buildResponse(descriptor)
+				records = append(records, parent.peer.parseResult(parent.peer.feeds.get(id), &response))
+				encoded, sent := choose(records[0], records[len(records)-1], records[len(records)/4], n.now-start)
+				parent.runAction(func(p *Peer) {
+					var w wire.Writer
+					sent.checkedAt, sent.leaseAt, sent.dueAt = p.now, p.now+sent.leaseAt, p.now+sent.dueAt
+					p.putUpdateHead(&w, p.feeds.get(id), &sent, p.now)
+					if l := p.links.getByPeer(child.peer.id); l != nil && encoded != nil {
+						p.send(l, message{kind: wire.MsgUpdate, head: w.Bytes, record: encoded})
+					}
+				})
+			}
+			n.requireLive([]*testTab{child}, descriptor)
+		})
+	}
+}
