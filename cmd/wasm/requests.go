@@ -17,6 +17,8 @@ type request struct {
 	stream *provider.Stream
 	// unchecked is the result whose content the page is checking.
 	unchecked *core.FetchResult
+	// receivedAt is when unchecked arrived.
+	receivedAt core.Time
 	// items is set for a batch, and checkedIndexes has those of its items that the page is checking.
 	items          []*provider.Feed
 	checkedIndexes []int
@@ -126,7 +128,7 @@ func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResul
 	case result.IsHeartbeat:
 		d.peer.HandleFetchResult(d.now, core.RequestID(id), result)
 	case result.Outcome == core.OutcomeContent:
-		r.unchecked = &result
+		r.unchecked, r.receivedAt = &result, d.now
 		hostCheckContent(id, viewBytes(result.Content))
 	default:
 		d.finishRequest(id, result, "")
@@ -139,6 +141,7 @@ func (d *driver) advanceRequest(id uint32, parse func(*request) (core.FetchResul
 func AcceptContent(nowMs float64, id uint32) {
 	d := beginCall(nowMs)
 	if r := d.requests[core.RequestID(id)]; r != nil {
+		r.unchecked.ValidationTime = d.now - r.receivedAt
 		d.finishRequest(id, *r.unchecked, "")
 	}
 }

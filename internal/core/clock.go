@@ -1,7 +1,9 @@
 package core
 
 import (
-	"hash/fnv"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 )
 
 const (
-	// maxClockCount providers have a clock, and gossip carries the latest maxSharedClockCount.
+	// maxClockCount providers have a clock, or all those of watched feeds. Gossip carries maxSharedClockCount of them.
 	maxClockCount       = 256
 	maxSharedClockCount = 16
 	// reportCount neighbors must report a provider's clock before a new tab shows a signed value as live.
@@ -25,24 +27,28 @@ const (
 
 // providerKey is a hash of Descriptor.Provider. The lowest bit marks the
 // private feeds of that provider, whose state is never gossiped.
-type providerKey uint32
+type providerKey uint64
 
 func computeProviderKey(descriptor *Descriptor, isPrivate bool) providerKey {
-	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.EncodeTrust())
+	// The gossip on budgets has room for 32 bits.
+	return hashProviderKey(isPrivate, descriptor, nil) & math.MaxUint32
 }
 
 // computeClockKey separates the clocks of a provider's endpoints, so that a fixture or a local node moves
 // no other feed's clock, and those of its public keys, so that no unsigned feed moves a signed feed's.
+// Its 63 bits keep a peer from searching for a descriptor with the key of another.
 func computeClockKey(descriptor *Descriptor, isPrivate bool) providerKey {
-	return hashProviderKey(isPrivate, []byte(descriptor.Provider), descriptor.EncodeTrust(), descriptor.Endpoint[:])
+	return hashProviderKey(isPrivate, descriptor, descriptor.Endpoint[:])
 }
 
-func hashProviderKey(isPrivate bool, parts ...[]byte) providerKey {
-	hash := fnv.New32a()
-	for _, part := range parts {
-		_, _ = hash.Write(part)
-	}
-	key := providerKey(hash.Sum32() << 1)
+func hashProviderKey(isPrivate bool, descriptor *Descriptor, endpoint []byte) providerKey {
+	var w wire.Writer
+	w.PutString(descriptor.Provider)
+	w.PutFlags(descriptor.Proof != nil)
+	w.PutBytes(descriptor.EncodeTrust())
+	w.PutBytes(endpoint)
+	sum := sha256.Sum256(w.Bytes)
+	key := providerKey(binary.BigEndian.Uint64(sum[:]) << 1)
 	if isPrivate {
 		key++
 	}
@@ -53,8 +59,9 @@ func (k providerKey) isPrivate() bool { return k&1 != 0 }
 
 // clockReport is a neighbor's lower bound on the offset of a provider's clock.
 type clockReport struct {
-	source PeerID
-	low    time.Duration
+	source     PeerID
+	low        time.Duration
+	receivedAt Time
 }
 
 // providerClock is what all feeds of one provider have shown of its clock, its replicas and its pauses.
@@ -88,7 +95,8 @@ func (p *Peer) findClock(provider providerKey) *providerClock {
 func (p *Peer) changeClock(provider providerKey, change func(*providerClock)) {
 	c := p.findClock(provider)
 	if c == nil {
-		p.clocks = append(p.clocks[max(len(p.clocks)-maxClockCount+1, 0):], providerClock{provider: provider})
+		p.evictClock()
+		p.clocks = append(p.clocks, providerClock{provider: provider})
 		c = &p.clocks[len(p.clocks)-1]
 	}
 	previous, wasKnown := c.bounds.GetHigh(p.now)
@@ -97,6 +105,27 @@ func (p *Peer) changeClock(provider providerKey, change func(*providerClock)) {
 	if high, isKnown := c.bounds.GetHigh(p.now); isKnown && p.isClockTrusted(c) && (!wasTrusted || (high-previous).Abs() > leaseMargin) {
 		p.updateAllStatuses()
 	}
+}
+
+// evictClock makes room for another clock. Any neighbor can name providers, so the clock of a watched feed is never dropped.
+func (p *Peer) evictClock() {
+	if len(p.clocks) < maxClockCount {
+		return
+	}
+	watched := p.listWatchedClocks()
+	if index := slices.IndexFunc(p.clocks, func(c providerClock) bool { return !watched[c.provider] }); index >= 0 {
+		p.clocks = slices.Delete(p.clocks, index, index+1)
+	}
+}
+
+func (p *Peer) listWatchedClocks() map[providerKey]bool {
+	watched := map[providerKey]bool{}
+	for _, entry := range p.feeds.entries {
+		if entry.feed.isWatched {
+			watched[entry.feed.clock] = true
+		}
+	}
+	return watched
 }
 
 // isClockTrusted reports whether c does not rest on the word of a single relay.
@@ -117,7 +146,7 @@ func (p *Peer) sampleUpdateClock(f *feed, received *Record, checkedAt Time) {
 	p.changeClock(f.clock, func(c *providerClock) {
 		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, checkedAt, p.now); {
 		case received.AsOf != 0:
-			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, checkedAt, p.now, p.getWallClock())
+			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, &lease.Sample{CheckedAt: checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock()})
 		case !isRepeated:
 			c.arrivals.Add(f.id, received.PublishedAt, p.now)
 		}
@@ -152,14 +181,16 @@ func (p *Peer) estimateClockOffset(f *feed) (offset time.Duration, isKnown bool)
 
 // addReport replaces source's report, or else the oldest. The median counts, so that one false report changes nothing.
 func (c *providerClock) addReport(report clockReport) {
-	c.reports = slices.DeleteFunc(c.reports, func(other clockReport) bool { return other.source == report.source })
+	c.reports = slices.DeleteFunc(c.reports, func(other clockReport) bool {
+		return other.source == report.source || report.receivedAt-other.receivedAt > lease.ReportLifetime
+	})
 	c.reports = append(c.reports[max(len(c.reports)-reportCount+1, 0):], report)
 	var lows [reportCount]time.Duration
 	for index, other := range c.reports {
 		lows[index] = other.low
 	}
 	slices.Sort(lows[:len(c.reports)])
-	c.bounds.SetReported(lows[len(c.reports)/2])
+	c.bounds.SetReported(lows[len(c.reports)/2], len(c.reports), report.receivedAt)
 }
 
 // encodeClocks writes, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
@@ -167,15 +198,23 @@ func (c *providerClock) addReport(report clockReport) {
 func (p *Peer) encodeClocks(w *wire.Writer) {
 	var entries wire.Writer
 	var count byte
-	for index := len(p.clocks) - 1; index >= 0 && count < maxSharedClockCount; index-- {
-		c := &p.clocks[index]
+	var watched map[providerKey]bool
+	if len(p.clocks) > maxSharedClockCount {
+		watched = p.listWatchedClocks()
+	}
+	// The first pass takes the clocks of watched feeds, so that no invented provider displaces them.
+	for position := 2*len(p.clocks) - 1; position >= 0 && count < maxSharedClockCount; position-- {
+		c := &p.clocks[position%len(p.clocks)]
+		if watched[c.provider] != (position >= len(p.clocks)) {
+			continue
+		}
 		low, isConfirmed := c.bounds.GetSampledLow(p.now)
 		hasReplicas, hasPause := !c.replicas.IsEmpty(p.now), c.pause.IsRecent(p.now)
 		if c.provider.isPrivate() || (!isConfirmed && !hasReplicas && !hasPause) {
 			continue
 		}
 		count++
-		entries.PutUint32(uint32(c.provider))
+		entries.PutUint64(uint64(c.provider))
 		if entries.PutFlags(isConfirmed, hasReplicas, hasPause); isConfirmed {
 			entries.PutUvarint(uint64(max(0, (p.now + low).Milliseconds())))
 		}
@@ -194,7 +233,7 @@ func (p *Peer) encodeClocks(w *wire.Writer) {
 func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 	readAt := p.fromStamp(r.GetUint32(), l.GetClockOffset())
 	for range min(int(r.GetByte()), maxSharedClockCount) {
-		provider := providerKey(r.GetUint32())
+		provider := providerKey(r.GetUint64())
 		var hasReading, hasReplicas, hasPause bool
 		var reading uint64
 		var replicas lease.Replicas
@@ -214,7 +253,7 @@ func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 		p.changeClock(provider, func(c *providerClock) {
 			c.replicas.Merge(replicas, p.now)
 			if p.mergePause(c, pause); hasReading {
-				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt})
+				c.addReport(clockReport{l.peer, time.Duration(reading)*time.Millisecond - readAt, p.now})
 			}
 		})
 	}

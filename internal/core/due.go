@@ -87,8 +87,10 @@ func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, cu
 }
 
 func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o *observation) schedule.Observation {
+	contract := &f.descriptor.Contract
 	observed := schedule.Observation{
-		Verdict: getVerdict(&f.descriptor.Contract, previous.record, current, o), Previous: previous.record, Current: current, IsHeartbeat: o.isHeartbeat,
+		Verdict: getVerdict(contract, previous.record, current, o), IsHeartbeat: o.isHeartbeat, Lateness: o.evidence.GetLateness(),
+		Previous: previous.evidence.GetCredibleRecord(contract, previous.record), Current: o.evidence.GetCredibleRecord(contract, current),
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}

@@ -160,6 +160,12 @@ type FetchResult struct {
 	MaxAge time.Duration
 	// Date is the HTTP Date header, which counts whole seconds.
 	Date int64
+	// BlockTime is the interval of a sampled chain's blocks, or zero. The latest block is then no older than that.
+	BlockTime time.Duration
+	// IsDelayed means that the source asks for versions long after PublishedAt, as it does for finalized blocks.
+	IsDelayed bool
+	// ValidationTime is how long the application has taken to check the content since it arrived.
+	ValidationTime time.Duration
 
 	// Items answers FetchRequest.Items, in the same order, with an Outcome of OutcomeContent for the request.
 	// Each is OutcomeContent with its content, or OutcomeRejected or OutcomeFailed with an ItemError.

@@ -7,5 +7,6 @@ func (p *Peer) buildLeaseObservation(q *request, result *FetchResult) lease.Obse
 	return lease.Observation{
 		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !q.feed.isPrivate, SiblingCount: p.countSiblings(q.feed),
 		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(),
+		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.now-q.sentAt),
 	}
 }

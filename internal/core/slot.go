@@ -45,6 +45,10 @@ func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 || f.notice.isEarly {
 		return 0
 	}
+	existedAt := p.now
+	if f.displayed != nil && f.displayed.Compare(current) == 0 {
+		existedAt = f.displayedAt
+	}
 	var buffer [32]Time
 	bounds := buffer[:0]
 	for _, entry := range p.feeds.entries {
@@ -53,7 +57,9 @@ func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 			continue
 		}
 		distance := time.Duration(current.PublishedAt-other.proof.PublishedAt) * time.Millisecond
-		if distance.Abs() <= 2*contract.Period && distance%contract.Period == 0 && other.descriptor.Contract == *contract && len(bounds) < len(buffer) {
+		// A version whose slot would start after its arrival has a wrong publish time.
+		isRefuted := other.notice.leaseAt+distance > existedAt+contract.Period+contract.Jitter+leaseMargin
+		if !isRefuted && distance.Abs() <= 2*contract.Period && distance%contract.Period == 0 && other.descriptor.Contract == *contract && len(bounds) < len(buffer) {
 			bounds = append(bounds, other.notice.leaseAt+distance)
 		}
 	}

@@ -68,6 +68,7 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 	if result.Outcome != core.OutcomeContent {
 		return result, err
 	}
+	receivedAt := time.Now()
 	// The core checks the signature too, but cannot explain a failure to the application.
 	if err = f.VerifySignature(result, f.Proofs); err == nil && f.CheckContent != nil {
 		err = f.CheckContent(result.Content)
@@ -75,6 +76,7 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 	if err != nil {
 		return core.FetchResult{Outcome: core.OutcomeFailed}, err
 	}
+	result.ValidationTime = time.Since(receivedAt)
 	return result, nil
 }
 

@@ -39,10 +39,12 @@ const (
 
 // ethereumFormat is the kind "ethereum". The version is the block number.
 type ethereumFormat struct {
-	query     ethereumQuery
-	chainID   uint64
-	name      string
-	blockTag  string
+	query    ethereumQuery
+	chainID  uint64
+	name     string
+	blockTag string
+	// blockTime is set if blocks are so frequent that the source samples them.
+	blockTime time.Duration
 	gasLimit  uint64   // Zero leaves it to the node.
 	addresses []string // In lower case, sorted.
 	batch     callBatch
@@ -63,7 +65,7 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	if s.Key == "" {
 		s.Key = "ethereum/" + ethereumQueryNames[f.query]
 	}
-	s.readBlockTiming(root, f.chainID)
+	f.blockTime = s.readBlockTiming(root, f.chainID)
 	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond
 
 	tags := []string{"latest", "safe", "finalized"}
@@ -83,8 +85,8 @@ func (f *ethereumFormat) getNamePrefix() string {
 	return strconv.FormatUint(f.chainID, 10) + "/" + ethereumQueryNames[f.query] + "/" + f.blockTag
 }
 
-// readBlockTiming reads timing, or derives it from blockTimeMs.
-func (s *Source) readBlockTiming(root section, chainID uint64) {
+// readBlockTiming reads timing, or derives it from blockTimeMs. It returns the block time if the derived timing does not hold it.
+func (s *Source) readBlockTiming(root section, chainID uint64) time.Duration {
 	timing := s.readTiming(root)
 	blockTime := root.getMilliseconds("blockTimeMs")
 	if blockTime == 0 && chainID == 1 {
@@ -98,11 +100,21 @@ func (s *Source) readBlockTiming(root section, chainID uint64) {
 		root.fail("blockTimeMs", "is missing: set it, or timing, for a chain other than 1")
 	case blockTime < 2*time.Second:
 		contract.Timing, contract.Period = record.TimingSampled, 2*time.Second
+		return blockTime
 	default:
 		// Timestamps are whole seconds, and a mainnet block appears up to a third into its slot.
 		contract.Timing, contract.Period = record.TimingDeclared, blockTime
 		contract.Jitter = min(max(time.Second, blockTime/3), 4*time.Second).Truncate(time.Millisecond)
 	}
+	return 0
+}
+
+// describeTimestamp adds to result what the age of its block says about the node.
+func (f *ethereumFormat) describeTimestamp(result core.FetchResult, err error) (core.FetchResult, error) {
+	if result.IsDelayed = f.blockTag != "latest"; !result.IsDelayed {
+		result.BlockTime = f.blockTime
+	}
+	return result, err
 }
 
 // readCalls fills f.batch.calls, and returns text that identifies them.
@@ -217,7 +229,7 @@ func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader
 		return nil, core.OutcomeFailed, errors.New("response has no JSON-RPC result")
 	}
 	if f.query == queryBlock {
-		return func(int) (core.FetchResult, error) { return parseBlock(value) }, core.OutcomeContent, nil
+		return func(int) (core.FetchResult, error) { return f.describeTimestamp(parseBlock(value)) }, core.OutcomeContent, nil
 	}
 	return f.parseCallOutput(value, feeds)
 }
@@ -242,7 +254,8 @@ func buildBlockResult(numberKey string, number, timestamp uint64, members string
 	result := core.FetchResult{Version: number, Content: []byte(`{"` + numberKey + `":` + strconv.FormatUint(number, 10) +
 		`,"timestamp":` + strconv.FormatUint(timestamp, 10) + members + `}`)}
 	if timestamp <= maxUnixMilliseconds/1000 {
-		result.PublishedAt = int64(timestamp * 1000)
+		// Zero is a time, and PublishedAt would take it for none.
+		result.PublishedAt = max(int64(timestamp*1000), 1)
 	}
 	return result
 }
@@ -287,7 +300,7 @@ func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader
 	}
 	outputs := splitOutput(output, feeds)
 	return func(index int) (core.FetchResult, error) {
-		return feeds[index].getEthereumFormat().readOutput(outputs[index])
+		return f.describeTimestamp(feeds[index].getEthereumFormat().readOutput(outputs[index]))
 	}, core.OutcomeContent, nil
 }
 

@@ -11,7 +11,8 @@ import type { StoredEntry } from '../src/value-store.ts';
 
 interface LeaseCase {
   name: string;
-  contract: { timing: Timing['mode']; isUnversioned?: boolean; maxVersionsPerSecond?: number };
+  deviceErrorMs?: number;
+  contract: { timing: Timing['mode']; isUnversioned?: boolean; hasReorgs?: boolean; maxVersionsPerSecond?: number };
   responses: {
     sentAtMs: number;
     receivedAtMs: number;
@@ -30,14 +31,14 @@ const table = JSON.parse(readFileSync(new URL('../../testdata/lease-cases.json',
 
 afterEach(() => void vi.restoreAllMocks());
 
-test.for(table.cases)('$name', ({ contract, responses }) => {
+test.for(table.cases)('$name', ({ contract, responses, deviceErrorMs = 0 }) => {
   let nowMs = 0;
   vi.spyOn(performance, 'now').mockImplementation(() => nowMs);
-  vi.spyOn(Date, 'now').mockImplementation(() => table.wallClockAtZeroMs + nowMs);
+  vi.spyOn(Date, 'now').mockImplementation(() => table.wallClockAtZeroMs + nowMs + deviceErrorMs);
   const observe = vi.spyOn(Evidence.prototype, 'observe');
   const feed = getDefinition(httpSource({ key: 'case', scope: 'private', url: 'https://provider.test/' }));
   const timing = { ...contract, mode: contract.timing } as Timing;
-  const judge = new PollJudge({ ...feed, contract: buildContract(timing, !contract.isUnversioned, contract.maxVersionsPerSecond) }, new ProviderStates());
+  const judge = new PollJudge({ ...feed, contract: buildContract(timing, !contract.isUnversioned, contract.maxVersionsPerSecond, contract.hasReorgs) }, new ProviderStates());
   let shown: StoredEntry | undefined;
   let lease: Deadline | undefined;
 
@@ -58,4 +59,10 @@ test.for(table.cases)('$name', ({ contract, responses }) => {
 test('an Ethereum source has the contract that internal/provider derives', () => {
   const feed = ethereum({ url: 'https://node.test/', chainId: 1, scope: 'private' }).blocks();
   expect(getDefinition(feed).contract).toMatchObject({ timing: 'declared', period: 12_000, jitter: 4000, maxVersionsPerSecond: 16 });
+});
+
+test('a sampled chain keeps its block time, unless the source asks for delayed blocks', () => {
+  const getContract = (blockTag: 'latest' | 'finalized') => getDefinition(ethereum({ url: 'https://node.test/', chainId: 42161, blockTimeMs: 250, blockTag, scope: 'private' }).blocks()).contract;
+  expect(getContract('latest')).toMatchObject({ timing: 'sampled', period: 2000, blockTime: 250, isDelayed: false });
+  expect(getContract('finalized')).toMatchObject({ timing: 'sampled', blockTime: 0, isDelayed: true });
 });

@@ -33,12 +33,13 @@ func (tab *testTab) observe(contract *record.Contract, fetched *record.Record, o
 type caseTable struct {
 	WallClockAtZeroMs, ToleranceMs int64
 	Cases                          []struct {
-		Name     string
-		Contract struct {
+		Name          string
+		DeviceErrorMs int64
+		Contract      struct {
 			Timing                                           string
 			PeriodMs, JitterMs, MinIntervalMs, MaxIntervalMs int64
-			MaxLagMs                                         int64
-			IsUnversioned, HasReorgs                         bool
+			MaxLagMs, BlockTimeMs                            int64
+			IsUnversioned, HasReorgs, IsDelayed              bool
 			MaxVersionsPerSecond                             uint64
 		}
 		Responses []struct {
@@ -75,7 +76,7 @@ func TestSharedCases(t *testing.T) {
 			for index, r := range test.Responses {
 				o := Observation{
 					SentAt: localOrigin + toDuration(r.SentAtMs), ReceivedAt: localOrigin + toDuration(r.ReceivedAtMs),
-					Date: r.Date, WallClock: table.WallClockAtZeroMs + r.ReceivedAtMs,
+					Date: r.Date, WallClock: table.WallClockAtZeroMs + r.ReceivedAtMs + test.DeviceErrorMs, BlockTime: toDuration(c.BlockTimeMs), IsDelayed: c.IsDelayed,
 				}
 				if r.AgeSeconds != nil {
 					o.Age, o.HasAge = time.Duration(*r.AgeSeconds)*time.Second, true

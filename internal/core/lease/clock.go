@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -10,32 +11,53 @@ import (
 // driftDivisor gives the largest drift between two clocks: 100 parts per million.
 const driftDivisor = 10_000
 
+// ReportLifetime is how long a peer reports a bound after its last sample, and how long a report counts.
+const ReportLifetime = 5 * time.Minute
+
 // Clock bounds the offset of a provider's clock, which is its reading minus the local time. All feeds of one provider
 // share it, and it never leaves its peer. Its zero value has no sample.
 //
 // A reading proves a lower bound, however old the response is. The upper bound, which ends leases, is the highest
-// lower bound plus the shortest round trip. It thus falls only by drift or with a faster round trip.
+// lower bound plus the shortest round trip. It thus falls only by drift, with a faster round trip, or after a step of the clock.
 type Clock struct {
 	low, width time.Duration
 	sampledAt  wire.Time // Zero without a sample.
 	// isConfirmed means that the samples do not all come from a replica that is stuck or a version behind.
 	isConfirmed bool
-	// reported is a lower bound from other peers, or zero.
-	reported time.Duration
+	// reported is a lower bound from reportCount other peers, or zero.
+	reported    time.Duration
+	reportCount int
+	reportedAt  wire.Time
+	steps
 }
 
 func toDuration(milliseconds int64) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-// Observe adds fetched.AsOf as a sample, which a current response took between checkedAt and receivedAt.
-// previous is the same feed's preceding record, or nil. wallClock is the calendar time at receivedAt.
-func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Record, checkedAt, receivedAt wire.Time, wallClock int64) {
-	low, width := toDuration(fetched.AsOf)-receivedAt, max(receivedAt-checkedAt, 0)
-	wallOffset, drift := toDuration(wallClock)-receivedAt, (receivedAt-c.sampledAt)/driftDivisor
+// Observe adds fetched.AsOf as a sample. previous is the same feed's preceding record, or nil.
+func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Record, s *Sample) {
+	fetched = dropRefutedTimes(contract, fetched)
+	receivedAt := s.ReceivedAt
+	low, width := toDuration(fetched.AsOf)-receivedAt, max(receivedAt-s.CheckedAt, 0)
+	wallOffset, drift := toDuration(s.WallClock)-receivedAt, (receivedAt-c.sampledAt)/driftDivisor
 	isRecent := low >= wallOffset-record.WallClockTolerance
 	// A bound in the future came from a wrong response, if this one agrees with the device.
 	isWithdrawn := isRecent && c.low > max(low, wallOffset)+record.WallClockTolerance
+	bound := c.low - drift
+	if reported := c.getReported(receivedAt); reported != 0 {
+		bound = max(bound, reported)
+	}
+	if c.sampledAt == 0 || low+min(width, resolution)+resolution >= bound {
+		c.shortfall, c.contradiction = shortfall{}, 0
+	} else if isWithdrawn || c.observeStep(contract, previous, fetched, s, bound) {
+		isWithdrawn, c.steps = true, steps{raisedAt: receivedAt, stepSeenAt: cmp.Or(c.shortfall.startedAt, receivedAt), steppedAt: receivedAt, stepSize: bound - low}
+	}
+	if c.sampledAt == 0 {
+		c.raisedAt = receivedAt
+	} else if low > c.low+2*resolution {
+		c.previousLow, c.previousTime, c.raisedAt = c.low, c.sampledAt-c.raisedAt, receivedAt
+	}
 	switch {
 	case c.sampledAt == 0 || isWithdrawn || low > c.low+c.width+drift:
 		c.low, c.width, c.sampledAt = low, width, receivedAt
@@ -49,19 +71,29 @@ func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Rec
 	c.isConfirmed = c.isConfirmed || hasAdvanced || (isRecent && (isBeforeNext || contract.Timing == record.TimingSampled))
 }
 
-// SetReported replaces the lower bound that other peers report. It confirms the clock, and overrules samples that lag behind it.
-func (c *Clock) SetReported(low time.Duration) { c.reported = low }
+// SetReported replaces the lower bound that count other peers report. It confirms the clock, and overrules samples that lag behind it.
+func (c *Clock) SetReported(low time.Duration, count int, now wire.Time) {
+	c.reported, c.reportCount, c.reportedAt = low, count, now
+}
 
-// GetSampledLow returns the lower bound that this peer's own samples prove, if they are confirmed.
+// getReported returns the reported bound, or zero if there is none or it may precede a step of the clock.
+func (c *Clock) getReported(now wire.Time) time.Duration {
+	if c.hasRecentStep(now) || now-c.reportedAt > ReportLifetime {
+		return 0
+	}
+	return c.reported
+}
+
+// GetSampledLow returns the lower bound that this peer's own samples prove. isConfirmed means that it may be reported.
 func (c *Clock) GetSampledLow(now wire.Time) (low time.Duration, isConfirmed bool) {
-	return c.low - (now-c.sampledAt)/driftDivisor, c.isConfirmed
+	return c.low - (now-c.sampledAt)/driftDivisor, c.isConfirmed && now-c.sampledAt < ReportLifetime
 }
 
 // GetHigh returns the upper bound, if there is one.
 func (c *Clock) GetHigh(now wire.Time) (high time.Duration, isKnown bool) {
 	high = c.low + c.width + (now-c.sampledAt)/driftDivisor
-	if c.reported > high {
-		high = c.reported + c.width
+	if reported := c.getReported(now); reported != 0 && reported > high {
+		high = reported + c.width
 	}
 	return high, c.sampledAt != 0 && (c.isConfirmed || c.reported != 0)
 }
@@ -69,5 +101,5 @@ func (c *Clock) GetHigh(now wire.Time) (high time.Duration, isKnown bool) {
 // GetSignedLimit returns the latest Evidence.LeaseAt that the fields of signed can justify, whatever a relay claims.
 func (c *Clock) GetSignedLimit(contract *record.Contract, signed *record.Record, now wire.Time) (limit wire.Time, isKnown bool) {
 	high, isKnown := c.GetHigh(now)
-	return getLeaseStart(contract, signed, 0, 0) - high, isKnown
+	return getLeaseStart(contract, dropRefutedTimes(contract, signed), 0, 0) - high, isKnown
 }

@@ -55,6 +55,7 @@ func getMaxInterval(contract *record.Contract, current *record.Record) (interval
 
 // IsExpiredAt reports whether stored has times, and they justify no lease at wallClock, in Unix milliseconds.
 func IsExpiredAt(contract *record.Contract, stored *record.Record, wallClock int64) bool {
+	stored = dropRefutedTimes(contract, stored)
 	start := max(getLeaseStart(contract, stored, 0, 0), toDuration(stored.PublishedAt))
 	return max(stored.AsOf, stored.PublishedAt) != 0 && start+FreshnessBound < toDuration(wallClock)
 }
@@ -65,5 +66,5 @@ func GetContractStart(contract *record.Contract, current *record.Record) time.Du
 	if contract.Timing == record.TimingSampled {
 		return toDuration(current.AsOf) + contract.Period
 	}
-	return getLeaseStart(contract, current, contract.Jitter, 0)
+	return getLeaseStart(contract, dropRefutedTimes(contract, current), contract.Jitter, 0)
 }

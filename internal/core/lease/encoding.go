@@ -3,6 +3,7 @@ package lease
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -37,8 +38,70 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 	for _, duration := range e.listDurations() {
 		w.PutDuration(*duration)
 	}
-	w.PutFlags(e.hasAdvanced)
+	w.PutFlags(e.hasAdvanced, e.isLateAgain, e.isHintRefuted, e.isRefutationInherited, e.isPublishTimeOutdated, e.date.sampledAt != 0, e.lateArrivals.count > 0, e.hasRareFields())
+	if e.date.sampledAt != 0 {
+		e.date.encode(w, stamp)
+	}
+	if e.lateArrivals.count > 0 {
+		e.lateArrivals.encode(w, stamp)
+	}
+	if e.hasRareFields() {
+		e.encodeRareFields(w, stamp)
+	}
 	e.History.Encode(w, stamp)
+}
+
+// listRareFields returns the fields that are zero in most feeds.
+func (e *Evidence) listRareFields() (times [4]*wire.Time, durations [6]*time.Duration, providerTimes [2]*int64) {
+	return [...]*wire.Time{&e.lagUntil, &e.heardAt, &e.stallEndedAt, &e.steppedAt},
+		[...]*time.Duration{&e.lateness, &e.longestHint, &e.minLag, &e.maxLag, &e.heartbeatGap, &e.lastGap},
+		[...]*int64{&e.refutedPublishedAt, &e.maxNextAt}
+}
+
+func (e *Evidence) hasRareFields() bool {
+	return e.lateness != 0 || e.maxLag != 0 || e.heardAt != 0 || e.steppedAt != 0 || e.credibility != credibility{}
+}
+
+func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
+	times, durations, providerTimes := e.listRareFields()
+	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0)
+	for _, t := range times {
+		if *t != 0 {
+			w.PutDuration(max(*t-stamp, -unknownAge))
+		}
+	}
+	for _, duration := range durations {
+		w.PutDuration(min(*duration, unknownAge))
+	}
+	for _, t := range providerTimes {
+		w.PutUvarint(uint64(*t))
+	}
+	if e.steppedAt != 0 {
+		putOffset(w, e.steppedOffset, stamp)
+	}
+}
+
+func (e *Evidence) decodeRareFields(r *wire.Reader, stamp wire.Time) {
+	times, durations, providerTimes := e.listRareFields()
+	isSet := r.GetByte()
+	for index, t := range times {
+		if isSet&(1<<index) != 0 {
+			*t = stamp + r.GetDuration()
+		}
+	}
+	for _, duration := range durations {
+		*duration = max(r.GetDuration(), 0)
+	}
+	for _, t := range providerTimes {
+		*t = getProviderTime(r)
+	}
+	if e.steppedAt != 0 {
+		e.steppedOffset = getOffset(r, stamp)
+	}
+}
+
+func getProviderTime(r *wire.Reader) int64 {
+	return int64(min(r.GetUvarint(), record.MaxUnixMilliseconds))
 }
 
 // Decode reads what Encode wrote. stamp is the same instant in the reader's clock.
@@ -54,7 +117,16 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 	for _, duration := range e.listDurations() {
 		*duration = max(r.GetDuration(), 0)
 	}
-	r.GetFlags(&e.hasAdvanced)
+	var hasDate, hasLateArrivals, hasRareFields bool
+	if r.GetFlags(&e.hasAdvanced, &e.isLateAgain, &e.isHintRefuted, &e.isRefutationInherited, &e.isPublishTimeOutdated, &hasDate, &hasLateArrivals, &hasRareFields); hasDate {
+		e.date.decode(r, stamp)
+	}
+	if hasLateArrivals {
+		e.lateArrivals.decode(r, stamp)
+	}
+	if hasRareFields {
+		e.decodeRareFields(r, stamp)
+	}
 	e.History.Decode(r, stamp)
 	if e.confirmedAt != 0 {
 		e.publishedBefore += conversionAllowance
@@ -80,6 +152,7 @@ func (e *Evidence) Widen(uncertainty time.Duration) {
 			*earliest -= uncertainty
 		}
 	}
+	e.date.low -= uncertainty
 	if e.moveMissesEarlier(uncertainty); e.publishedBefore != 0 {
 		e.publishedBefore += uncertainty
 	}

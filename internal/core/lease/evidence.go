@@ -44,7 +44,16 @@ type Observation struct {
 	ExistedAt wire.Time
 	// SiblingCount is the number of other feeds of the endpoint that have a version and the same contract.
 	SiblingCount int
+	// BlockTime is the interval of a sampled chain's blocks, or zero.
+	BlockTime time.Duration
+	// IsDelayed means that the source asks for versions long after their publish times, which then show no lag.
+	IsDelayed bool
+	// ValidationTime is how long before ReceivedAt the response arrived, because the application had to check it.
+	ValidationTime time.Duration
 }
+
+// getWallOffset returns the device's calendar time minus the local time.
+func (o *Observation) getWallOffset() time.Duration { return toDuration(o.WallClock) - o.ReceivedAt }
 
 // Evidence is what a feed's responses have shown. It passes from each fetcher to the next. Its zero value is no evidence.
 type Evidence struct {
@@ -77,11 +86,26 @@ type Evidence struct {
 	roundTrip time.Duration
 	// hasAdvanced means that publish times have kept pace with the local clock, so the provider is not stuck.
 	hasAdvanced bool
+	// lateness is how far the known version's publish time may be beyond its slot. isLateAgain means that its predecessor's was too.
+	lateness    time.Duration
+	isLateAgain bool
+	// isPublishTimeOutdated means that the known version's publish time may precede a step of the Date header's clock.
+	isPublishTimeOutdated bool
+	// steppedOffset is the offset of the provider's clock after a step that a fetcher accepted at steppedAt, which may be zero.
+	steppedOffset time.Duration
+	steppedAt     wire.Time
+	date          dateClock
+	credibility
+	publishLag
+	heartbeats
 }
 
 // Observe judges fetched, which it may renumber as record.History.Judge does, and updates the lease. known is the
 // record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
 func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
+	if e.date.observe(o, known != nil && !contract.IsUnversioned && fetched.Version < known.Version) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
+		e.isPublishTimeOutdated = true
+	}
 	response := e.describeResponse(contract, clock, known, fetched, o)
 	verdict := e.History.Judge(contract, known, fetched, &response)
 	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.SentAt-contract.MaxLag > e.CheckedAt+contract.MaxLag+e.roundTrip {
@@ -98,10 +122,16 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	if !verdict.IsAccepted() {
 		return verdict
 	}
+	missedAt := e.CheckedAt
 	e.CheckedAt = response.GeneratedAfter
+	known, fetched = e.reviewTimes(contract, known, fetched, o)
 	e.carryBounds(contract, known, fetched, verdict, &hit)
 	if fetched.AsOf == 0 {
+		if known != nil && missedAt != 0 && fetched.IsPublishedAfter(known) {
+			e.observeArrival(contract, fetched, missedAt, o)
+		}
 		e.extendByRequest(contract, fetched, o)
+		e.limitByPublishTime(contract, fetched, o)
 	} else {
 		e.extendByClock(contract, clock, known, fetched, o)
 	}
@@ -113,7 +143,7 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 }
 
 // IsEarly reports whether leases allow for publications ahead of the contract.
-func (e *Evidence) IsEarly() bool { return e.earliness > 0 }
+func (e *Evidence) IsEarly() bool { return e.getAdvance() > 0 }
 
 // IsUnbounded reports whether leaseAt, an Evidence.LeaseAt, rests on no evidence at all.
 func IsUnbounded(leaseAt, now wire.Time) bool { return now-leaseAt > unknownAge/2 }
@@ -127,7 +157,9 @@ func (e *Evidence) Adopt(contract *record.Contract, known, adopted *record.Recor
 		// It is the same publication, which two fetchers may have numbered. The requests that found it are not misses.
 		verdict = record.VerdictSame
 	}
-	e.carryBounds(contract, known, adopted, verdict, &Observation{ReceivedAt: now})
+	o := &Observation{ReceivedAt: now}
+	credibleKnown, credibleAdopted := e.reviewTimes(contract, known, adopted, o)
+	e.carryBounds(contract, credibleKnown, credibleAdopted, verdict, o)
 	e.History.Adopt(contract, adopted, checkedAt, now)
 	e.CheckedAt, e.LeaseAt = checkedAt, cmp.Or(leaseAt, e.LeaseAt)
 }
@@ -138,6 +170,8 @@ func (e *Evidence) carryBounds(contract *record.Contract, known, fetched *record
 		e.earliness = 0
 	}
 	switch {
+	case e.isPublishTimeOutdated && known != nil && fetched.PublishedAt != known.PublishedAt:
+		e.forgetClock(contract, o)
 	case known == nil || e.confirmedAt == 0 || (verdict == record.VerdictNewEpoch && !fetched.IsPublishedAfter(known)) || fetched.PublishedAt < known.PublishedAt:
 		e.forgetPhase(contract, o)
 	case verdict == record.VerdictNew || fetched.PublishedAt > known.PublishedAt:
@@ -150,14 +184,14 @@ func (e *Evidence) describeResponse(contract *record.Contract, clock *Clock, kno
 		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt, WallClock: o.WallClock,
 	}
 	if o.IsHeld {
-		// The reply took no longer than a whole request, or than the retransmission of a segment.
-		response.GeneratedAfter = max(o.SentAt, o.ReceivedAt-max(e.roundTrip, time.Second))
+		response.GeneratedAfter = e.observeHeldReply(contract, known, fetched, o)
 	}
 	if o.HasAge {
 		age := min(max(o.Age, 0), unknownAge)
 		response.GeneratedAfter -= age + resolution
 		response.GeneratedBefore -= age
 	}
+	response.GeneratedAfter, response.GeneratedBefore = e.date.limitResponse(response.GeneratedAfter, response.GeneratedBefore, o)
 	if fetched.AsOf == 0 {
 		response.GeneratedAfter -= contract.MaxLag
 	}
@@ -177,6 +211,7 @@ func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
 	unknown := o.ReceivedAt - unknownAge
 	e.LeaseAt, e.confirmedAt, e.publishedAfter, e.publishedBefore = unknown, unknown, [2]wire.Time{unknown, unknown}, o.ReceivedAt
 	e.minDelay, e.maxDelay, e.hasAdvanced, e.hitSentAt = 0, contract.Jitter, false, 0
+	e.lateness, e.isLateAgain, e.publishLag = 0, false, publishLag{}
 	e.location = location{misses: [...]wire.Time{unknown, unknown, unknown}, nextMiss: unknown, locatedAt: unknown}
 }
 
@@ -190,9 +225,10 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		e.hasAdvanced = e.hasAdvanced || (interval > 0 && (carried-before).Abs() <= record.WallClockTolerance)
 		before = min(before, carried)
 		e.observeHit(interval, o)
-		if publishedAt := toDuration(fetched.PublishedAt); publishedAt < getEarliestNext(contract, known, e.maxDelay) {
+		if publishedAt := toDuration(fetched.PublishedAt) + e.lateness; publishedAt < getEarliestNext(contract, known, e.maxDelay) {
 			e.noteEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
 		}
+		e.observeLateness(contract, interval)
 		e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
 	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
 		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
@@ -242,18 +278,16 @@ func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf t
 // extendByClock converts the provider's times.
 func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) {
 	previousHigh, wasKnown := clock.GetHigh(o.ReceivedAt)
-	clock.Observe(contract, known, fetched, e.CheckedAt, o.ReceivedAt, o.WallClock)
+	e.sampleClock(contract, clock, known, fetched, o)
 	high, isKnown := clock.GetHigh(o.ReceivedAt)
 	if wasKnown && previousHigh-high < resolution {
 		// A response that lags by less than the earlier round trips must not lengthen its own lease.
 		high = max(high, previousHigh)
 	}
-	if o.Date != 0 {
-		high = max(high, toDuration(o.Date)-o.ReceivedAt-resolution)
-	}
-	start := getLeaseStart(contract, fetched, e.maxDelay, e.earliness)
+	high = e.date.raiseOffset(high, 0, o)
+	start := getLeaseStart(contract, fetched, e.maxDelay, e.getAdvance())
 	if known != nil && known.Hash == fetched.Hash && known.Version == fetched.Version && known.AsOf > fetched.AsOf && toDuration(known.AsOf) <= o.ReceivedAt+high {
-		start = getLeaseStart(contract, known, e.maxDelay, e.earliness)
+		start = getLeaseStart(contract, known, e.maxDelay, e.getAdvance())
 	}
 	e.LeaseAt, e.confirmedAt = start-high, e.CheckedAt
 	if !isKnown {
@@ -281,7 +315,7 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	if hasPhase {
 		secondAfter = min(secondAfter, e.getMissLimit())
 	}
-	isCovered := isTimed && contract.Jitter+e.earliness <= maxCoveredWindow
+	isCovered := isTimed && contract.Jitter+e.getAdvance() <= maxCoveredWindow
 	if (o.IsShared && isTimed) || (mayLag && (!isCovered || e.calendarAt == 0)) {
 		// Any one response may lag, so a bound needs two. A private feed takes the calendar for the second.
 		after, confirmedAt = secondAfter, min(e.confirmedAt, e.CheckedAt)
@@ -297,13 +331,13 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	if fetched.PublishedAt != 0 {
 		interval = getEarliestNext(contract, fetched, e.maxDelay) - toDuration(fetched.PublishedAt)
 	}
-	earliest := after + interval - e.earliness
+	earliest := after + interval - e.getAdvance()
 	switch {
 	case !isCovered:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)
 	case !o.IsShared && hasPhase:
-		earliest = max(secondAfter+interval-e.earliness, min(max(earliest, confirmedAt), e.getNextDueTime(contract, interval)))
+		earliest = max(secondAfter+interval-e.getAdvance(), min(max(earliest, confirmedAt), e.getNextDueTime(contract, interval)))
 		earliest = e.limitByDate(earliest-interval, mayLag, fetched, o) + interval
 	case e.publishedBefore-after > maxCoveredWindow && !o.IsShared:
 		earliest = max(earliest, confirmedAt)

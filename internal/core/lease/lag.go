@@ -32,7 +32,10 @@ func getLagTolerance(contract *record.Contract, known, fetched *record.Record) t
 // AllowForTransit follows Decode of the evidence on known, in a message that seems to have travelled for transit. A slow link
 // dates every message as if it had been queued, so it may have been sent only now. Too early a publishedBefore would refute true misses.
 func (e *Evidence) AllowForTransit(known *record.Record, transit time.Duration) {
-	if transit > resolution && known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
+	if transit <= resolution {
+		return
+	}
+	if e.date.low -= transit; known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
 		e.publishedBefore += transit
 	}
 }

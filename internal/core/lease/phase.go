@@ -105,7 +105,7 @@ func (e *Evidence) getMissLimit() wire.Time {
 // getNextDueTime returns when the version after the known one is due, from which on a lagging replica can lack it.
 // interval is the least time between their PublishedAt. Without a calendar, the earliest hit is taken for a late one.
 func (e *Evidence) getNextDueTime(contract *record.Contract, interval time.Duration) wire.Time {
-	dueAt := cmp.Or(e.calendarAt, e.publishedBefore-e.getWindow()) + interval - e.earliness
+	dueAt := cmp.Or(e.calendarAt, e.publishedBefore-e.getWindow()) + interval - e.getAdvance()
 	if contract.Timing == record.TimingDeclared {
 		dueAt += e.getWindow()
 	}

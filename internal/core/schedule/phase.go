@@ -91,7 +91,8 @@ func (p *phase) observeVersion(next prediction, o *Observation, checkedAt wire.T
 		p.expectedAt, p.shift = min(p.expectedAt, o.ServedAt+next.untilNext+clockMargin), 0
 	} else {
 		p.shift = min(max(p.shift, -next.slack), max(next.step, minRetryDelay))
-		p.expectedAt, p.probe = o.toLocal(next.reference)+next.untilNext+clockMargin+p.shift, min(p.probe, p.shift+next.slack)
+		// The response's times had passed when it was served, whatever the estimate of their clock says.
+		p.expectedAt, p.probe = min(o.toLocal(next.reference), o.ServedAt+2*time.Second)+next.untilNext+clockMargin+p.shift, min(p.probe, p.shift+next.slack)
 	}
 	p.probe = max(min(p.probe, p.expectedAt-o.ServedAt-minRetryDelay), 0)
 }

@@ -23,7 +23,7 @@ const (
 // Observation is a successful response, as its fetcher sees it. Times are on the fetcher's clock.
 type Observation struct {
 	Verdict record.Verdict
-	// Previous and Current are the feed's accepted records before and after the response. Either may be nil.
+	// Previous and Current are the feed's accepted records before and after the response, with only their credible times. Either may be nil.
 	Previous, Current *record.Record
 	// HeldTag identifies the version of a response that was held back. It is zero if Current is nil.
 	HeldTag VersionTag
@@ -33,6 +33,8 @@ type Observation struct {
 	ServedAt wire.Time
 	// LeaseAt is the earliest time at which a version after Current can exist.
 	LeaseAt wire.Time
+	// Lateness is how long after its slot Current may have been published.
+	Lateness time.Duration
 	// Phase is set if Current has a publish time and no AsOf.
 	Phase lease.Phase
 	// SlotDelay is the time from ServedAt to the next slot by the evidence of other feeds with the same slots, or zero.
@@ -293,6 +295,10 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		// A request that came too early would be the version's last.
 		return max(p.phase.expectedAt, o.ServedAt) + p.phase.getRetryDelay(contract.Jitter)
 	case isDeclared:
+		if slotAt := p.overdueAt - o.Lateness; o.isNew() && o.Lateness > o.FreshGap && q.surplus >= pollSurplus {
+			// The next version may be in its usual slot.
+			return max(slotAt, o.ServedAt+minRetryDelay)
+		}
 		if o.isNew() && !q.hasRetry {
 			if p.overdueAt = p.phase.expectedAt + p.cacheDelay; p.phase.probe <= 2*onTimeTolerance {
 				// The request would pass for the probe.

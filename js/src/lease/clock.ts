@@ -1,8 +1,23 @@
-import { getMinInterval, type Contract, type Sample } from './contract.ts';
+import { getLeaseStart, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
+import { dropRefutedTimes } from './credible-times.ts';
 import { WALL_CLOCK_TOLERANCE } from './history.ts';
+import type { Observation } from './observation.ts';
+import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNWITNESSED_STEP_TIME } from './shortfall.ts';
 
-/** Gives the largest drift between two clocks: 100 parts per million. */
-export const DRIFT_DIVISOR = 10_000;
+/** A step of a provider's clock needs STEP_COUNT readings over STEP_TIME. */
+const STEP_COUNT = 3;
+const STEP_TIME = 2000;
+/** How long after a step a return to an earlier bound is no witness of another. */
+const STEP_MEMORY = 600_000;
+
+/** Returns the step of the clock that the times of `fetched` need, to keep the contract after those of `previous`. */
+function measureContradiction(contract: Contract, previous: Sample | undefined, fetched: Sample): number {
+  if (!previous?.asOf || contract.isUnversioned || fetched.version <= previous.version) return 0;
+  const existedAt = fetched.publishedAt ? Math.min(fetched.asOf, fetched.publishedAt + contract.jitter) : fetched.asOf;
+  // No replica has a version before the time at which its predecessor was current.
+  if (existedAt + RESOLUTION < previous.asOf) return Infinity;
+  return Math.max(getLeaseStart(contract, dropRefutedTimes(contract, previous), contract.jitter, 0) - existedAt, 0);
+}
 
 /** lease.Clock: bounds the offset of a provider's clock, which is its reading minus the local time. */
 export class Clock {
@@ -11,16 +26,35 @@ export class Clock {
   private sampledAt = 0;
   /** Set if the samples do not all come from a replica that is stuck or a version behind. */
   private isConfirmed = false;
+  private shortfall = new Shortfall();
+  /** The largest step that the provider's own times have shown during the shortfall. */
+  private contradiction = 0;
+  /** The lower bound has been near its value since then. */
+  private raisedAt = 0;
+  /** The bound before that, and for how long it held. */
+  private previous = { low: 0, duration: 0 };
+  private lastStep: { seenAt: number; acceptedAt: number; size: number } | undefined;
 
-  /** Adds `fetched.asOf` as a sample, which a current response took between `checkedAt` and `receivedAt`. */
-  observe(contract: Contract, previous: Sample | undefined, fetched: Sample, checkedAt: number, receivedAt: number, wallClock: number): void {
+  /** Adds `fetched.asOf` as a sample, which a current response took between `checkedAt` and its receipt. `fetched` has only credible times. */
+  observe(contract: Contract, previous: Sample | undefined, fetched: Sample, checkedAt: number, observation: Observation): void {
+    const { receivedAt, wallClock } = observation;
     const low = fetched.asOf - receivedAt;
     const width = Math.max(receivedAt - checkedAt, 0);
     const wallOffset = wallClock - receivedAt;
     const drift = (receivedAt - this.sampledAt) / DRIFT_DIVISOR;
     const isRecent = low >= wallOffset - WALL_CLOCK_TOLERANCE;
     // A bound in the future came from a wrong response, if this one agrees with the device.
-    const isWithdrawn = isRecent && this.low > Math.max(low, wallOffset) + WALL_CLOCK_TOLERANCE;
+    let isWithdrawn = isRecent && this.low > Math.max(low, wallOffset) + WALL_CLOCK_TOLERANCE;
+    const bound = this.low - drift;
+    if (this.sampledAt === 0 || low + Math.min(width, RESOLUTION) + RESOLUTION >= bound) {
+      [this.shortfall, this.contradiction] = [new Shortfall(), 0];
+    } else if (isWithdrawn || this.observeStep(contract, previous, fetched, width, observation, bound)) {
+      isWithdrawn = true;
+      this.lastStep = { seenAt: this.shortfall.startedAt || receivedAt, acceptedAt: receivedAt, size: bound - low };
+      [this.shortfall, this.contradiction, this.raisedAt, this.previous] = [new Shortfall(), 0, receivedAt, { low: 0, duration: 0 }];
+    }
+    if (this.sampledAt === 0) this.raisedAt = receivedAt;
+    else if (low > this.low + 2 * RESOLUTION) [this.previous, this.raisedAt] = [{ low: this.low, duration: this.sampledAt - this.raisedAt }, receivedAt];
     if (this.sampledAt === 0 || isWithdrawn || low > this.low + this.width + drift) {
       [this.low, this.width, this.sampledAt] = [low, width, receivedAt];
     } else if (low + width >= this.low - drift) {
@@ -31,6 +65,33 @@ export class Clock {
     const isBeforeNext =
       fetched.asOf < fetched.nextAt - 1 || (fetched.publishedAt !== 0 && fetched.asOf - fetched.publishedAt + 1 < getMinInterval(contract, contract.jitter));
     this.isConfirmed ||= hasAdvanced || (isRecent && (isBeforeNext || contract.timing === 'sampled'));
+  }
+
+  /** Takes in a sample that is behind `bound`, and reports whether the clock has been set back. Replicas that have begun to lag look the same, so a step needs a witness. */
+  private observeStep(contract: Contract, previous: Sample | undefined, fetched: Sample, fullWidth: number, { receivedAt, wallClock, date }: Observation, bound: number): boolean {
+    const { asOf } = fetched;
+    this.contradiction = Math.max(this.contradiction, measureContradiction(contract, previous, fetched));
+    if (!this.shortfall.add(asOf, fullWidth, receivedAt) || asOf - receivedAt + fullWidth + RESOLUTION >= bound) return false;
+    const { level, count, startedAt } = this.shortfall;
+    const [size, width, wallOffset, elapsed] = [bound - level, Math.min(fullWidth, RESOLUTION), wallClock - receivedAt, receivedAt - startedAt];
+    const tolerance = Math.min(size / 4, 2 * RESOLUTION);
+    const isNear = (offset: number): boolean => offset >= level - tolerance && offset <= level + width + tolerance;
+    const agreesWithDate = date !== 0 && asOf + width >= date && asOf - date < RESOLUTION + width;
+    const isProven = this.contradiction > RESOLUTION && this.contradiction + 2 * contract.jitter + RESOLUTION >= size;
+    if (count < STEP_COUNT || elapsed < STEP_TIME) return false;
+    if (this.contradiction === Infinity) return true;
+    if (agreesWithCalendar(bound, wallOffset)) return (isProven || agreesWithDate) && elapsed >= UNWITNESSED_STEP_TIME;
+    // A device's clock can be as slow as replicas lag, so it decides only where no version could have shown the step.
+    if (isProven || agreesWithDate || (isNear(wallOffset) && (contract.isUnversioned || getMaxInterval(contract, fetched)[0] === 0))) return true;
+    // The clock was ahead for a moment.
+    const hasRecentStep = this.lastStep !== undefined && receivedAt - this.lastStep.acceptedAt < STEP_MEMORY;
+    return size > 2 * RESOLUTION && isNear(this.previous.low) && this.sampledAt - this.raisedAt < this.previous.duration && !hasRecentStep;
+  }
+
+  /** Reports whether a publication that seemed early at `seenAt` only showed the last step. */
+  explainsEarliness({ period, maxInterval, jitter }: Contract, earliness: number, seenAt: number): boolean {
+    const step = this.lastStep;
+    return step !== undefined && seenAt >= step.seenAt - RESOLUTION && seenAt <= step.acceptedAt + Math.max(period, maxInterval) + step.size && earliness <= step.size + jitter + RESOLUTION;
   }
 
   /** Returns the upper bound, if there is one. */

@@ -11,8 +11,16 @@ export interface Contract {
   maxInterval: number;
   maxLag: number;
   isUnversioned: boolean;
+  hasReorgs: boolean;
   maxVersionsPerSecond: number;
+  /** lease.Observation.BlockTime: the interval of a sampled chain's blocks, or zero. */
+  blockTime: number;
+  /** Set if the source asks for versions long after their publish times, which then show no lag. */
+  isDelayed: boolean;
 }
+
+/** The timing of an Ethereum source, with what the age of a block says about the node. */
+export type ChainTiming = Timing & { blockTimeMs?: number; isDelayed?: boolean };
 
 /** The fields of record.Record that leases and verdicts depend on. Its times are on the provider's clock. */
 export interface Sample {
@@ -26,9 +34,10 @@ export interface Sample {
   nextAt: number;
 }
 
-export function buildContract(timing: Timing | undefined, isVersioned: boolean, maxVersionsPerSecond = 0): Contract {
+export function buildContract(timing: ChainTiming | undefined, isVersioned: boolean, maxVersionsPerSecond = 0, hasReorgs = false): Contract {
   const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0, maxLagMs = 0 } = (timing ?? {}) as Partial<Timing & Record<'periodMs' | 'jitterMs' | 'maxLagMs', number>>;
-  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs, isUnversioned: !isVersioned, maxVersionsPerSecond };
+  const { blockTimeMs: blockTime = 0, isDelayed = false } = timing ?? {};
+  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs, isUnversioned: !isVersioned, hasReorgs, maxVersionsPerSecond, blockTime, isDelayed };
 }
 
 /** Returns the least time to the next version from one that was published at most `delay` after its nominal time. */
@@ -37,7 +46,7 @@ export function getMinInterval(contract: Contract, delay: number): number {
   return contract.timing === 'sampled' ? 0 : Math.max(contract.minInterval - contract.jitter, 0);
 }
 
-function hasHint(contract: Contract, current: Sample): boolean {
+export function hasHint(contract: Contract, current: Sample): boolean {
   return contract.timing === 'hint' && current.nextAt !== 0;
 }
 

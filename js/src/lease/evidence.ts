@@ -1,38 +1,27 @@
-import { DRIFT_DIVISOR, type Clock } from './clock.ts';
+import type { Clock } from './clock.ts';
 import { getEarliestNext, getLeaseStart, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
+import { Credibility } from './credible-times.ts';
+import { DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
+import { Lateness } from './lateness.ts';
+import type { Observation } from './observation.ts';
+import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE } from './shortfall.ts';
+
+export { RESOLUTION };
 
 /** How long after `Evidence.leaseAt` a version is live. */
 export const FRESHNESS_BOUND_MS = 5000;
 /** How long a provider counts as having lagging replicas after one was seen. */
 export const LAG_MEMORY = 600_000;
-/** The resolution of the Age and Date headers and of block timestamps. */
-export const RESOLUTION = 1000;
 /** How long an early publication shortens leases. */
 const EARLINESS_MEMORY = 3_600_000;
 /** The widest window of publish times that one lease covers, leaving time for delivery. */
 const MAX_COVERED_WINDOW = FRESHNESS_BOUND_MS - 1000;
 /** The most by which an old hit or a Date shortens a lease, so that a feed whose phase has really moved stays live. */
 const MAX_CORRECTION = 2000;
-/** Dates a bound for which there is no evidence. */
-const UNKNOWN_AGE = 30 * 86_400_000;
 /** A response has stalled if it takes over MIN_STALL_TIME, and STALL_FACTOR times as long as the previous one. */
 const MIN_STALL_TIME = 1300;
 const STALL_FACTOR = 3;
-
-/** lease.Observation: the context of one response, in the local clock. */
-export interface Observation {
-  sentAt: number;
-  receivedAt: number;
-  /** The Age header. */
-  age: number | undefined;
-  /** The Date header or zero, in Unix milliseconds. */
-  date: number;
-  /** The device's calendar time at `receivedAt`. */
-  wallClock: number;
-  /** Set if another feed of the provider met a lagging replica within LAG_MEMORY. */
-  hasLaggingSibling: boolean;
-}
 
 /** lease.Evidence: what a feed's responses have shown. */
 export class Evidence {
@@ -68,6 +57,15 @@ export class Evidence {
   private roundTrip = 0;
   /** Set if publish times have kept pace with the local clock, so the provider is not stuck. */
   private hasAdvanced = false;
+  /** Set if the known version's publish time may precede a step of the Date header's clock. */
+  private isPublishTimeOutdated = false;
+  private lateness = new Lateness();
+  private readonly dateClock = new DateClock();
+  private readonly credibility = new Credibility();
+  /** lease.publishLag: the responses are between `min` and `max` behind, which shortens leases until `until`. */
+  private lag = { min: 0, max: 0, until: 0 };
+  /** The versions that appeared later than the bound on their publication allows. */
+  private lateArrivals = new Shortfall();
   private readonly contract: Contract;
   private readonly clock: Clock;
 
@@ -81,6 +79,8 @@ export class Evidence {
   observe(known: Sample | undefined, fetched: Sample, observation: Observation): Verdict {
     const { sentAt, receivedAt, age } = observation;
     const { maxLag } = this.contract;
+    const isOlderVersion = known !== undefined && !this.contract.isUnversioned && fetched.version < known.version;
+    if (this.dateClock.observe(observation, isOlderVersion) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.history.judge(this.contract, known, fetched, response);
     if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt - maxLag > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
@@ -88,18 +88,82 @@ export class Evidence {
     const hasStalled = this.roundTrip !== 0 && receivedAt - sentAt > Math.max(MIN_STALL_TIME, STALL_FACTOR * this.roundTrip);
     this.roundTrip = receivedAt - sentAt;
     if (!isAccepted(verdict)) return verdict;
+    const missedAt = this.checkedAt;
     this.checkedAt = response.generatedAfter;
+    [known, fetched] = this.credibility.reviewTimes(this.contract, known, fetched, this.confirmedAt && this.publishedBefore, observation);
     this.isInDoubt = false;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
     const isPublishedLater = !!known?.publishedAt && fetched.publishedAt > known.publishedAt;
-    if (!known || this.confirmedAt === 0 || (verdict === 'new_epoch' && !isPublishedLater) || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
+    if (this.isPublishTimeOutdated && known && fetched.publishedAt !== known.publishedAt) this.forgetClock(receivedAt);
+    else if (!known || this.confirmedAt === 0 || (verdict === 'new_epoch' && !isPublishedLater) || fetched.publishedAt < known.publishedAt) this.forgetPhase(receivedAt);
     else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
-    else this.extendByRequest(fetched, observation);
+    if (fetched.asOf) return verdict;
+    if (isPublishedLater && missedAt !== 0) this.observeArrival(fetched, missedAt, observation);
+    this.extendByRequest(fetched, observation);
+    this.limitByPublishTime(fetched, observation);
     return verdict;
   }
 
-  private describeResponse(known: Sample | undefined, fetched: Sample, { sentAt, receivedAt, age, date, wallClock }: Observation): ResponseTimes {
+  /** Returns how much sooner after the known version than the contract says the next one may be published. */
+  private getAdvance(): number {
+    return Math.max(this.earliness, this.lateness.duration);
+  }
+
+  /** Returns a time at which `fetched` existed, by earlier arrivals or by the Date header. */
+  private getExistenceTime({ publishedAt }: Sample, observation: Observation): number {
+    return publishedAt - this.dateClock.raiseOffset(publishedAt - this.publishedBefore, RESOLUTION, observation);
+  }
+
+  /** Takes in a later version without `asOf`, which a response from `lastCheckedAt` lacked. */
+  private observeArrival(fetched: Sample, lastCheckedAt: number, observation: Observation): void {
+    const { receivedAt } = observation;
+    const { blockTime } = this.contract;
+    // The latest block is no older than the block time.
+    const missedAt = blockTime ? this.checkedAt - blockTime : lastCheckedAt;
+    const tolerance = this.maxDelay - this.minDelay + (!blockTime && fetched.publishedAt % 1000 === 0 ? 2 : 1) * RESOLUTION;
+    const [maxInterval] = getMaxInterval(this.contract, fetched);
+    const isOverdue = maxInterval !== 0 && this.checkedAt > this.publishedBefore + maxInterval;
+    if (!isOverdue && missedAt <= this.publishedBefore + tolerance) this.lateArrivals = new Shortfall();
+    else if (this.lateArrivals.add(fetched.publishedAt, receivedAt - missedAt, receivedAt) && this.isPublishClockSetBack(fetched, observation)) this.forgetClock(receivedAt);
+    const existedAt = this.getExistenceTime(fetched, observation);
+    const [min, max] = [missedAt - existedAt, this.checkedAt - existedAt];
+    // One replica among current ones shortens no later lease.
+    if (min > tolerance) this.lag = { min, max, until: receivedAt + (this.lag.max && LAG_MEMORY) };
+    else if (max < this.lag.min) this.lag = { min: 0, max: 0, until: 0 };
+    else this.lag.max = Math.min(this.lag.max, max);
+  }
+
+  /** Reports whether the calendar agrees with the late arrivals, and puts the earlier ones before their publish times. */
+  private isPublishClockSetBack({ publishedAt }: Sample, { receivedAt, date, wallClock }: Observation): boolean {
+    const calendarOffset = date ? this.dateClock.low + RESOLUTION / 2 : wallClock - receivedAt;
+    const level = Math.min(this.lateArrivals.level + this.maxDelay - this.minDelay + RESOLUTION, Math.max(calendarOffset, this.lateArrivals.level));
+    return publishedAt - this.publishedBefore > calendarOffset + RESOLUTION / 2 && agreesWithCalendar(level, calendarOffset);
+  }
+
+  /** Drops all that was concluded from publish times before their clock was set back. */
+  private forgetClock(receivedAt: number): void {
+    this.forgetPhase(receivedAt);
+    [this.earliness, this.isPublishTimeOutdated] = [0, false];
+  }
+
+  /** Ends the lease of a response whose publish time shows it to be behind. */
+  private limitByPublishTime(fetched: Sample, observation: Observation): void {
+    const { contract } = this;
+    const { receivedAt, date, wallClock } = observation;
+    if (getMaxInterval(contract, fetched)[1] || !fetched.publishedAt || contract.isDelayed) return;
+    const existedAt = this.getExistenceTime(fetched, observation);
+    if (contract.blockTime) {
+      // Until the blocks advance, either the node is stuck or the device's clock is fast.
+      const calendarAt = date || this.hasAdvanced ? Infinity : receivedAt - (wallClock - fetched.publishedAt);
+      this.leaseAt = Math.min(this.leaseAt, Math.min(existedAt, calendarAt) + contract.blockTime);
+    } else if (receivedAt <= this.lag.until) {
+      this.leaseAt = Math.min(this.leaseAt, Math.max(existedAt + getMinInterval(contract, this.maxDelay) - this.earliness, this.checkedAt - this.lag.max));
+    }
+  }
+
+  private describeResponse(known: Sample | undefined, fetched: Sample, observation: Observation): ResponseTimes {
+    const { sentAt, receivedAt, age, date, wallClock } = observation;
     let maxTime = (date || wallClock) + WALL_CLOCK_TOLERANCE;
     const high = this.clock.getHigh(receivedAt);
     if (high !== undefined && fetched.asOf && receivedAt + high >= maxTime - 2 * WALL_CLOCK_TOLERANCE) {
@@ -110,8 +174,10 @@ export class Evidence {
       maxTime = Math.max(maxTime, known.publishedAt + receivedAt - this.publishedBefore + WALL_CLOCK_TOLERANCE);
     }
     const minAge = Math.min(age ?? 0, UNKNOWN_AGE);
-    const maxAge = (age === undefined ? 0 : minAge + RESOLUTION) + (fetched.asOf ? 0 : this.contract.maxLag);
-    return { generatedAfter: sentAt - maxAge, generatedBefore: receivedAt - minAge, receivedAt, wallClock, maxTime };
+    const response = { generatedAfter: sentAt - (age === undefined ? 0 : minAge + RESOLUTION), generatedBefore: receivedAt - minAge, receivedAt, wallClock, maxTime };
+    this.dateClock.limitResponse(response, observation);
+    if (!fetched.asOf) response.generatedAfter -= this.contract.maxLag;
+    return response;
   }
 
   private forgetPhase(receivedAt: number): void {
@@ -119,6 +185,7 @@ export class Evidence {
     [this.leaseAt, this.confirmedAt, this.publishedAfter, this.publishedBefore] = [unknown, unknown, [unknown, unknown], receivedAt];
     [this.minDelay, this.maxDelay, this.hasAdvanced, this.hitSentAt] = [0, this.contract.jitter, false, 0];
     [this.misses, this.nextMiss, this.locatedAt] = [[unknown, unknown, unknown], unknown, unknown];
+    [this.lateness, this.lag, this.lateArrivals] = [new Lateness(), { min: 0, max: 0, until: 0 }, new Shortfall()];
   }
 
   /** Carries the bounds on the publication of `known` over to that of `fetched`. */
@@ -132,9 +199,9 @@ export class Evidence {
       this.hasAdvanced ||= interval > 0 && Math.abs(carried - before) <= WALL_CLOCK_TOLERANCE;
       before = Math.min(before, carried);
       this.observeHit(interval, sentAt);
-      if (fetched.publishedAt < getEarliestNext(contract, known, this.maxDelay)) {
-        this.noteEarliness(getEarliestNext(contract, known, this.minDelay) - fetched.publishedAt, receivedAt);
-      }
+      const publishedAt = fetched.publishedAt + this.lateness.duration;
+      if (publishedAt < getEarliestNext(contract, known, this.maxDelay)) this.noteEarliness(getEarliestNext(contract, known, this.minDelay) - publishedAt, receivedAt);
+      this.lateness.observe(contract, interval, this.minDelay, this.maxDelay);
       this.observeDelay(interval, fetched.publishedAt - known.asOf);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
       this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.maxDelay) - receivedAt, receivedAt);
@@ -202,10 +269,12 @@ export class Evidence {
   }
 
   /** Converts the provider's times. */
-  private extendByClock(known: Sample | undefined, fetched: Sample, { receivedAt, date, wallClock }: Observation): void {
+  private extendByClock(known: Sample | undefined, fetched: Sample, observation: Observation): void {
     const { contract, clock } = this;
+    const { receivedAt } = observation;
     const previousHigh = clock.getHigh(receivedAt);
-    clock.observe(contract, known, fetched, this.checkedAt, receivedAt, wallClock);
+    clock.observe(contract, known, fetched, this.checkedAt, observation);
+    if (clock.explainsEarliness(contract, this.earliness, this.earlySeenAt)) this.earliness = 0;
     let high = clock.getHigh(receivedAt);
     this.confirmedAt = this.checkedAt;
     if (high === undefined) {
@@ -214,9 +283,9 @@ export class Evidence {
     }
     // A response that lags by less than the earlier round trips must not lengthen its own lease.
     if (previousHigh !== undefined && previousHigh - high < RESOLUTION) high = Math.max(high, previousHigh);
-    if (date) high = Math.max(high, date - receivedAt - RESOLUTION);
+    high = this.dateClock.raiseOffset(high, 0, observation);
     const isKnownLater = known?.version === fetched.version && hasSameContent(known, fetched) && known.asOf > fetched.asOf && known.asOf <= receivedAt + high;
-    this.leaseAt = getLeaseStart(contract, isKnownLater ? known : fetched, this.maxDelay, this.earliness) - high;
+    this.leaseAt = getLeaseStart(contract, isKnownLater ? known : fetched, this.maxDelay, this.getAdvance()) - high;
   }
 
   /** Bounds the next publication by the times of requests, for a response without `asOf`. */
@@ -235,7 +304,7 @@ export class Evidence {
     // Either the response lags or the device's clock is fast.
     const seemsOverdue = hasPhase && !this.hasAdvanced && age > maxInterval;
     const mayLag = seemsOverdue || observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
-    const isCovered = isTimed && contract.jitter + this.earliness <= MAX_COVERED_WINDOW;
+    const isCovered = isTimed && contract.jitter + this.getAdvance() <= MAX_COVERED_WINDOW;
     // If any one response may lag, a bound needs a second one or the calendar.
     const needsTwo = mayLag && (!isCovered || this.calendarAt === 0);
     // An unchanged answer from as late as a request that found its version is not evidence of the phase.
@@ -244,7 +313,7 @@ export class Evidence {
     const after = this.limitMiss(needsTwo ? secondAfter : Math.min(this.publishedAfter[0], limit), mayLag, hasPhase, fetched, observation);
     const confirmedAt = needsTwo ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
     this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
-    const interval = (fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay)) - this.earliness;
+    const interval = (fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay)) - this.getAdvance();
     let earliest = after + interval;
     if (isCovered && hasPhase) {
       // From when the next version is due, a lagging replica can lack it. Without a calendar, the earliest hit is taken for a late one.

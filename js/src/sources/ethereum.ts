@@ -1,7 +1,8 @@
 import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direct/ethereum-format.ts';
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
-import type { Feed, Timing } from '../types.ts';
+import type { ChainTiming } from '../lease/contract.ts';
+import type { Feed } from '../types.ts';
 import { DEFAULT_GAS_LIMIT, describeBatch, MAX_CALL_COUNT, type EthereumBatchOptions } from './batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from './call-data.ts';
 import { checkEthereumDocument } from './check-document.ts';
@@ -95,10 +96,12 @@ function normalizeCall(name: string, call: EthereumCall): EthereumCall {
 }
 
 /** Returns the timing for direct polling. The mesh engine derives its own from the same keys. */
-function getTiming({ timing, blockTimeMs }: EthereumOptions): Timing {
-  if (timing) return timing;
+function getTiming({ timing, blockTimeMs, blockTag = 'latest' }: EthereumOptions): ChainTiming {
+  const isDelayed = blockTag !== 'latest';
+  if (timing) return { ...timing, isDelayed };
   const periodMs = blockTimeMs || MAINNET_BLOCK_TIME_MS;
-  return periodMs < 2000 ? { mode: 'sampled', periodMs: 2000 } : { mode: 'declared', periodMs, jitterMs: Math.min(Math.max(Math.floor(periodMs / 3), 1000), 4000) };
+  if (periodMs < 2000) return { mode: 'sampled', periodMs: 2000, blockTimeMs: isDelayed ? 0 : periodMs, isDelayed };
+  return { mode: 'declared', periodMs, jitterMs: Math.min(Math.max(Math.floor(periodMs / 3), 1000), 4000) };
 }
 
 /** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */

@@ -1,0 +1,133 @@
+package lease
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+const (
+	// publishTimeTolerance is how far a publish time may follow an exact AsOf, which another host's clock may have given.
+	publishTimeTolerance = 100 * time.Millisecond
+	// Without a declared longest interval, a hint is not relied on if it is hintJumpFactor times as far ahead as any recent one.
+	hintJumpFactor = 16
+	// initialHintInterval stands for the recent hints of a new feed.
+	initialHintInterval = 12 * time.Second
+)
+
+// credibility is what earlier responses and the calendar say of the times in the known record.
+type credibility struct {
+	// refutedPublishedAt is the last publish time that its own response refuted. It stays refuted when AsOf has passed it.
+	// isRefutationInherited means that only its predecessor was: a wrong time that is first seen after it has passed looks right.
+	refutedPublishedAt    int64
+	isRefutationInherited bool
+	// maxNextAt replaces a later hint, or is zero. isHintRefuted means that no part of the hint counts.
+	maxNextAt     int64
+	isHintRefuted bool
+	// longestHint is the recent peak of the time from a version to its hint, or zero.
+	longestHint time.Duration
+}
+
+func isPublishTimeRefuted(r *record.Record) bool {
+	tolerance := publishTimeTolerance
+	if r.AsOf%1000 == 0 {
+		tolerance = resolution
+	}
+	return r.AsOf != 0 && toDuration(r.PublishedAt-r.AsOf) > tolerance
+}
+
+// isHintRefuted reports whether r's hint is beyond the longest interval after publishedBefore, which may be zero.
+func isHintRefuted(contract *record.Contract, r *record.Record, publishedBefore int64) bool {
+	return hasHint(contract, r) && contract.MaxInterval != 0 && publishedBefore != 0 &&
+		toDuration(r.NextAt-publishedBefore) > contract.MaxInterval+contract.Jitter+resolution
+}
+
+// replaceTimes returns r, or a copy of it with other times. The copy's signature does not match.
+func replaceTimes(r *record.Record, publishedAt, nextAt int64) *record.Record {
+	if r.PublishedAt == publishedAt && r.NextAt == nextAt {
+		return r
+	}
+	replaced := *r
+	replaced.PublishedAt, replaced.NextAt = publishedAt, nextAt
+	return &replaced
+}
+
+// dropRefutedTimes returns r without the times that its own fields and the contract refute.
+func dropRefutedTimes(contract *record.Contract, r *record.Record) *record.Record {
+	switch {
+	case isPublishTimeRefuted(r):
+		// The hint is on the same clock.
+		return replaceTimes(r, 0, 0)
+	case isHintRefuted(contract, r, cmp.Or(r.PublishedAt, r.AsOf)):
+		return replaceTimes(r, r.PublishedAt, 0)
+	}
+	return r
+}
+
+// GetCredibleRecord returns known, the record that e describes or nil, with only the times that leases and plans may rest on.
+func (e *Evidence) GetCredibleRecord(contract *record.Contract, known *record.Record) *record.Record {
+	if known == nil {
+		return nil
+	}
+	switch known = dropRefutedTimes(contract, known); {
+	case known.PublishedAt != 0 && known.PublishedAt == e.refutedPublishedAt:
+		return replaceTimes(known, 0, 0)
+	case e.isHintRefuted:
+		return replaceTimes(known, known.PublishedAt, 0)
+	case e.maxNextAt != 0:
+		return replaceTimes(known, known.PublishedAt, min(known.NextAt, e.maxNextAt))
+	}
+	return known
+}
+
+// reviewTimes moves e on from known to fetched, and returns both with their credible times. It precedes carryBounds.
+func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record.Record, o *Observation) (credibleKnown, credibleFetched *record.Record) {
+	isSame := known != nil && known.Version == fetched.Version
+	if known = e.GetCredibleRecord(contract, known); known != nil && e.maxNextAt != 0 {
+		// A version before a hint that was not relied on is not early.
+		known = replaceTimes(known, known.PublishedAt, 0)
+	}
+	switch {
+	case isPublishTimeRefuted(fetched):
+		e.refutedPublishedAt, e.isRefutationInherited = fetched.PublishedAt, false
+	case fetched.PublishedAt == e.refutedPublishedAt:
+	case e.refutedPublishedAt != 0 && fetched.PublishedAt > e.refutedPublishedAt && !e.isRefutationInherited:
+		e.refutedPublishedAt, e.isRefutationInherited = fetched.PublishedAt, true
+	default:
+		e.refutedPublishedAt, e.isRefutationInherited = 0, false
+	}
+	e.maxNextAt, e.isHintRefuted = 0, false
+	if fetched = e.GetCredibleRecord(contract, fetched); hasHint(contract, fetched) {
+		var age time.Duration
+		if fetched.PublishedAt != 0 && fetched.AsOf != 0 {
+			age = toDuration(fetched.AsOf - fetched.PublishedAt)
+		} else if isSame && e.confirmedAt != 0 {
+			age = o.ReceivedAt - e.publishedBefore
+		}
+		e.reviewHint(contract, fetched, age, !isSame, o)
+	}
+	return known, e.GetCredibleRecord(contract, fetched)
+}
+
+// reviewHint limits the hint of fetched, a version that has lasted for age.
+func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record, age time.Duration, isNew bool, o *Observation) {
+	start := cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.WallClock)
+	switch interval, usual := toDuration(fetched.NextAt-start), cmp.Or(e.longestHint, max(initialHintInterval, contract.MinInterval)); {
+	case start == 0:
+	case contract.MaxInterval != 0 && start == o.WallClock && fetched.PublishedAt == 0 && fetched.AsOf == 0:
+		e.isHintRefuted = isHintRefuted(contract, fetched, start+record.WallClockTolerance.Milliseconds())
+	case contract.MaxInterval != 0:
+		e.isHintRefuted = isHintRefuted(contract, fetched, start)
+	case interval <= hintJumpFactor*max(usual, age):
+		if isNew {
+			e.longestHint -= e.longestHint / 8
+		}
+		e.longestHint = max(e.longestHint, min(interval, record.MaxContractDuration), resolution)
+	case age < usual-resolution/2:
+		e.maxNextAt = start + usual.Milliseconds()
+	default:
+		// Each request that finds the version still current earns the hint more credit.
+		e.maxNextAt = start + (hintJumpFactor * age).Milliseconds()
+	}
+}

@@ -1,0 +1,129 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// confirmingSupport is reached by two current Date headers in a row, or by three with old ones between them.
+	confirmingSupport = 3
+	// uncachedCount current Date headers in a row show that no cache answers any more.
+	uncachedCount = 4
+	// A shortfall that the device's clock neither confirms nor refutes must have blindStepCount readings over blindStepTime.
+	blindStepCount, blindStepTime = 5, 10 * time.Second
+)
+
+// dateClock bounds the offset of the clock of a feed's Date headers from below. A cache repeats the Date of the
+// response that it stored, so one behind that bound gives the age of a response without Age. Its zero value has no Date.
+type dateClock struct {
+	low       time.Duration
+	sampledAt wire.Time
+	// lastDate is in Unix milliseconds.
+	lastDate int64
+	// support counts the distinct dates that agree with low. currentCount is the number of them since the last old one.
+	support, currentCount uint8
+	// isCached means that a Date was repeated after its second had passed.
+	isCached  bool
+	shortfall shortfall
+	// isLagging means that shortfall began with an older version, so it is no step of the clock.
+	isLagging bool
+}
+
+// observe takes in o.Date, and reports whether it shows that the clock was set back. isOlderVersion describes o's record.
+func (d *dateClock) observe(o *Observation, isOlderVersion bool) (hasStepped bool) {
+	if o.Date == 0 {
+		return false
+	}
+	offset, width, isRepeated := toDuration(o.Date)-o.ReceivedAt, o.ReceivedAt-o.SentAt, o.Date == d.lastDate
+	d.low -= max(o.ReceivedAt-d.sampledAt, 0) / driftDivisor
+	// All lines of a long poll have the Date of its start, so they tell nothing of their own age.
+	if d.sampledAt == 0 || offset > d.low+resolution+width || (o.IsHeld && !isRepeated) {
+		*d = dateClock{low: offset, sampledAt: o.ReceivedAt, lastDate: o.Date, support: 1, currentCount: 1, isCached: d.isCached}
+		return false
+	}
+	d.sampledAt, d.lastDate = o.ReceivedAt, o.Date
+	switch isOld := isOldDate(o, d.low); {
+	case isOld && isRepeated:
+		d.currentCount, d.isCached = 0, true
+	case isOld:
+		d.currentCount, d.isLagging = 0, (d.isLagging && d.shortfall.count > 0) || (isOlderVersion && d.shortfall.count == 0)
+		if hasStepped = d.shortfall.add(o.Date, width, o.ReceivedAt) && d.isStep(o); hasStepped {
+			d.low, d.support, d.shortfall = d.shortfall.level, confirmingSupport, shortfall{}
+		}
+	case !isRepeated:
+		d.support = min(d.support+1+min(d.currentCount, 1), confirmingSupport)
+		d.low, d.currentCount, d.shortfall = max(d.low, offset), min(d.currentCount+1, uncachedCount), shortfall{}
+		d.isCached = d.isCached && d.currentCount < uncachedCount
+	}
+	return hasStepped
+}
+
+// isOldDate reports whether a clock with at least offset had left the second of o.Date when the request was sent.
+func isOldDate(o *Observation, offset time.Duration) bool {
+	return toDuration(o.Date)+resolution < o.SentAt+offset
+}
+
+// isStep reports whether the shortfall shows that the clock was set back.
+func (d *dateClock) isStep(o *Observation) bool {
+	s, wallOffset := &d.shortfall, o.getWallOffset()
+	switch {
+	case agreesWithCalendar(d.low, wallOffset):
+		return !d.isLagging && o.ReceivedAt-s.startedAt >= unwitnessedStepTime
+	case agreesWithCalendar(s.level, wallOffset):
+		return true
+	}
+	return !d.isLagging && s.count >= blindStepCount && o.ReceivedAt-s.startedAt >= blindStepTime
+}
+
+// limitResponse narrows the times between which the response of o, which observe has taken in, was generated.
+func (d *dateClock) limitResponse(after, before wire.Time, o *Observation) (generatedAfter, generatedBefore wire.Time) {
+	if o.Date == 0 || o.IsHeld {
+		return after, before
+	}
+	date, low := toDuration(o.Date), d.low
+	if d.support < confirmingSupport && !o.HasAge {
+		// Until its dates have advanced, only the device's clock tells a cache from a slow clock.
+		low = max(low, o.getWallOffset())
+	}
+	if isOldDate(o, low) || (d.isCached && !o.HasAge) {
+		after = min(after, max(date-max(d.getHigh(o), low), o.ReceivedAt-unknownAge))
+	}
+	return after, max(min(before, date+resolution-d.low), after)
+}
+
+// getHigh returns the upper bound on the offset. It requires that observe has taken in o.Date.
+func (d *dateClock) getHigh(o *Observation) time.Duration {
+	if o.IsHeld {
+		return toDuration(o.Date) + resolution - o.SentAt
+	}
+	return d.low + resolution + min(o.ReceivedAt-o.SentAt, resolution)
+}
+
+// raiseOffset returns offset, that of the times in o's record, or that of the Date header if those times are behind it.
+// Date is rounded down, so times that are behind it by over tolerance may be behind by up to a second more.
+func (d *dateClock) raiseOffset(offset, tolerance time.Duration, o *Observation) time.Duration {
+	if o.Date == 0 {
+		return offset
+	}
+	return max(offset, min(d.low+2*max(d.low-offset-tolerance, 0), d.getHigh(o)))
+}
+
+func (d *dateClock) encode(w *wire.Writer, stamp wire.Time) {
+	putOffset(w, d.low-max(stamp-d.sampledAt, 0)/driftDivisor, stamp)
+	w.PutUvarint(uint64(d.lastDate / 1000))
+	w.PutByte(d.support<<4 | d.currentCount)
+	if w.PutFlags(d.isCached, d.isLagging, d.shortfall.count > 0); d.shortfall.count > 0 {
+		d.shortfall.encode(w, stamp)
+	}
+}
+
+func (d *dateClock) decode(r *wire.Reader, stamp wire.Time) {
+	d.low, d.sampledAt, d.lastDate = getOffset(r, stamp)-conversionAllowance, stamp, getProviderTime(r)*1000
+	counts, hasShortfall := r.GetByte(), false
+	d.support, d.currentCount = counts>>4, counts&15
+	if r.GetFlags(&d.isCached, &d.isLagging, &hasShortfall); hasShortfall {
+		d.shortfall.decode(r, stamp)
+	}
+}

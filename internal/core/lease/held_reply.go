@@ -1,0 +1,48 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// minHeartbeatGap is the silence that a long poll may have before its heartbeats have shown a longer one.
+const minHeartbeatGap = 2 * time.Second
+
+// heartbeats is what the replies to long polls have shown of the connection.
+type heartbeats struct {
+	// heardAt is when the last reply arrived, and stallEndedAt the last one after too long a silence.
+	heardAt, stallEndedAt wire.Time
+	// heartbeatGap is the usual silence before an unchanged reply, and lastGap the last one. Both are zero before the first.
+	heartbeatGap, lastGap time.Duration
+}
+
+// observeHeldReply returns the earliest time at which the provider can have sent fetched, a reply to a long poll.
+func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *record.Record, o *Observation) wire.Time {
+	receivedAt := o.ReceivedAt - o.ValidationTime
+	silence := receivedAt - max(o.SentAt, e.heardAt)
+	isUnchanged := known != nil && known.Hash == fetched.Hash && (contract.IsUnversioned || known.Version == fetched.Version)
+	isHeartbeatMissing := (isUnchanged || e.heartbeatGap != 0) && silence > max(e.heartbeatGap, minHeartbeatGap)+resolution
+	isOverdue := !isUnchanged && e.heartbeatGap == 0 && contract.MaxInterval != 0 && receivedAt > e.publishedBefore+contract.MaxInterval+contract.Jitter+resolution
+	if e.heardAt = receivedAt; isHeartbeatMissing || isOverdue {
+		e.stallEndedAt = receivedAt
+	}
+	if isUnchanged && silence > resolution/4 {
+		if e.heartbeatGap == 0 || (silence-e.lastGap).Abs() < resolution/2 {
+			e.heartbeatGap = silence
+		}
+		e.lastGap = silence
+	}
+	// On a working connection the reply took no longer than a whole request, or than the retransmission of a segment.
+	sentAt := receivedAt - max(e.roundTrip, time.Second)
+	if fetched.AsOf == 0 && known != nil && e.confirmedAt != 0 && fetched.IsPublishedAfter(known) {
+		// The provider sends a version when it is published.
+		sentAt = min(sentAt, e.publishedBefore+toDuration(fetched.PublishedAt-known.PublishedAt))
+	}
+	if receivedAt-e.stallEndedAt < resolution {
+		// The replies that a stalled connection has buffered arrive together.
+		sentAt = min(sentAt, e.CheckedAt)
+	}
+	return max(o.SentAt, sentAt)
+}

@@ -1,0 +1,87 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// publishLag is what publish times show of how far the responses without AsOf are behind.
+type publishLag struct {
+	// The responses are between minLag and maxLag behind. Both are zero unless a response has lacked a version that existed.
+	minLag, maxLag time.Duration
+	// lagUntil is the last time at which maxLag shortens a lease.
+	lagUntil wire.Time
+	// lateArrivals are the versions that appeared later than the bound on their publication allows.
+	lateArrivals shortfall
+}
+
+// getExistenceTime returns a time at which fetched existed, by earlier arrivals or by the Date header.
+func (e *Evidence) getExistenceTime(fetched *record.Record, o *Observation) wire.Time {
+	publishedAt := toDuration(fetched.PublishedAt)
+	return publishedAt - e.date.raiseOffset(publishedAt-e.publishedBefore, resolution, o)
+}
+
+// observeArrival follows carryBounds for a later version without AsOf, which a response from missedAt lacked.
+func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Record, missedAt wire.Time, o *Observation) {
+	tolerance := e.getWindow() + resolution
+	if o.BlockTime != 0 {
+		// The latest block is no older than that.
+		missedAt = e.CheckedAt - o.BlockTime
+	} else if fetched.PublishedAt%1000 == 0 {
+		tolerance += resolution
+	}
+	maxInterval, _ := getMaxInterval(contract, fetched)
+	if isOverdue := maxInterval != 0 && e.CheckedAt > e.publishedBefore+maxInterval; !isOverdue && missedAt <= e.publishedBefore+tolerance {
+		e.lateArrivals = shortfall{}
+	} else if e.lateArrivals.add(fetched.PublishedAt, o.ReceivedAt-missedAt, o.ReceivedAt) && e.isPublishClockSetBack(fetched, o) {
+		e.forgetClock(contract, o)
+	}
+	existedAt := e.getExistenceTime(fetched, o)
+	switch minLag, maxLag := missedAt-existedAt-tolerance, e.CheckedAt-existedAt; {
+	case minLag > 0 && e.maxLag != 0:
+		e.minLag, e.maxLag, e.lagUntil = minLag+tolerance, maxLag, o.ReceivedAt+lagMemory
+	case minLag > 0:
+		// One replica among current ones shortens no later lease.
+		e.minLag, e.maxLag, e.lagUntil = minLag+tolerance, maxLag, o.ReceivedAt
+	case maxLag < e.minLag:
+		e.minLag, e.maxLag, e.lagUntil = 0, 0, 0
+	default:
+		e.maxLag = min(e.maxLag, maxLag)
+	}
+}
+
+// isPublishClockSetBack reports whether the calendar agrees with the late arrivals, and puts the earlier ones before their publish times.
+func (e *Evidence) isPublishClockSetBack(fetched *record.Record, o *Observation) bool {
+	calendarOffset := o.getWallOffset()
+	if o.Date != 0 {
+		calendarOffset = e.date.low + resolution/2
+	}
+	level := min(e.lateArrivals.level+e.getWindow()+resolution, max(calendarOffset, e.lateArrivals.level))
+	return toDuration(fetched.PublishedAt)-e.publishedBefore > calendarOffset+resolution/2 && agreesWithCalendar(level, calendarOffset)
+}
+
+// forgetClock drops all that was concluded from publish times before their clock was set back.
+func (e *Evidence) forgetClock(contract *record.Contract, o *Observation) {
+	e.forgetPhase(contract, o)
+	e.earliness, e.isPublishTimeOutdated = 0, false
+}
+
+// limitByPublishTime follows extendByRequest. It ends the lease of a response whose publish time shows it to be behind.
+func (e *Evidence) limitByPublishTime(contract *record.Contract, fetched *record.Record, o *Observation) {
+	if _, isTimed := getMaxInterval(contract, fetched); isTimed || fetched.PublishedAt == 0 || o.IsDelayed {
+		return
+	}
+	existedAt := e.getExistenceTime(fetched, o)
+	switch {
+	case o.BlockTime != 0:
+		if o.Date == 0 && !e.hasAdvanced {
+			// Either the node is stuck or the device's clock is fast.
+			existedAt = min(existedAt, toDuration(fetched.PublishedAt)-o.getWallOffset())
+		}
+		e.LeaseAt = min(e.LeaseAt, existedAt+o.BlockTime)
+	case o.ReceivedAt <= e.lagUntil:
+		e.LeaseAt = min(e.LeaseAt, max(existedAt+getMinInterval(contract, e.maxDelay)-e.earliness, e.CheckedAt-e.maxLag))
+	}
+}

@@ -1,0 +1,310 @@
+package core
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+const (
+	// faultStart is the time from the first subscription to a timesCase's fault.
+	faultStart = 30 * time.Second
+	// timesRunTime is the time from the start of the fault to the end of the run, and finalWindow the last part of it.
+	timesRunTime, finalWindow = 200 * time.Second, 60 * time.Second
+)
+
+// timesCase is a provider with a version every interval, whose times or responses can be wrong.
+// Its functions take the time since the start of the fault, and may be nil.
+type timesCase struct {
+	contract Contract
+	interval time.Duration
+	// fields has a letter for each time in a response: p for PublishedAt, a for AsOf, n for NextAt and d for Date.
+	fields    string
+	blockTime time.Duration
+	// getDelay delays the version of one slot.
+	getDelay      func(elapsed time.Duration) time.Duration
+	getClockError func(elapsed time.Duration) time.Duration
+	// getLag is that of the replica. getCacheAge also applies to Date.
+	getLag, getCacheAge func(elapsed time.Duration) time.Duration
+	editResult          func(elapsed time.Duration, result *FetchResult)
+	// deviceError is how far the devices' calendars are ahead.
+	deviceError time.Duration
+	// maxExcess is how late a stale mark may be, and minFinalLive the least live fraction in finalWindow.
+	maxExcess    time.Duration
+	minFinalLive float64
+}
+
+func during(duration, value time.Duration) func(time.Duration) time.Duration {
+	return func(elapsed time.Duration) time.Duration {
+		if elapsed < 0 || elapsed >= duration {
+			return 0
+		}
+		return value
+	}
+}
+
+func returnAlways(value time.Duration) func(time.Duration) time.Duration {
+	return func(time.Duration) time.Duration { return value }
+}
+
+func returnUntilFault(value time.Duration) func(time.Duration) time.Duration {
+	return func(elapsed time.Duration) time.Duration { return value - during(time.Hour, value)(elapsed) }
+}
+
+func getElapsedTime(elapsed time.Duration) time.Duration { return max(elapsed, 0) }
+
+// run requires the limits of c for a source of the given kind: "unsigned", "signed", "batched" or "private".
+func (c timesCase) run(t *testing.T, kind string) {
+	n := newTestNetwork(t, 0)
+	n.now, n.allowsNewEpochs = time.Hour, true
+	n.grow(4)
+	faultAt := (n.now + faultStart).Truncate(c.interval)
+	evaluate := func(function func(time.Duration) time.Duration, at Time) time.Duration {
+		if function == nil {
+			return 0
+		}
+		return function(at - faultAt)
+	}
+	getPublishTime := func(index int64) Time {
+		return Time(index)*c.interval + evaluate(c.getDelay, Time(index)*c.interval)
+	}
+	readClock := func(field string, at, stampedAt Time) int64 {
+		if !strings.Contains(c.fields, field) {
+			return 0
+		}
+		return testEpoch + (at + evaluate(c.getClockError, stampedAt)).Milliseconds()
+	}
+	buildResult := func(name string) FetchResult {
+		generatedAt := n.now - evaluate(c.getCacheAge, n.now)
+		readAt := generatedAt - evaluate(c.getLag, n.now)
+		index := int64(readAt / c.interval)
+		if getPublishTime(index) > readAt {
+			index--
+		}
+		publishedAt := getPublishTime(index)
+		result := FetchResult{
+			Version: uint64(index), Content: fmt.Append(nil, index), PublishedAt: readClock("p", publishedAt, publishedAt), AsOf: readClock("a", readAt, readAt),
+			NextAt: readClock("n", getPublishTime(index+1), publishedAt), Date: readClock("d", generatedAt, generatedAt) / 1000 * 1000, BlockTime: c.blockTime,
+		}
+		if c.blockTime != 0 {
+			result.PublishedAt -= result.PublishedAt % 1000
+		}
+		if c.editResult != nil {
+			c.editResult(n.now-faultAt, &result)
+		}
+		if kind == "signed" {
+			result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt))
+		}
+		return result
+	}
+	n.respond = func(descriptor *Descriptor) FetchResult { return buildResult(descriptor.Name) }
+	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+		for _, item := range items {
+			result.Items = append(result.Items, buildResult(item.Parameter))
+			result.Date = result.Items[0].Date
+		}
+		return result
+	}
+	descriptor, options, watchers := &Descriptor{Source: "times", Name: "a", Contract: c.contract}, SubscribeOptions{}, n.tabs
+	switch kind {
+	case "signed":
+		descriptor.PublicKey = newTestDescriptor("").PublicKey
+	case "batched":
+		descriptor.Batch.Limit, options.ResolveItem = 100, func(string) *Descriptor { return descriptor }
+	case "private":
+		options.IsPrivate, watchers = true, n.tabs[:1]
+	}
+	var id FeedID
+	for _, tab := range watchers {
+		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(c.deviceError)
+		id = tab.subscribe(descriptor, options)
+	}
+	const step = 100 * time.Millisecond
+	var excess time.Duration
+	var finalLive float64
+	for end := faultAt + timesRunTime; n.now < end; n.run(step) {
+		for _, tab := range watchers {
+			value := tab.values[id]
+			if value.Record == nil || value.Status != StatusLive {
+				continue
+			}
+			var index int64
+			if _, err := fmt.Sscan(string(value.Record.Content), &index); err != nil {
+				t.Fatal(err)
+			}
+			if excess = max(excess, n.now-getPublishTime(index+1)-FreshnessBound); n.now >= end-finalWindow {
+				finalLive += float64(step) / float64(finalWindow) / float64(len(watchers))
+			}
+		}
+	}
+	t.Logf("late by %v, live for %.2f at the end, %d requests", excess, finalLive, len(n.requestTimes))
+	if excess > c.maxExcess || finalLive < c.minFinalLive {
+		t.Errorf("a mark was late by %v and the final live fraction is %.2f, expected at most %v and at least %v", excess, finalLive, c.maxExcess, c.minFinalLive)
+	}
+}
+
+func runTimesCases(t *testing.T, cases map[string]timesCase, kinds ...string) {
+	t.Parallel()
+	for name, test := range cases {
+		for _, kind := range kinds {
+			if kind == "signed" && test.contract.IsUnversioned {
+				continue
+			}
+			t.Run(name+", "+kind, func(t *testing.T) {
+				t.Parallel()
+				test.interval = cmp.Or(test.interval, test.contract.Period)
+				test.run(t, kind)
+			})
+		}
+	}
+}
+
+var (
+	declaredContract    = Contract{Timing: record.TimingDeclared, Period: 4 * time.Second}
+	slowContract        = Contract{Timing: record.TimingDeclared, Period: 12 * time.Second}
+	hintContract        = Contract{Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}
+	blindContract       = Contract{MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}
+	sampledContract     = Contract{Timing: record.TimingSampled, Period: 2 * time.Second}
+	unversionedContract = Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}
+)
+
+func shiftPublishTime(getShift func(time.Duration) time.Duration) func(time.Duration, *FetchResult) {
+	return func(elapsed time.Duration, result *FetchResult) {
+		result.PublishedAt += getShift(elapsed).Milliseconds()
+	}
+}
+
+func shiftHint(getShift func(time.Duration) time.Duration) func(time.Duration, *FetchResult) {
+	return func(elapsed time.Duration, result *FetchResult) { result.NextAt += getShift(elapsed).Milliseconds() }
+}
+
+func TestHintThatIsAheadFreezesNoFeed(t *testing.T) {
+	const interval = 4 * time.Second
+	wrongHint, unbounded := shiftHint(during(6*time.Second, time.Hour)), Contract{Timing: record.TimingHint}
+	runTimesCases(t, map[string]timesCase{
+		"with as_of":              {contract: hintContract, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
+		"without as_of":           {contract: hintContract, interval: interval, fields: "pn", editResult: wrongHint, minFinalLive: 0.8},
+		"without a publish time":  {contract: hintContract, interval: interval, fields: "an", editResult: wrongHint, minFinalLive: 0.95},
+		"without any other time":  {contract: hintContract, interval: interval, fields: "n", editResult: wrongHint, minFinalLive: 0.5},
+		"always":                  {contract: hintContract, interval: interval, fields: "pan", editResult: shiftHint(returnAlways(time.Hour)), minFinalLive: 0.7},
+		"no longest interval":     {contract: unbounded, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
+		"true hints of 5 minutes": {contract: unbounded, interval: 5 * time.Minute, fields: "pan", minFinalLive: 0.95},
+	}, "unsigned", "signed", "batched", "private")
+}
+
+func TestPublishTimeThatIsAheadFreezesNoFeed(t *testing.T) {
+	runTimesCases(t, map[string]timesCase{
+		"always":              {contract: declaredContract, fields: "pa", editResult: shiftPublishTime(returnAlways(time.Hour)), minFinalLive: 0.4},
+		"for 6 s":             {contract: declaredContract, fields: "pa", editResult: shiftPublishTime(during(6*time.Second, 40*time.Second)), minFinalLive: 0.95},
+		"timing none":         {contract: blindContract, interval: 4 * time.Second, fields: "pa", editResult: shiftPublishTime(during(6*time.Second, 40*time.Second)), minFinalLive: 0.7},
+		"end of the interval": {contract: slowContract, fields: "pa", editResult: shiftPublishTime(returnAlways(12 * time.Second)), minFinalLive: 0.1},
+	}, "unsigned", "signed", "batched", "private")
+}
+
+func TestStalledOrLaggingNodeOfAFastChainIsNotLive(t *testing.T) {
+	const blockTime = 250 * time.Millisecond
+	cases := map[string]timesCase{}
+	for _, fields := range []string{"p", "pd"} {
+		for name, test := range map[string]timesCase{
+			"stalled":              {getLag: getElapsedTime, maxExcess: time.Second},
+			"half speed":           {getLag: func(elapsed time.Duration) time.Duration { return getElapsedTime(elapsed) / 2 }, maxExcess: time.Second},
+			"stalled from before":  {getLag: func(elapsed time.Duration) time.Duration { return elapsed + time.Minute }},
+			"behind for a minute":  {getLag: during(time.Minute, 20*time.Second), minFinalLive: 0.99},
+			"healthy":              {minFinalLive: 0.99},
+			"healthy, fast device": {deviceError: 10 * time.Minute, minFinalLive: 0.99},
+			"healthy, slow device": {deviceError: -10 * time.Minute, minFinalLive: 0.99},
+			"clock corrected":      {getClockError: returnUntilFault(10 * time.Second), minFinalLive: 0.99},
+		} {
+			test.contract, test.interval, test.fields, test.blockTime = sampledContract, blockTime, fields, blockTime
+			cases[name+", "+fields] = test
+		}
+	}
+	cases["10 minutes behind"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}
+	cases["blocks of 1.9 s"] = timesCase{contract: sampledContract, interval: 1900 * time.Millisecond, fields: "pd", blockTime: 1900 * time.Millisecond, minFinalLive: 0.99}
+	runTimesCases(t, cases, "unsigned", "batched", "private")
+}
+
+func TestPublishTimesShowTheLagOfASampledSource(t *testing.T) {
+	const interval = 300 * time.Millisecond
+	runTimesCases(t, map[string]timesCase{
+		"half speed":          {contract: sampledContract, interval: interval, fields: "p", getLag: func(elapsed time.Duration) time.Duration { return getElapsedTime(elapsed) / 2 }, maxExcess: 3 * time.Second},
+		"behind for a minute": {contract: sampledContract, interval: interval, fields: "pd", getLag: during(time.Minute, 20*time.Second), minFinalLive: 0.99},
+		"rare changes":        {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99},
+	}, "unsigned", "signed", "batched", "private")
+}
+
+func TestOldDateIsAge(t *testing.T) {
+	const interval = 400 * time.Millisecond
+	getCycleAge := func(elapsed time.Duration) time.Duration { return (elapsed + time.Hour) % (20 * time.Second) }
+	runTimesCases(t, map[string]timesCase{
+		"frozen":                {contract: unversionedContract, interval: interval, fields: "d", getCacheAge: getElapsedTime, maxExcess: time.Second},
+		"frozen, fast device":   {contract: sampledContract, interval: interval, fields: "pd", getCacheAge: getElapsedTime, deviceError: time.Hour, maxExcess: time.Second},
+		"frozen, slow device":   {contract: sampledContract, interval: interval, fields: "pd", getCacheAge: getElapsedTime, deviceError: -time.Hour, maxExcess: time.Second},
+		"frozen, timing none":   {interval: 3 * time.Second, fields: "d", getCacheAge: getElapsedTime, maxExcess: time.Second},
+		"kept for 20 s":         {contract: sampledContract, interval: interval, fields: "d", getCacheAge: getCycleAge, maxExcess: time.Second, minFinalLive: 0.05},
+		"with as_of":            {contract: sampledContract, interval: interval, fields: "ad", getCacheAge: getCycleAge, maxExcess: time.Second, minFinalLive: 0.05},
+		"no cache, fast device": {contract: unversionedContract, interval: interval, fields: "d", deviceError: 20 * time.Second, minFinalLive: 0.99},
+		"one Date an hour ahead": {contract: sampledContract, interval: interval, fields: "d", minFinalLive: 0.99, deviceError: 20 * time.Second, editResult: func(elapsed time.Duration, result *FetchResult) {
+			result.Date += during(3*time.Second, time.Hour)(elapsed).Milliseconds()
+		}},
+	}, "unsigned", "signed", "batched", "private")
+}
+
+func TestSteadyLagBehindDateMakesNoMarkLate(t *testing.T) {
+	cases := map[string]timesCase{}
+	for _, lag := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
+		cases[fmt.Sprint("sampled ", lag)] = timesCase{contract: Contract{Timing: record.TimingSampled, Period: 4 * time.Second}, interval: 400 * time.Millisecond, fields: "pad", getLag: returnAlways(lag)}
+		cases[fmt.Sprint("none ", lag)] = timesCase{contract: blindContract, interval: 3700 * time.Millisecond, fields: "pad", getLag: returnAlways(lag)}
+	}
+	runTimesCases(t, cases, "unsigned", "signed", "batched", "private")
+}
+
+func TestLatePublicationDoesNotMoveTheSlots(t *testing.T) {
+	contract, cases := Contract{Timing: record.TimingDeclared, Period: 40 * time.Second, Jitter: 200 * time.Millisecond}, map[string]timesCase{}
+	for _, delay := range []time.Duration{3 * time.Second, 12 * time.Second, 25 * time.Second} {
+		cases[fmt.Sprint("once by ", delay)] = timesCase{contract: contract, fields: "pa", getDelay: during(time.Second, delay), minFinalLive: 0.99}
+		cases[fmt.Sprint("for good by ", delay)] = timesCase{contract: contract, fields: "pa", getDelay: during(time.Hour, delay), minFinalLive: 0.95}
+		cases[fmt.Sprint("without as_of by ", delay)] = timesCase{contract: contract, fields: "p", getDelay: during(time.Second, delay)}
+	}
+	runTimesCases(t, cases, "unsigned", "signed", "batched", "private")
+}
+
+func TestFeedsAreLiveAfterTheProvidersClockIsCorrected(t *testing.T) {
+	cases := map[string]timesCase{}
+	for name, test := range map[string]timesCase{
+		"declared":            {contract: declaredContract, fields: "pa"},
+		"declared with Date":  {contract: declaredContract, fields: "pad"},
+		"12 s":                {contract: slowContract, fields: "pa"},
+		"12 s with Date":      {contract: slowContract, fields: "pad"},
+		"without as_of":       {contract: declaredContract, fields: "pd"},
+		"sampled":             {contract: sampledContract, fields: "a"},
+		"unversioned":         {contract: unversionedContract, fields: "a"},
+		"only Date":           {contract: unversionedContract, fields: "d"},
+		"Date, a fast device": {contract: sampledContract, fields: "ad", deviceError: 5 * time.Minute},
+	} {
+		for _, step := range []time.Duration{5 * time.Second, 10 * time.Second, 45 * time.Second} {
+			test.minFinalLive, test.getClockError = 0.9, returnUntilFault(step)
+			cases[fmt.Sprint(name, ", from the start by ", step)] = test
+			test.getClockError = during(10*time.Second, step)
+			cases[fmt.Sprint(name, ", for 10 s by ", step)] = test
+		}
+	}
+	cases["a slow device, for 10 s"] = timesCase{contract: sampledContract, fields: "a", deviceError: -20 * time.Second, getClockError: during(10*time.Second, 10*time.Second), minFinalLive: 0.9}
+	runTimesCases(t, cases, "unsigned", "signed", "batched", "private")
+}
+
+func TestLagThatBeginsIsNoCorrectionOfTheClock(t *testing.T) {
+	lag := during(time.Hour, 10*time.Second)
+	runTimesCases(t, map[string]timesCase{
+		"sampled":                  {contract: sampledContract, interval: time.Second, fields: "a", getLag: lag},
+		"unversioned with Date":    {contract: unversionedContract, interval: time.Second, fields: "ad", getLag: lag},
+		"declared, as slow device": {contract: declaredContract, fields: "pa", getLag: lag, deviceError: -10 * time.Second},
+		"Date lags too":            {contract: sampledContract, interval: time.Second, fields: "ad", getCacheAge: lag},
+	}, "unsigned", "batched", "private")
+}

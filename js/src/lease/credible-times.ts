@@ -1,0 +1,82 @@
+import { hasHint, type Contract, type Sample } from './contract.ts';
+import { WALL_CLOCK_TOLERANCE } from './history.ts';
+import type { Observation } from './observation.ts';
+import { RESOLUTION } from './shortfall.ts';
+
+/** How far a publish time may follow an exact `asOf`, which another host's clock may have given. */
+const PUBLISH_TIME_TOLERANCE = 100;
+/** Without a declared longest interval, a hint is not relied on if it is this many times as far ahead as any recent one. */
+const HINT_JUMP_FACTOR = 16;
+/** Stands for the recent hints of a new feed. */
+const INITIAL_HINT_INTERVAL = 12_000;
+
+function isPublishTimeRefuted({ publishedAt, asOf }: Sample): boolean {
+  return asOf !== 0 && publishedAt - asOf > (asOf % 1000 === 0 ? RESOLUTION : PUBLISH_TIME_TOLERANCE);
+}
+
+/** Reports whether the hint is beyond the longest interval after `publishedBefore`, which may be zero. */
+function isHintRefuted(contract: Contract, sample: Sample, publishedBefore: number): boolean {
+  return hasHint(contract, sample) && contract.maxInterval !== 0 && publishedBefore !== 0 && sample.nextAt - publishedBefore > contract.maxInterval + contract.jitter + RESOLUTION;
+}
+
+/** Returns `sample` without the times that its own fields and the contract refute. */
+export function dropRefutedTimes(contract: Contract, sample: Sample): Sample {
+  // The hint is on the same clock.
+  if (isPublishTimeRefuted(sample)) return { ...sample, publishedAt: 0, nextAt: 0 };
+  return isHintRefuted(contract, sample, sample.publishedAt || sample.asOf) ? { ...sample, nextAt: 0 } : sample;
+}
+
+/** lease.credibility: what earlier responses and the calendar say of the times in the known sample. */
+export class Credibility {
+  /** The last publish time that its own response refuted. It stays refuted when `asOf` has passed it. */
+  private refutedPublishedAt = 0;
+  /** Set if only its predecessor was: a wrong time that is first seen after it has passed looks right. */
+  private isRefutationInherited = false;
+  /** Replaces a later hint. It is zero if no part of the hint counts. */
+  private maxNextAt = Infinity;
+  /** The recent peak of the time from a version to its hint, or zero. */
+  private longestHint = 0;
+
+  private getCredibleSample(contract: Contract, sample: Sample): Sample {
+    const known = dropRefutedTimes(contract, sample);
+    if (known.publishedAt !== 0 && known.publishedAt === this.refutedPublishedAt) return { ...known, publishedAt: 0, nextAt: 0 };
+    return { ...known, nextAt: Math.min(known.nextAt, this.maxNextAt) };
+  }
+
+  /** Moves on from `known`, which existed at `publishedBefore` or is new if that is zero, to `fetched`. Returns both with their credible times. */
+  reviewTimes(contract: Contract, known: Sample | undefined, fetched: Sample, publishedBefore: number, observation: Observation): [Sample | undefined, Sample] {
+    const isSame = known?.version === fetched.version;
+    const credibleKnown = known && this.getCredibleSample(contract, known);
+    // A version before a hint that was not relied on is not early.
+    if (credibleKnown && this.maxNextAt !== Infinity) credibleKnown.nextAt = 0;
+    if (isPublishTimeRefuted(fetched)) {
+      [this.refutedPublishedAt, this.isRefutationInherited] = [fetched.publishedAt, false];
+    } else if (fetched.publishedAt !== this.refutedPublishedAt) {
+      this.isRefutationInherited = this.refutedPublishedAt !== 0 && fetched.publishedAt > this.refutedPublishedAt && !this.isRefutationInherited;
+      this.refutedPublishedAt = this.isRefutationInherited ? fetched.publishedAt : 0;
+    }
+    this.maxNextAt = Infinity;
+    const credible = this.getCredibleSample(contract, fetched);
+    if (hasHint(contract, credible)) {
+      const localAge = isSame && publishedBefore !== 0 ? observation.receivedAt - publishedBefore : 0;
+      this.reviewHint(contract, credible, credible.publishedAt && credible.asOf ? credible.asOf - credible.publishedAt : localAge, !isSame, observation);
+    }
+    return [credibleKnown, this.getCredibleSample(contract, credible)];
+  }
+
+  /** Limits the hint of `fetched`, a version that has lasted for `age`. */
+  private reviewHint(contract: Contract, fetched: Sample, age: number, isNew: boolean, { date, wallClock }: Observation): void {
+    const providerStart = fetched.publishedAt || fetched.asOf || date;
+    const start = providerStart || wallClock;
+    const interval = fetched.nextAt - start;
+    const usual = this.longestHint || Math.max(INITIAL_HINT_INTERVAL, contract.minInterval);
+    if (contract.maxInterval !== 0) {
+      if (isHintRefuted(contract, fetched, providerStart || wallClock + WALL_CLOCK_TOLERANCE)) this.maxNextAt = 0;
+    } else if (interval <= HINT_JUMP_FACTOR * Math.max(usual, age)) {
+      this.longestHint = Math.max(isNew ? (this.longestHint * 7) / 8 : this.longestHint, interval, RESOLUTION);
+    } else {
+      // Each request that finds the version still current earns the hint more credit.
+      this.maxNextAt = start + (age < usual - RESOLUTION / 2 ? usual : HINT_JUMP_FACTOR * age);
+    }
+  }
+}

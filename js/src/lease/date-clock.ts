@@ -1,0 +1,85 @@
+import type { ResponseTimes } from './history.ts';
+import type { Observation } from './observation.ts';
+import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE, UNWITNESSED_STEP_TIME } from './shortfall.ts';
+
+/** Reached by two current Date headers in a row, or by three with old ones between them. */
+const CONFIRMING_SUPPORT = 3;
+/** This many current Date headers in a row show that no cache answers any more. */
+const UNCACHED_COUNT = 4;
+/** A shortfall that the device's clock neither confirms nor refutes must have BLIND_STEP_COUNT readings over BLIND_STEP_TIME. */
+const BLIND_STEP_COUNT = 5;
+const BLIND_STEP_TIME = 10_000;
+
+/** Reports whether a clock with at least `offset` had left the second of `date` when the request was sent. */
+function isOldDate({ date, sentAt }: Observation, offset: number): boolean {
+  return date + RESOLUTION < sentAt + offset;
+}
+
+/** lease.dateClock: bounds the offset of the clock of a feed's Date headers from below, which gives the age of a response without Age. */
+export class DateClock {
+  low = 0;
+  private sampledAt = 0;
+  private lastDate = 0;
+  /** Counts the distinct dates that agree with `low`. */
+  private support = 0;
+  /** The number of them since the last old one. */
+  private currentCount = 0;
+  /** Set if a Date was repeated after its second had passed. */
+  private isCached = false;
+  private shortfall = new Shortfall();
+  /** Set if `shortfall` began with an older version, so it is no step of the clock. */
+  private isLagging = false;
+
+  /** Takes in a response's Date, and reports whether it shows that the clock was set back. */
+  observe(observation: Observation, isOlderVersion: boolean): boolean {
+    const { date, sentAt, receivedAt } = observation;
+    if (!date) return false;
+    const [offset, width, isRepeated, isFirst] = [date - receivedAt, receivedAt - sentAt, date === this.lastDate, this.sampledAt === 0];
+    this.low -= Math.max(receivedAt - this.sampledAt, 0) / DRIFT_DIVISOR;
+    [this.sampledAt, this.lastDate] = [receivedAt, date];
+    if (isFirst || offset > this.low + RESOLUTION + width) {
+      [this.low, this.support, this.currentCount, this.shortfall] = [offset, 1, 1, new Shortfall()];
+    } else if (isOldDate(observation, this.low)) {
+      this.currentCount = 0;
+      this.isCached ||= isRepeated;
+      if (isRepeated) return false;
+      if (this.shortfall.count === 0) this.isLagging = isOlderVersion;
+      if (!this.shortfall.add(date, width, receivedAt) || !this.isStep(observation)) return false;
+      [this.low, this.support, this.shortfall] = [this.shortfall.level, CONFIRMING_SUPPORT, new Shortfall()];
+      return true;
+    } else if (!isRepeated) {
+      this.support += 1 + Math.min(this.currentCount, 1);
+      [this.low, this.currentCount, this.shortfall] = [Math.max(this.low, offset), this.currentCount + 1, new Shortfall()];
+      this.isCached &&= this.currentCount < UNCACHED_COUNT;
+    }
+    return false;
+  }
+
+  private isStep({ receivedAt, wallClock }: Observation): boolean {
+    const { level, count, startedAt } = this.shortfall;
+    if (agreesWithCalendar(this.low, wallClock - receivedAt)) return !this.isLagging && receivedAt - startedAt >= UNWITNESSED_STEP_TIME;
+    return agreesWithCalendar(level, wallClock - receivedAt) || (!this.isLagging && count >= BLIND_STEP_COUNT && receivedAt - startedAt >= BLIND_STEP_TIME);
+  }
+
+  /** Narrows the times between which a response that `observe` has taken in was generated. */
+  limitResponse(response: ResponseTimes, observation: Observation): void {
+    const { date, receivedAt, wallClock, age } = observation;
+    if (!date) return;
+    // Until its dates have advanced, only the device's clock tells a cache from a slow clock.
+    const low = this.support < CONFIRMING_SUPPORT && age === undefined ? Math.max(this.low, wallClock - receivedAt) : this.low;
+    if (isOldDate(observation, low) || (this.isCached && age === undefined)) {
+      response.generatedAfter = Math.min(response.generatedAfter, Math.max(date - Math.max(this.getHigh(observation), low), receivedAt - UNKNOWN_AGE));
+    }
+    response.generatedBefore = Math.max(Math.min(response.generatedBefore, date + RESOLUTION - this.low), response.generatedAfter);
+  }
+
+  private getHigh({ sentAt, receivedAt }: Observation): number {
+    return this.low + RESOLUTION + Math.min(receivedAt - sentAt, RESOLUTION);
+  }
+
+  /** Returns `offset`, that of the times in a sample, or that of the Date header if those times are behind it. Times that are behind by over `tolerance` may be behind by up to a second more. */
+  raiseOffset(offset: number, tolerance: number, observation: Observation): number {
+    if (!observation.date) return offset;
+    return Math.max(offset, Math.min(this.low + 2 * Math.max(this.low - offset - tolerance, 0), this.getHigh(observation)));
+  }
+}
