@@ -1,4 +1,5 @@
 import { toError } from './errors.ts';
+import { RedirectMemory } from './redirects.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
 
 const MAX_URL_COUNT = 4096;
@@ -33,6 +34,7 @@ export class UncachedFetcher {
   private readonly eligibleUrls = new Set<string>();
   /** Whether the preflight of each URL without its query allows the header, once that is known. */
   private readonly isHeaderAllowed = new Map<string, boolean>();
+  private readonly redirects = new RedirectMemory();
   /** Until the task of its `load` and `pageshow` events has ended, a page that was reached with Back prefers the cache. */
   private isLoading = typeof document !== 'undefined';
 
@@ -47,10 +49,14 @@ export class UncachedFetcher {
 
   /** The message of its error has no URL, which can hold credentials. */
   async send(request: UncachedRequest, signal: AbortSignal): Promise<Response> {
+    const prepared = moveUserInfo(request);
+    const url = this.redirects.resolve(prepared.url);
     try {
-      return await this.sendWithoutCache(moveUserInfo(request), signal);
+      const response = await this.sendWithoutCache({ ...prepared, url }, signal);
+      this.redirects.update(prepared.url, response);
+      return response;
     } catch (error) {
-      const message = toError(error).message.replace(/\bhttps?:\/\/\S+/gi, '(URL)').replaceAll(request.url, request.url.length > 1 ? '(URL)' : '/');
+      const message = toError(error).message.replace(/\bhttps?:\/\/\S+/gi, '(URL)').replaceAll(url, url.length > 1 ? '(URL)' : url);
       throw message === toError(error).message ? error : new Error(message);
     }
   }

@@ -76,6 +76,7 @@ class PageMesh implements Mesh {
     const client = new ProviderClient();
     client.signers = JSON.stringify(options.signers);
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
+    client.onRedirect = (feed) => caps.chargeRedirect(feed);
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
     this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;

@@ -12,11 +12,18 @@ export class ProviderClient {
   /** The signer sets that this tab accepts from oracles, by source key, in JSON. */
   signers = '{}';
   readonly retryDelays = new RetryDelays();
+  /** Called for the second request that a redirect has caused, which has no token. */
+  onRedirect: ((feed: FeedDefinition) => void) | undefined;
   private readonly fetcher = new UncachedFetcher();
 
-  send({ options }: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {
+  async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {
     this.requestCount++;
-    return this.fetcher.send({ ...request, isStream, isPrivate: options.scope === 'private', fetch: options.fetch }, signal);
+    const response = await this.fetcher.send({ ...request, isStream, isPrivate: feed.options.scope === 'private', fetch: feed.options.fetch }, signal);
+    if (response.redirected) {
+      this.requestCount++;
+      this.onRedirect?.(feed);
+    }
+    return response;
   }
 }
 

@@ -132,6 +132,12 @@ export class RequestCaps {
     for (const cap of caps) cap.charge(now);
   }
 
+  /** Counts a request that has been sent without a token. */
+  chargeRedirect(feed: CappedFeed): void {
+    for (const cap of this.listCaps(feed)) cap.charge(performance.now());
+    this.reportCharge(feed, true);
+  }
+
   private getSource(feed: CappedFeed): SourceCap {
     const key = getCapKey(feed);
     const source = this.sources.get(key) ?? { cap: new RequestCap(feed.options.maxRequestsPerMinute), heldUntil: 0 };

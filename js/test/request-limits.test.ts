@@ -67,3 +67,29 @@ test.for([true, false])('a tab that resumes without a network is stale, and rejo
   await advance(hasEvent ? 1 : 6100);
   expect(mesh.getStats().engine).toBe('running');
 });
+
+/** Polls a provider that redirects `/prices` to `target` for 30 s. Returns the requests that it saw, and those that the page counted. */
+async function countRedirectedRequests(target: string, maxRequestsPerMinute?: number): Promise<[number, number]> {
+  let count = 0;
+  vi.stubGlobal('fetch', (url: string) => {
+    count += url === target ? 1 : 2;
+    const response = Response.json({ version: 1, price: 100 });
+    return Promise.resolve(Object.defineProperties(response, { redirected: { value: url !== target }, url: { value: new URL(target, location.href).href } }));
+  });
+  const mesh = openMesh({ mode: 'direct' });
+  expect((await watchFeed(mesh, declarePrices({ pollIntervalMs: 1000, maxRequestsPerMinute }))).at(-1)).toBe('live v1 100');
+  await advance(29_500);
+  return [count, mesh.getStats().paidRequestCount];
+}
+
+test('a redirect to a trailing slash is paid once', async () => {
+  expect(await countRedirectedRequests('/prices/')).toEqual([31, 31]);
+});
+
+test('a redirect to another path is followed each time, counted and capped', async () => {
+  expect(await countRedirectedRequests('/versions/1', 10)).toEqual([10, 10]);
+});
+
+test.fails('field-11: a redirect to another path costs at most 1.5 requests per sample', async () => {
+  expect((await countRedirectedRequests('/v2/prices'))[0]).toBeLessThanOrEqual(45);
+});

@@ -45,6 +45,7 @@ export class Requests {
     const send = async (): Promise<void> => {
       const url = new URL(httpRequest.url, baseUrl).href;
       const response = await this.fetcher.send({ ...httpRequest, url, isStream, isPrivate: false }, abortController.signal);
+      if (response.redirected) this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
       sent.retryHint = readRetryHint(response);
       await reportResponse(request, response, isStream, this.report);
     };
