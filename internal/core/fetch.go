@@ -40,10 +40,8 @@ type connection struct {
 	openedAt, usedAt Time
 	roundTrip        time.Duration // The fastest recent one, or zero.
 	// batchTime is the duration of the last batch that gave a sample, or zero.
-	batchTime time.Duration
-	// throttledUntil is the end of the Retry-After that the provider gave this peer.
-	throttledUntil Time
-	hasSucceeded   bool
+	batchTime    time.Duration
+	hasSucceeded bool
 	// failedAt is when an update last showed a failure of one of the provider's feeds.
 	failedAt Time
 	// missingSuccessCount further updates without a failure show that the provider has recovered.

@@ -172,7 +172,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   /** A stored version bounds all later ones, so it must be one that the page will show and need not verify first. */
   getStorageKey(): string | undefined {
-    return this.mode === 'mesh' && !this.feed.hasVerifier ? this.storage.key : undefined;
+    return this.mode === 'mesh' && !this.feed.hasVerifier && this.display.isOrderedByCore() ? this.storage.key : undefined;
   }
 
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {

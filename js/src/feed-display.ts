@@ -37,7 +37,7 @@ function getEvidenceTime({ lease }: Candidate<unknown>): number {
 }
 
 export function buildValue<T>({ epoch, version, content, publishedAt }: Entry, data: T, origin: Origin): FeedValue<T> {
-  return { data, content, epoch, version, origin, publishedAt };
+  return { data, content: content.slice(), epoch, version, origin, publishedAt };
 }
 
 /**
@@ -82,6 +82,11 @@ export class FeedDisplay<T> {
   startCoreOrder(): { restored: Uint8Array | undefined; restoredEpoch: number } {
     this.coreEpoch = this.lastEntry?.epoch ?? 0;
     return { restored: this.lastEntry?.record, restoredEpoch: this.coreEpoch };
+  }
+
+  /** Reports whether the core knows the last entry, so that each of its records is later. */
+  isOrderedByCore(): boolean {
+    return !this.lastEntry || this.lastEntry.record !== undefined;
   }
 
   /** Returns the time for which `value` stays live; zero or less if it is stale. */

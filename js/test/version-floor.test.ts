@@ -168,3 +168,12 @@ test.for(['parse', 'decode'])('the Worker stores no record that %s may reject', 
   await watchFeed(openMesh(), declarePrices({ [name]: Number }));
   expect(getWorker().findMessages('set_storage_key').at(-1)?.storageKey).toBeUndefined();
 });
+
+test('the Worker stores no record until one has replaced a polled value', async () => {
+  await showVersionAndLag();
+  await watchFeed(openMesh(), prices);
+  const isWorkerStoring = (): boolean => getWorker().findMessages('set_storage_key').at(-1)?.storageKey !== undefined;
+  expect(isWorkerStoring()).toBe(false);
+  await getWorker().display(21, 100);
+  expect(isWorkerStoring()).toBe(true);
+});
