@@ -121,7 +121,7 @@ func (s *feedSet) sumRelayBytes() (size int) {
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
 	if s := &p.fetcher; len(s.connections) > maxConnectionCount {
-		s.connections = slices.DeleteFunc(s.connections, func(c connection) bool { return c.usedAt == 0 && c.throttledUntil <= p.now })
+		s.connections = slices.DeleteFunc(s.connections, func(c connection) bool { return c.usedAt == 0 })
 	}
 	if p.feeds.openedCount = 0; len(p.feeds.entries) < minCheckedFeedCount {
 		return
