@@ -126,11 +126,12 @@ func (p *Peer) isOutdated(f *feed) bool {
 }
 
 // releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
-// has shown, so an old value waits until the mesh has answered or is unreachable.
+// has shown, so an old value waits until the mesh has proved to be behind it or is unreachable.
 func (p *Peer) releaseRestored(f *feed) bool {
 	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
 	isUnreachable := p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
-	isWaiting := p.now < f.catchUpUntil && !isUnreachable && p.isOutdated(f)
+	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier.
+	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
 	if f.floor != nil && (!isWaiting || !f.floor.isOld) {
 		return true
 	}

@@ -154,3 +154,33 @@ func TestReturningContentDoesNotReuseARestoredVersion(t *testing.T) {
 		t.Errorf("the watcher shows %q as version %d of epoch %d, expected \"a\" after version %d of epoch 0", value.Record.Content, value.Record.Version, value.Epoch, between.Version)
 	}
 }
+
+func TestOldDiskFromBeforeARestartedNumberingIsNotShown(t *testing.T) {
+	for _, kind := range []string{"signed", "times", "no times"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 6)
+			s := newTestSource(n, 2*time.Second, kind)
+			id := n.subscribeAll(s.descriptor)
+			n.run(20 * time.Second)
+			old := n.tabs[0].values[id].Record
+			s.shift -= s.getVersion()
+			s.requireRecovery(recoveryLimit)
+			// The restarted mesh counts its epochs from zero again.
+			for _, tab := range n.tabs {
+				tab.isStopped = true
+			}
+			n.grow(4)
+			n.subscribeAll(s.descriptor)
+			n.run(10 * time.Second)
+			tab := n.addTab(Options{})
+			tab.subscribe(s.descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+			for end := n.now + time.Minute; n.now < end && tab.values[id].Record == nil; {
+				n.run(time.Millisecond)
+			}
+			if first := tab.values[id]; first.Record == nil || first.Record.Version > s.getVersion() || first.Epoch != 1 {
+				t.Errorf("the first value is %+v, expected version %d of epoch 1", first, s.getVersion())
+			}
+		})
+	}
+}

@@ -53,10 +53,6 @@ function hasLasted({ count, startedAt }: Dispute, response: ResponseTimes): bool
   return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME;
 }
 
-function hasReorgs(contract: Contract): boolean {
-  return 'hasReorgs' in contract && contract.hasReorgs === true;
-}
-
 export function isAccepted(verdict: Verdict): boolean {
   return verdict !== 'lagging' && verdict !== 'held';
 }
@@ -109,7 +105,7 @@ export class History {
     }
     this.generatedBefore = response.generatedBefore;
     if (fetched.publishedAt && verdict === 'new') this.digests = [];
-    if ((!fetched.publishedAt || hasReorgs(contract)) && !contract.isUnversioned) this.digests = [...this.digests, computeDigest(fetched)].slice(-DIGEST_COUNT);
+    if ((!fetched.publishedAt || contract.hasReorgs) && !contract.isUnversioned) this.digests = [...this.digests, computeDigest(fetched)].slice(-DIGEST_COUNT);
     return verdict;
   }
 
@@ -128,7 +124,7 @@ export class History {
       if (this.mayPrecede(known, fetched, response)) return 'lagging';
       if (!isEarlier) return holdBack(contract.isUnversioned ? 'new' : 'amended');
       // A lagging replica returns an earlier time after a reorg, but a reorg can also lead to one.
-      if (!hasReorgs(contract) || contract.isUnversioned) return 'lagging';
+      if (!contract.hasReorgs || contract.isUnversioned) return 'lagging';
       if (!this.digests.includes(computeDigest(fetched))) return holdBack('amended', true);
       return hasLasted(this.addDispute(contract, false, fetched, response), response) ? 'amended' : 'lagging';
     }

@@ -169,12 +169,12 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     if (verify) checkVerdict('trust.verify', await verify(content.slice(), itemParameters));
     return declaration.parse(content.slice());
   };
-  const contract = buildContract(options.timing, isVersioned, options.maxVersionsPerSecond);
+  const hasReorgs = ('kind' in declaration.document && declaration.document.kind === 'ethereum') || ('hasReorgs' in options && options.hasReorgs === true);
+  const contract = buildContract(options.timing, isVersioned, options.maxVersionsPerSecond, hasReorgs);
   const dataIdentity = [...label, declaration.identity, declaration.endpoint];
   const hasMaxLag = options.timing?.mode === 'none' && options.timing.maxLagMs !== undefined;
-  const hasReorgs = 'hasReorgs' in options && options.hasReorgs === true;
   return {
-    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(contract), hasMaxLag, hasReorgs]),
+    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(contract), hasMaxLag]),
     requestSettings: describeRequestSettings(options),
     storageId: JSON.stringify(dataIdentity),
     format1Id: JSON.stringify([...label, declaration.format1Identity]),
