@@ -58,8 +58,8 @@ func (f *feed) isParentUnderTest(l *link, received *Record) bool {
 func (p *Peer) getMaxLeaseTime(f *feed) Time {
 	contract := &f.descriptor.Contract
 	interval := max(contract.Period, contract.MinInterval)
-	if contract.Timing == record.TimingHint && f.proof != nil {
-		interval = max(interval, time.Duration(f.proof.NextAt-p.getWallClock())*time.Millisecond)
+	if contract.Timing == record.TimingHint {
+		interval = max(interval, f.proof.GetHintDelay(p.getWallClock()))
 	}
 	return p.now + interval
 }

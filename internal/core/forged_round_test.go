@@ -26,15 +26,8 @@ func buildRichLedger(id uint32, now Time) (ledger schedule.Ledger) {
 // sendForgedReply sends target a holder's reply that it has not asked for.
 func (tab *testTab) sendForgedReply(target *testTab, id FeedID, encoded []byte, ledger schedule.Ledger) {
 	tab.runAction(func(p *Peer) {
-		var w wire.Writer
-		w.PutUvarint(0)
-		w.PutFlags(true, true, false)
-		new(holderView).encode(&w)
-		new(election.Shortlist).Encode(&w)
-		ledger.Encode(&w, p.now)
 		overdue := buildOverdueRound(p.now)
-		overdue.encode(&w, p.now)
-		p.sendToPeer(target.getAddress(), wire.MsgRound, id, w.Bytes, encoded)
+		p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&overdue, &ledger, p.now), encoded)
 	})
 }
 

@@ -100,6 +100,7 @@ func (p *Peer) startRound(f *feed, next round) {
 		}
 	}
 	e.round, e.pending = next, nil
+	e.plan.LimitDueTime(&f.descriptor.Contract, e.record.GetHintDelay(p.getWallClock()), p.now)
 	e.shortlist.StartRound(e.getSeed(f.id), e.getDueTime(), p.now)
 	e.shortlist.RemoveSilent(p.id, p.now)
 	if own := f.membership; own != nil {

@@ -53,6 +53,9 @@ func (t *Table) Enroll(feed wire.FeedID, descriptor *record.Descriptor, tree Tre
 	}
 	item = t.items[index]
 	item.Parameter, item.Contract = descriptor.GetParameter(), descriptor.Contract
+	// The contract in a received table is not checked against the feed's id, so its times are bounded only here. The root repeats an overdue feed's enrollment.
+	limit := item.Plan.LimitDueTime(&item.Contract, item.known.GetHintDelay(0), now)
+	item.readyAt, item.dueAt = min(item.readyAt, limit), min(item.dueAt, limit)
 	hasChanged, item.NeedsContent = item.SetTree(tree) || !item.NeedsContent || !item.IsWatched(), true
 	if !item.IsWatched() {
 		item.generation, item.changedAt = item.generation+1, now

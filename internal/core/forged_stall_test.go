@@ -1,0 +1,113 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// forgeRepliesToAll sends every watcher of a new mesh, for a period, replies with the current record and the round and ledger of forge.
+func forgeRepliesToAll(t *testing.T, forge func(sent *round, ledger *schedule.Ledger, now Time)) (n *testNetwork, watchers []*testTab, descriptor *Descriptor) {
+	n, descriptor = newTestNetwork(t, 4), newTestDescriptor("eth")
+	watchers, id := slices.Clone(n.tabs), n.subscribeAll(descriptor)
+	visitor := n.addVisitor()
+	n.run(15 * time.Second)
+	for range 100 {
+		encoded := n.forgeCurrentRecord(visitor, descriptor, nil)
+		visitor.runAction(func(p *Peer) {
+			sent, ledger := round{answeredAt: p.now}, schedule.Ledger{}
+			forge(&sent, &ledger, p.now)
+			for _, target := range watchers {
+				p.sendToPeer(target.getAddress(), wire.MsgRound, id, encodeForgedReply(&sent, &ledger, p.now), encoded)
+			}
+		})
+		n.run(200 * time.Millisecond)
+	}
+	visitor.isStopped = true
+	return n, watchers, descriptor
+}
+
+func encodeForgedReply(sent *round, ledger *schedule.Ledger, stamp Time) []byte {
+	var w wire.Writer
+	w.PutUvarint(0)
+	w.PutFlags(true, true, false)
+	new(holderView).encode(&w)
+	new(election.Shortlist).Encode(&w)
+	ledger.Encode(&w, stamp)
+	sent.encode(&w, stamp)
+	return w.Bytes
+}
+
+func TestForgedDueTimeStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
+	t.Parallel()
+	n, watchers, descriptor := forgeRepliesToAll(t, func(sent *round, _ *schedule.Ledger, now Time) { sent.plan.SetDueTime(now + 1000*time.Hour) })
+	n.run(schedule.MaxRetryAfter + time.Minute)
+	n.requireLive(watchers, descriptor)
+}
+
+func TestForgedTableStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
+	t.Parallel()
+	n := newBatchNetwork(t, 3)
+	n.subscribeLists(2, false)
+	visitor, group := n.addVisitor(), batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel).ComputeID("test")
+	n.run(20 * time.Second)
+	for range 10 {
+		visitor.runAction(func(p *Peer) {
+			var table batch.Table
+			for _, name := range []string{"coin0", "coin1"} {
+				descriptor := newBatchedDescriptor(name)
+				item, _ := table.Enroll(descriptor.ComputeID("test"), descriptor, batch.Tree{}, batch.GetCapacity(descriptor), p.now)
+				response := n.buildResponse(descriptor)
+				item.SetKnown(p.parseResult(&feed{descriptor: descriptor}, &response))
+				item.Plan.SetDueTime(p.now + 20*time.Hour)
+				item.Succeed(&batch.Answer{RequestID: 1, At: p.now, ServedAt: p.now, Share: 1}, 0)
+			}
+			var w wire.Writer
+			table.Encode(&w, p.now)
+			for _, target := range n.tabs[:3] {
+				p.sendToPeer(target.getAddress(), wire.MsgTable, group, w.Bytes, nil)
+			}
+		})
+		n.run(time.Second)
+	}
+	visitor.isStopped = true
+	if n.run(time.Minute); n.tabs[0].values[newBatchedDescriptor("coin0").ComputeID("test")].Status == StatusLive {
+		t.Fatal("the forged table had no effect")
+	}
+	n.run(schedule.MaxRetryAfter + time.Minute)
+	n.requireListsLive()
+}
+
+func TestInventedRequestsDoNotStopASignedFeed(t *testing.T) {
+	knownbug.ExpectFailure(t, "K27", "expected live version", func(t *testing.T) {
+		n, watchers, descriptor := forgeRepliesToAll(t, func(_ *round, ledger *schedule.Ledger, now Time) {
+			for id := range uint32(schedule.MaxRequestsPerVersion) {
+				ledger.Settle(id+1, now, schedule.Answer{Kind: schedule.AnswerSame})
+			}
+		})
+		n.run(time.Minute)
+		n.requireLive(watchers, descriptor)
+	})
+}
+
+func TestUnsignedFeedShowsOnlyTheProvidersContent(t *testing.T) {
+	knownbug.ExpectFailure(t, "K8", "shows the forged content", func(t *testing.T) {
+		n, descriptor := newTestNetwork(t, 4), newUnsignedDescriptor("eth")
+		id, visitor := n.subscribeAll(descriptor), n.addVisitor()
+		n.run(21*time.Second - n.now%descriptor.Contract.Period)
+		visitor.publishForged(n.listClosestTabs(id)[0], descriptor, n.forgeCurrentRecord(visitor, descriptor, func(forged *Record) {
+			forged.Version, forged.PublishedAt, forged.Content = forged.Version+1, forged.AsOf, []byte("forged")
+		}), descriptor.Contract.Period)
+		for range 100 {
+			if n.run(10 * time.Millisecond); string(n.tabs[0].values[id].Record.Content) == "forged" {
+				t.Fatal("a watcher shows the forged content")
+			}
+		}
+	})
+}
