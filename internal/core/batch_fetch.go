@@ -21,6 +21,8 @@ const (
 	silenceSteps = 4
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
 	mergeSettleTime = time.Minute
+	// maxRefusalCount bounds the doublings of the time for which a member that has refused an item does not volunteer.
+	maxRefusalCount = 3
 )
 
 // batchRequest is the part of a request that only groups have.
@@ -41,6 +43,8 @@ type batchObservation struct {
 	digest uint64
 	// asOf is the provider's time in the response, or zero.
 	asOf int64
+	// hasRefusedItem means that the fetcher's own checks may have failed an item that another member would accept. It does not travel.
+	hasRefusedItem bool
 }
 
 // selectBatch returns what this member would request for group now, or nil if nothing.
@@ -176,6 +180,9 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.now) {
 				ownUpdateCount++
 			}
+			if outcome.itemError == ItemErrorInvalid && item.Plan.GetFailureCount() <= election.ShortlistSize && !group.isLocalGroup() {
+				o.batch.hasRefusedItem = true
+			}
 			outcomes = append(outcomes, outcome)
 		}
 	default:
@@ -187,7 +194,10 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	e.group.table.CountUnseenRequests(answer)
 	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
 	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
-	p.updateCooldown(q, &o)
+	if p.updateCooldown(q, &o); o.batch.hasRefusedItem {
+		group.volunteerAt = p.now + reregistrationDelay<<group.refusalCount
+		group.refusalCount = min(group.refusalCount+1, maxRefusalCount)
+	}
 	// The result is one packet, which the other members wait for.
 	p.publishResult(group, &o, nil, q.isOvertaken)
 	p.publishItems(group, outcomes)

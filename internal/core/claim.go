@@ -345,9 +345,11 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	}
 	if reply.hasRound && len(m.record) > 0 {
 		if reply.round.record = p.verifyRecord(f, m.record, m.origin.Peer); reply.round.record == nil {
-			return
+			// Its signers may have been retired. The holder's shortlist still counts, or nobody would fetch the version that replaces it.
+			reply.hasRound, reply.round = false, round{}
+		} else {
+			reply.round.evidence.AllowForTransit(reply.round.record, p.now-m.getUnbiasedStamp())
 		}
-		reply.round.evidence.AllowForTransit(reply.round.record, p.now-m.getUnbiasedStamp())
 	}
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership

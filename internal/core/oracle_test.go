@@ -13,11 +13,16 @@ import (
 
 // serveOracle makes the provider answer with the proofs of age ago, and returns the feed's descriptor.
 func (n *testNetwork) serveOracle(age time.Duration) *Descriptor {
+	return n.serveOracleOfGeneration(0, age)
+}
+
+// serveOracleOfGeneration is serveOracle with the keys of generation. The descriptor keeps the first ones.
+func (n *testNetwork) serveOracleOfGeneration(generation mockoracle.Generation, age time.Duration) *Descriptor {
 	scheme := proof.FindScheme("pyth-pro-ed25519")
 	key, _ := hex.DecodeString(mockoracle.Generation(0).ListSigners()[scheme.Name].Keys[0])
 	n.respond = func(*Descriptor) FetchResult {
 		properties, at := []string{"price", "exponent", "confidence", "feedUpdateTimestamp"}, time.UnixMilli(testEpoch).Add(n.now-age).Truncate(time.Second)
-		update, _ := mockoracle.Generation(0).BuildProUpdate("solana", []uint32{1}, properties, at)
+		update, _ := generation.BuildProUpdate("solana", []uint32{1}, properties, at)
 		statement, _ := scheme.Parse(update, "1")
 		return FetchResult{Version: statement.Version, PublishedAt: statement.SignedAt, AsOf: statement.SignedAt, Content: statement.Content, Signature: update}
 	}

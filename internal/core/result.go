@@ -82,11 +82,11 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	if isNew {
 		sent.contentBytes = len(current.Content)
 	}
-	isSlow := isOvertaken && o.responseTime > minHedgeDelay
-	if isSlow || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
+	isUnfit := (isOvertaken && o.responseTime > minHedgeDelay) || o.batch.hasRefusedItem
+	if isUnfit || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
 		// The member gives up its place or, if no watcher can take it, ranks last.
-		f.volunteerAt = max(p.now+reregistrationDelay, f.cooldown.until)
-		if isSlow {
+		f.volunteerAt = max(p.now+reregistrationDelay, f.cooldown.until, f.volunteerAt)
+		if isUnfit {
 			sent.deferral = reregistrationDelay
 		}
 	}

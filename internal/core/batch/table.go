@@ -152,13 +152,17 @@ func (i *Item) merge(other *Item, now wire.Time) {
 	}
 }
 
-// ComputeDigest returns a hash of the last versions and contents, from which the members' tickets are drawn.
+// ComputeDigest returns a hash of the last versions, contents and failed requests, from which the members' tickets are drawn.
 func (t *Table) ComputeDigest() uint64 {
 	var w wire.Writer
 	for _, i := range t.items {
 		if i.known != nil {
 			w.PutUint64(i.known.Version)
 			w.PutRaw(i.known.Hash[:hashPrefixBytes])
+		}
+		if i.hasFailed {
+			// The failure may be one member's, which must not win every retry.
+			w.PutUint32(i.requestID)
 		}
 	}
 	sum := sha256.Sum256(w.Bytes)

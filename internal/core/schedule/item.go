@@ -150,6 +150,9 @@ func (l *Ledger) DecodeEntries(r *wire.Reader, stamp wire.Time) {
 // GetOverdueTime returns the time by which a newer version should exist, or wire.Never if the contract gives none.
 func (p *Plan) GetOverdueTime() wire.Time { return p.overdueAt }
 
+// GetFailureCount returns the number of consecutive failures.
+func (p *Plan) GetFailureCount() int { return int(p.failureCount) }
+
 // IgnoreEarlyCheck keeps the last response from moving a punctual phase if it was over tolerance ahead of it.
 // A batch's request is timed for other feeds, and all of them wait for the feed with the latest phase.
 func (p *Plan) IgnoreEarlyCheck(tolerance time.Duration) {
