@@ -22,7 +22,7 @@ The first answer won. Any holder answered a retry, any root answered a first att
 
 ## Fix
 
-A replacement is saved without a holder only while another router is the root. So a root is **caught up** (`catch_up.go`) once it has kept its replicas for 7 s, the time in which every holder reports to it,
+A replacement is saved without a holder only while another router is the root. So a root is **caught up** (`catch_up.go`) once it has been the root for 7 s, the time in which every holder reports to it,
 both replicas have reported to it, it has the listed records of that version, and nothing suggests that it was cut off: no pause, no silent replica, and a share of at least three quarters.
 
 The caller (`get_candidate.go`) collects answers, and returns when such a root has answered, or else after 7 s with the record that the provider served last. Its attempts name the content that it has, so holders send only other content.
@@ -31,11 +31,15 @@ The root also sends the replacement to a former holder that lists the withdrawn 
 
 No protocol can return a replacement to a caller that reaches none of its holders. Such a call returns the latest content of the holders that it can reach.
 
+Our first version also waited 7 s after every change of replicas, and an unconfirmed call swept and flooded like an unanswered one. In `field.yaml` at 30 tabs (simulated, seed 77, 4 minutes) that was 126,000 `get` messages
+for 4,800 calls, against 4,500 before the fix. Now only a silent or a first replica restarts the wait, and a caller that has a record sweeps only if links have been lost: 37,000 messages.
+
 ## Tests
 
 `TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent` (pause, cut and restart, of each holder, signed and not), `TestSoleSurvivingHolderAnswersWithinTheTimeLimit` and `TestGetFromASettledRootTakesOneRoundTrip`.
 
 ## Cost
 
-A `Get` takes up to 7 s within 7 s of a change of the feed's root or replicas, during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
+A `Get` takes up to 7 s within 7 s of a change of the feed's root or of a replica's crash, during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
+In that run the slowest 1% of calls went from 0.7 to 7 s, and the mean upload, with all changes to storage, from 653 to 717 kbit/s.
 Small content now always comes from the root. A peer on the route still sends large content, and the root only confirms it.

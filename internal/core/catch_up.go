@@ -8,8 +8,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
-// A replacement is saved without a holder only while another router is the root. So a root that has kept its replicas for
-// long enough to hear from every holder, and has what they listed, knows the latest content. No other holder can know that.
+// A replacement is saved without a holder only while another router is the root. So a router that has been the root, without
+// doubt, for long enough to hear from every holder, and has what they listed, knows the latest content. No other holder does.
 const (
 	// settleTime is the time in which every running holder reports to a new root.
 	settleTime = inventoryInterval + time.Second
@@ -29,7 +29,7 @@ type awaitedRange struct {
 
 // catchUpState is what a root needs to tell whether it may have missed a record.
 type catchUpState struct {
-	// unsettledAt is the last time at which the holding was opened, the replicas changed, or the root may have been cut off.
+	// unsettledAt is the last time at which the holding was opened, or the root may have been cut off.
 	unsettledAt Time
 	awaited     []awaitedRange
 }

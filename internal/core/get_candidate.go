@@ -35,7 +35,7 @@ func (c *getCandidate) addRecord(answer *Record) {
 
 // isJoining reports whether the peer has not reached the mesh, and has no reason yet to think that it cannot.
 func (p *Peer) isJoining() bool {
-	return p.join.joinedAt == 0 && !p.join.tracker.IsUnreachable() && p.join.joinFailureCount == 0
+	return (p.join.joinedAt == 0 || !p.share.wasJoined) && !p.join.tracker.IsUnreachable() && p.join.joinFailureCount == 0
 }
 
 func (p *Peer) addOwnCandidate(get *pendingGet) {

@@ -117,7 +117,11 @@ func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
 		hasChanged = hasChanged || l != previous[index].link
 	}
 	if hasChanged && f.holding != nil {
-		f.holding.spares, f.holding.unsettledAt = nil, p.now
+		f.holding.spares = nil
+		// A silent replica may have become the root in this one's place, and a first one may come from another mesh.
+		if slices.ContainsFunc(previous[:], func(r replica) bool { return r.link == nil || r.link.IsSilent() }) {
+			f.holding.unsettledAt = p.now
+		}
 	}
 	return hasChanged
 }

@@ -30,7 +30,7 @@ const (
 	getTimeLimit         = 10 * time.Second
 	slowGetRetryInterval = 3 * time.Second
 	// A call returns a record that no caught-up root has confirmed only after settleTime, in which every holder reports to a new root,
-	// and after minSettleTime since its links began to work.
+	// and after minSettleTime since the peer joined or its links began to work.
 	minSettleTime = 2500 * time.Millisecond
 	// getPollInterval applies to an attempt that waits for a link or a repair token.
 	getPollInterval   = 200 * time.Millisecond
@@ -167,7 +167,7 @@ func (p *Peer) retryGets() {
 	})
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		if p.isJoining() {
-			get.settleAt = p.now + settleTime
+			get.settleAt = max(get.settleAt, p.now+minSettleTime)
 		}
 		if p.now >= get.lookupAt {
 			get.lookupAt = p.now + getPollInterval
@@ -237,7 +237,7 @@ func (p *Peer) sendGet(get *pendingGet) {
 	} else {
 		p.forwardRouted(m)
 	}
-	p.sweepNeighbors(m, q.attemptCount)
+	p.sweepNeighbors(m, q)
 	p.noteRetry(q)
 }
 
@@ -261,16 +261,17 @@ func (p *Peer) selectProxy(get *pendingGet) *link {
 
 // noteRetry makes a leaf look for more neighbors if the attempts before q have failed, because all of its own may withhold records.
 func (p *Peer) noteRetry(q getQuery) {
-	if q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.role == roleLeaf {
+	if q.knownDigest == 0 && q.attemptCount >= stalledAttempt && q.attemptCount < int(getTimeLimit/getRetryInterval) && p.role == roleLeaf {
 		p.getStalledUntil = p.now + slowGetRetryInterval
 		p.invalidateTable()
 	}
 }
 
 // sweepNeighbors passes an attempt to its part of the neighbors, those closest to the feed first. In a small mesh whose routes are broken, a holder is probably one of them.
-func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
+func (p *Peer) sweepNeighbors(m *routed, q getQuery) {
+	attemptCount := q.attemptCount
 	isRepeated := attemptCount >= sweepAttempt+minSweepPeriod
-	if attemptCount < sweepAttempt || p.isCongested() || (isRepeated && p.hasCompleteTable()) {
+	if attemptCount < sweepAttempt || p.isCongested() || (isRepeated && p.hasCompleteTable()) || p.awaitsOnlyConfirmation(q) {
 		return
 	}
 	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() })
@@ -281,14 +282,20 @@ func (p *Peer) sweepNeighbors(m *routed, attemptCount int) {
 	}
 }
 
+// awaitsOnlyConfirmation reports whether q's requester has a record, and this peer has no reason to think that its routes miss a holder.
+func (p *Peer) awaitsOnlyConfirmation(q getQuery) bool { return q.knownDigest != 0 && !p.hasLostLinks() }
+
+func (p *Peer) hasLostLinks() bool {
+	return p.hasManySilentLinks() || p.now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
+}
+
 func (p *Peer) hasCompleteTable() bool {
 	return len(p.table.ListRouters()) >= overlay.NearCount && p.now-p.table.lostAt[damagedLossCount-1] >= tableRepairTime
 }
 
 // startFlood floods m if its attempt is due for that and this peer's routes may be broken, and marks m so that no later hop does.
 func (p *Peer) startFlood(m *routed, q getQuery) {
-	hasLostLinks := p.hasManySilentLinks() || p.now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
-	if q.isFlooded || q.attemptCount%floodPeriod != sweepAttempt || (!hasLostLinks && (p.role != roleRouter || p.hasCompleteTable())) {
+	if q.isFlooded || q.attemptCount%floodPeriod != sweepAttempt || (!p.hasLostLinks() && (q.knownDigest != 0 || p.role != roleRouter || p.hasCompleteTable())) {
 		return
 	}
 	q.isFlooded = true
@@ -452,12 +459,12 @@ func (p *Peer) handleGet(m *routed) {
 	// An answered retry is passed on too, because the answer may be lost on this peer's links.
 	asked, askedCount := p.askKnownHolders(*m, q), 1
 	isSettled := p.hasCompleteTable() && p.now-max(p.table.nearChangedAt, p.table.nearLostAt) >= getTimeLimit
-	if !isAnswered && m.excluded == 0 && !p.isCongested() {
+	if !isAnswered && m.excluded == 0 && !p.isCongested() && (q.attemptCount < sweepAttempt || !p.awaitsOnlyConfirmation(q)) {
 		if q.attemptCount < sweepAttempt || !isSettled {
 			askedCount = maxAskedNeighbors
 		}
 		if q.requester != p.id {
-			p.sweepNeighbors(m, q.attemptCount)
+			p.sweepNeighbors(m, q)
 		}
 	}
 	// A new root has not heard from the holders yet. They are most likely its closest neighbors.
@@ -467,7 +474,7 @@ func (p *Peer) handleGet(m *routed) {
 		}
 	}
 	// A router that cannot link to the feed's holders takes itself for the root.
-	if !isAnswered && m.isScattered && m.excluded == 0 && (q.requester == p.id || q.attemptCount%2 == 1 || !isSettled) {
+	if !isAnswered && m.isScattered && m.excluded == 0 && (q.attemptCount%2 == 1 || (!p.awaitsOnlyConfirmation(q) && (q.requester == p.id || !isSettled))) {
 		p.routeAroundSelf(*m)
 	}
 }

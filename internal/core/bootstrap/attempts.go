@@ -87,5 +87,8 @@ func (a *Attempts) DrawFounder(memberCount int, drawFraction func() float64) boo
 	deliveredCount := min(float64(a.sentOfferCount), float64(a.count)*otherCount)
 	candidateCount := 1 + otherCount*min(1, float64(a.candidateOfferCount+a.answerCount)/max(deliveredCount, 1))
 	hasWaited := a.count > 2 || (a.answerCount == 0 && candidateCount <= fewCandidateCount && deliveredCount >= otherCount)
-	return hasWaited && (candidateCount == 1 || drawFraction()*candidateCount < founderCount)
+	// The first tabs of a crowd have had offers from many more than they counted. If they all lose the draw, as when the very
+	// first is receive-only and does not draw, the others wait for three more attempts.
+	isFirstOfCrowd := a.count == 1 && a.candidateOfferCount > 2*fewCandidateCount
+	return hasWaited && (candidateCount == 1 || isFirstOfCrowd || drawFraction()*candidateCount < founderCount)
 }

@@ -1,0 +1,34 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// requireFastColdStart starts 44 tabs within 4 s, the first receiveOnlyCount of them receive-only.
+func requireFastColdStart(t *testing.T, receiveOnlyCount int) {
+	for seed := range uint64(10) {
+		n := newSeededTestNetwork(t, seed, 0)
+		n.loss, n.extraDelay = 0, 10*time.Millisecond-testLatency
+		for index := range 44 {
+			n.addTab(Options{IsReceiveOnly: index < receiveOnlyCount})
+			n.run(90 * time.Millisecond)
+		}
+		if n.run(3 * time.Second); slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.join.joinedAt == 0 }) {
+			t.Errorf("seed %d: a tab has no link to a mesh 3 s after the last one started", seed)
+		}
+	}
+}
+
+func TestColdStartIsFastIfTheFirstTabIsReceiveOnly(t *testing.T) {
+	t.Parallel()
+	requireFastColdStart(t, 1)
+}
+
+func TestColdStartIsFastIfSeveralFirstTabsAreReceiveOnly(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K11", "has no link to a mesh", func(t *testing.T) { requireFastColdStart(t, 3) })
+}
