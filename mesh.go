@@ -47,7 +47,7 @@ type Options struct {
 	Trackers []string
 	// ICEServers has no default. Without STUN only peers on one network can link.
 	ICEServers []ICEServer
-	// StateDirectory keeps the last value of each feed, so that it shows at once
+	// StateDirectory keeps the last value of each feed, so that it shows
 	// after a restart and no older one follows it, and the versions that the peer
 	// holds for the mesh. Only one Mesh can use a directory at a time. If it is
 	// empty, both are kept only until Close.

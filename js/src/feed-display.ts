@@ -161,7 +161,9 @@ export class FeedDisplay<T> {
     if (!last) return entry;
     const isOrderedByCore = last.record !== undefined;
     const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
-    if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch >= last.epoch ? entry : { ...entry, epoch: last.epoch };
+    if (entry.version > last.version && !isOrderedByCore && this.mayBeWithdrawn(candidate, last)) return undefined;
+    // The core also counts the epochs of records that the page has refused.
+    if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch === last.epoch ? entry : { ...entry, epoch: last.epoch };
     if (entry.version < last.version && feed.isVersioned) {
       this.contradiction ??= new Contradiction(feed.contract);
       const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && !this.mayBeReplay(entry, last) && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
@@ -176,6 +178,14 @@ export class FeedDisplay<T> {
     if (!isLater) return undefined;
     if (!feed.isVersioned) return { ...asLast, version: last.version + 1n };
     return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
+  }
+
+  /** Reports whether a higher version can be from a numbering that the provider had left when it returned `last`. */
+  private mayBeWithdrawn(candidate: Candidate<T>, { epoch, publishedAt: lastTime = 0 }: StoredEntry): boolean {
+    const { publishedAt = 0 } = candidate.entry;
+    const hasTimes = publishedAt !== 0 && lastTime !== 0 && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE;
+    const isSuspect = hasTimes ? publishedAt < lastTime : epoch > 0 && this.feed.isVersioned;
+    return isSuspect && getEvidenceTime(candidate) < this.getConfirmationTime();
   }
 
   /** Any relay can repeat what the provider has signed, so only a signed time shows that a lower version is the later one. */

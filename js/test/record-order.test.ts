@@ -71,3 +71,27 @@ test.for([0, 1_438_269_973])('the genesis block of a syncing node is never live 
   expect(await runPage('running', () => undefined)).toEqual(['stale 20000000']);
   expect(await runPage('new', () => undefined)).toEqual(['stale 0']);
 });
+
+test.for([{ hasTimes: true }, { hasTimes: false }])("the mesh's last version of an earlier numbering does not replace a polled one (%j)", async ({ hasTimes }) => {
+  const startTime = Date.now();
+  let firstVersion = 5000;
+  const getVersion = (): number => firstVersion + Math.floor((Date.now() - startTime) / 2000);
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: getVersion(), price: getVersion(), time: Date.now() - ((Date.now() - startTime) % 2000) }));
+  const feed = declarePrices({ fetch, response: { version: 'version', content: 'price', ...(hasTimes && { publishedAt: 'time' }) }, timing: { mode: 'sampled', periodMs: 2000 } });
+  const polling = openMesh({ mode: 'direct' });
+  await watchFeed(polling, feed);
+  await advance(4000);
+  firstVersion = 0;
+  await advance(20_000);
+  const { epoch, version } = polling.getState(feed);
+  expect(epoch).toBe(1);
+  polling.close();
+
+  const states = await watchFeed(openMesh(), feed);
+  await getWorker().display(5002, 5002, { epoch: 1, leaseMs: -15_000, publishedAt: hasTimes ? startTime + 4000 : undefined });
+  await advance(2000);
+  await getWorker().display(getVersion(), getVersion(), { epoch: 2, publishedAt: hasTimes ? Date.now() : undefined });
+  expect(states[1]).toBe(`stale unconfirmed e1 v${version} ${version}`);
+  expect(states.join()).not.toContain('5002');
+  expect(states.at(-1)).toBe(`live e1 v${getVersion()} ${getVersion()}`);
+});
