@@ -5,6 +5,9 @@
 **How they showed.** guards-2: after a forward step of the wall clock during a `Retry-After`, a native peer sent its private feeds' names and contents to their holders.
 guards-3: a publication with a private feed's descriptor, sent before the application subscribed, was shown as that feed's live value.
 
+Two more testers (models) found the same cause in plain use, where one release or peer declares a source private and another public: operations-2 and clients-14 (the public feeds rooted at the private peer never load),
+operations-3 (`Subscribe` fails, or shows a peer's content) and clients-16 (a public feed in the fallback shares the private feed's group).
+
 **Cause.** Privacy was a flag on an entry that both sides used, and each path had to test it. `Subscribe` set the flag on a public entry and kept its record and lease.
 `restartFromTree` did not test it.
 

@@ -9,7 +9,7 @@ and it won every round, because the digest that ranks the members no longer chan
 
 **Fix.** If the fetcher accepts the signers of no item, the whole request has failed. That is the member's own failure, as without batches: the next member goes at once, and one that keeps failing leaves the shortlist.
 
-**Option.** Doing this in the core for any response with only invalid items would cover a stricter `Validate` too, but one bad feed that is requested alone would then back its whole group off.
+**Option.** [operations-13](operations-13-stricter-validate.md) has the same cause. Doing this in the core for any response with only invalid items would cover a stricter `Validate` too, but one bad feed that is requested alone would then back its whole group off.
 
 **Test.** `TestUnknownSignersFailTheRequestAndNotItsItems`.
 
