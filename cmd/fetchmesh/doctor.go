@@ -78,6 +78,7 @@ func (f *doctorFlags) runDoctor(command *cobra.Command, arguments []string) erro
 	}
 	options := f.options
 	options.Trackers, options.Proofs = config.options.Trackers, proof.NewVerifier(secp256k1.Curve{})
+	options.MaxRequestsPerMinute = config.options.MaxRequestsPerMinute
 	options.Proofs.SetRotations(config.rotations)
 	options.Network = webrtc.Options{BindAddress: config.options.BindAddress, IncludesLoopback: config.options.IncludeLoopback}
 	for _, server := range config.options.ICEServers {
@@ -97,10 +98,14 @@ func (f *doctorFlags) runDoctor(command *cobra.Command, arguments []string) erro
 			)})
 		}
 	}
+	findings = append(findings, checkSignerKeys(config)...)
 	var report doctor.Report
 	if !f.isConfigOnly {
 		slog.Info("observing sources with paid requests", "duration", options.Duration, "max_requests_per_source", int(options.Duration/options.SampleInterval)+1)
 		report = doctor.Run(command.Context(), options)
+	}
+	if command.Context().Err() != nil {
+		report.Findings = append(report.Findings, doctor.Finding{Level: doctor.LevelFail, Subject: "doctor", Message: "a signal ended the checks before they were complete"})
 	}
 	report.Findings = append(findings, report.Findings...)
 	if f.isJSON {
@@ -112,6 +117,23 @@ func (f *doctorFlags) runDoctor(command *cobra.Command, arguments []string) erro
 		return exitError{code: exitFailure}
 	}
 	return err
+}
+
+// checkSignerKeys reports signers under the key of no source. That is right for an oracle that the peer only relays,
+// and a mistake if one of its own oracles has none.
+func checkSignerKeys(config *peerConfig) (findings []doctor.Finding) {
+	level, isSourceKey := doctor.LevelWarn, map[string]bool{}
+	for _, feed := range config.feeds {
+		if isSourceKey[feed.Source.Key] = true; feed.Source.IsOracle() && config.options.Signers[feed.Source.Key] == nil {
+			level = doctor.LevelFail
+		}
+	}
+	for _, rotation := range config.rotations {
+		if !isSourceKey[rotation.Source] {
+			findings = append(findings, doctor.Finding{Level: level, Subject: "signers", Message: fmt.Sprintf("%q is the key of no source", rotation.Source)})
+		}
+	}
+	return findings
 }
 
 func writeDoctorReport(output io.Writer, report doctor.Report, options doctor.Options) error {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/fetchmesh/fetchmesh"
+	"github.com/fetchmesh/fetchmesh/internal/node"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/tracker"
@@ -120,6 +121,9 @@ func parsePeerConfig(input io.Reader, directory string) (*peerConfig, error) {
 		if err := tracker.ValidateURL(address); err != nil {
 			return nil, err
 		}
+	}
+	if err := node.ValidateRequestCap(options.MaxRequestsPerMinute); err != nil {
+		return nil, err
 	}
 	if options.StateDirectory != "" && !filepath.IsAbs(options.StateDirectory) {
 		options.StateDirectory = filepath.Join(directory, options.StateDirectory)

@@ -31,7 +31,17 @@ type Bill struct {
 	CostAfter      float64 `json:"costAfter"`
 }
 
-// estimateBill uses the declared cadence if meanGap is 0, and reports false if a public source has none.
+// getShortestGap returns the lowest mean time between versions that a feed of contract may have, or 0 if that is unknown.
+// One observed feed says nothing about the others, and sampling misses fast versions, so meanGap can only lower a declared value.
+func getShortestGap(contract *record.Contract, meanGap time.Duration) time.Duration {
+	declared := cmp.Or(contract.Period, contract.MinInterval)
+	if declared == 0 || meanGap == 0 {
+		return cmp.Or(declared, meanGap, contract.MaxInterval/2)
+	}
+	return min(declared, meanGap)
+}
+
+// estimateBill reports false if a public source has neither a declared cadence nor the observed one, meanGap.
 // feed is one of feedCount feeds that have the same source and, if it is batched, can share requests.
 func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, options *Options) (Bill, bool) {
 	source, tabs := feed.Source, float64(options.TabCount)
@@ -41,7 +51,7 @@ func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, opt
 	if source.IsPrivate {
 		// Each tab polls, however often the feed changes.
 		requestsPerSecond = tabs * min(pollRequestCount/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
-	} else if meanGap = cmp.Or(meanGap, contract.Period, (contract.MinInterval+contract.MaxInterval)/2); meanGap > 0 {
+	} else if meanGap = getShortestGap(&contract, meanGap); meanGap > 0 {
 		requestsPerSecond = estimateMeshRate(feed, feedCount, options.TabCount, meanGap)
 	} else {
 		return Bill{}, false

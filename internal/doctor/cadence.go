@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -39,6 +40,9 @@ func buildHistory(samples []sample, isUnversioned bool) history {
 		case s.version > newest.version || isUnversioned && s.hash != newest.hash:
 			h.changedCount++
 			if s.publishedAt == 0 {
+				if s.servedBy != 0 && s.servedBy <= newest.nextAt {
+					h.earlyCount++
+				}
 				h.changes = append(h.changes, change{newest.sentAt, s.receivedAt})
 				break
 			}
@@ -64,6 +68,9 @@ func (c *check) checkCadence(samples []sample, contract core.Contract) time.Dura
 	}
 	if h.regressedCount > 0 {
 		c.add(LevelWarn, "%d of %d responses had an older version than an earlier one: the provider has lagging replicas", h.regressedCount, len(samples))
+	}
+	if !slices.ContainsFunc(samples, func(s sample) bool { return s.delay <= core.FreshnessBound }) {
+		c.add(LevelFail, "response.asOf is over %v behind the Date header in every response, so the feed would never be live", core.FreshnessBound)
 	}
 	if h.earlyCount > 0 {
 		c.add(LevelFail, "%d versions were published before the time in response.nextAt, so stale values would show as live", h.earlyCount)

@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -71,6 +72,15 @@ func isCacheable(header http.Header) bool {
 	return cacheLifetimePattern.MatchString(directives) && !uncacheablePattern.MatchString(directives)
 }
 
+// checkRedirects checks the headers of the responses that led to the first successful one.
+func (c *check) checkRedirects(feed *provider.Feed, headers []http.Header, origin string) {
+	if !isSameOrigin(feed, origin) && slices.ContainsFunc(headers, func(header http.Header) bool { return !isOriginAllowed(header, origin) }) {
+		c.add(LevelFail, "CORS: a redirect lacks Access-Control-Allow-Origin: use the final URL in the source")
+	} else if len(headers) > 0 {
+		c.add(LevelWarn, "the provider redirects, which costs further requests: use the final URL in the source")
+	}
+}
+
 // checkCORS checks the header of a successful response, and sends the preflight that a browser would.
 func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provider.Feed, header http.Header, origin string) {
 	request := feed.BuildRequest(core.FetchRequest{})
@@ -98,6 +108,12 @@ func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provid
 		if !slices.Contains(safeRequestHeaders, name) && (name != "content-type" || !slices.Contains(safeContentTypes, mediaType)) {
 			unsafeNames = append(unsafeNames, name)
 		}
+	}
+	// A tab sends the URL's user and password in this header.
+	if address, err := url.Parse(request.URL); err == nil && address.User != nil && !slices.Contains(unsafeNames, "authorization") {
+		unsafeNames = append(unsafeNames, "authorization")
+		address.User = nil
+		request.URL = address.String()
 	}
 	if slices.Sort(unsafeNames); len(unsafeNames) > 0 {
 		c.checkPreflight(ctx, client, request, unsafeNames, origin)

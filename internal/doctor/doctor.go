@@ -42,6 +42,8 @@ type Options struct {
 	Origin string
 	// Each observed feed gets one paid request per SampleInterval for Duration.
 	Duration, SampleInterval time.Duration
+	// MaxRequestsPerMinute caps the requests of all public sources together, unless it is nil.
+	MaxRequestsPerMinute *float64
 
 	// The bill assumes TabCount tabs around the clock, each watching every feed, today by polling every PollInterval.
 	TabCount        int
@@ -67,6 +69,7 @@ func (r *Report) HasFailure() bool {
 type check struct {
 	Report
 	subject string
+	caps    *requestCaps
 }
 
 func (c *check) add(level Level, format string, arguments ...any) {
@@ -81,12 +84,31 @@ func getBillKey(feed *provider.Feed) any {
 	return feed.Source
 }
 
+// groupFeeds returns, for each source to observe, its feeds by getBillKey.
+func groupFeeds(feeds []*provider.Feed) (sources [][][]*provider.Feed) {
+	sourceIndexes, positions := map[*provider.Source]int{}, map[any][2]int{}
+	for _, feed := range feeds {
+		position, isKnown := positions[getBillKey(feed)]
+		if !isKnown {
+			index, hasSource := sourceIndexes[feed.Source]
+			if !hasSource {
+				index, sourceIndexes[feed.Source], sources = len(sources), len(sources), append(sources, nil)
+			}
+			position, sources[index] = [2]int{index, len(sources[index])}, append(sources[index], nil)
+			positions[getBillKey(feed)] = position
+		}
+		sources[position[0]][position[1]] = append(sources[position[0]][position[1]], feed)
+	}
+	return sources
+}
+
 // Run performs all checks concurrently. It does not join the mesh.
 func Run(ctx context.Context, options Options) Report {
 	var checks []*check
 	var group sync.WaitGroup
+	caps := &requestCaps{publicLimit: options.MaxRequestsPerMinute, sourceTimes: map[string][]time.Time{}}
 	start := func(subject string, run func(*check)) {
-		c := &check{subject: subject}
+		c := &check{subject: subject, caps: caps}
 		checks = append(checks, c)
 		group.Go(func() { run(c) })
 	}
@@ -94,15 +116,8 @@ func Run(ctx context.Context, options Options) Report {
 		start("tracker "+address, func(c *check) { c.checkTracker(ctx, address, options.Origin) })
 	}
 	start("iceServers", func(c *check) { c.checkICEServers(ctx, options.Network) })
-	feedCounts := map[any]int{}
-	var observed []*provider.Feed
-	for _, feed := range options.Feeds {
-		if feedCounts[getBillKey(feed)]++; feedCounts[getBillKey(feed)] == 1 {
-			observed = append(observed, feed)
-		}
-	}
-	for _, feed := range observed {
-		start("source "+feed.Source.Key, func(c *check) { c.checkSource(ctx, feed, feedCounts[getBillKey(feed)], &options) })
+	for _, groups := range groupFeeds(options.Feeds) {
+		start("source "+groups[0][0].Source.Key, func(c *check) { c.checkSource(ctx, groups, &options) })
 	}
 	group.Wait()
 	var report Report

@@ -176,10 +176,10 @@ func TestBillHasOneBuyerForPublicSourcesAndPollingForPrivateOnes(t *testing.T) {
 func TestFractionalCapAllowsOneSample(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") }))
 	defer server.Close()
-	for _, limit := range []string{"0.5", "0"} {
+	for limit, expectedCount := range map[string]int{"0.5": 1, "0": 0} {
 		feed := newFeed(t, `"scope":"public","url":"`+server.URL+`","maxRequestsPerMinute":`+limit)
-		if report := Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Duration: time.Minute, SampleInterval: time.Millisecond}); report.PaidRequestCount != 1 {
-			t.Errorf("maxRequestsPerMinute %s: sent %d requests, expected 1", limit, report.PaidRequestCount)
+		if report := Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Duration: time.Minute, SampleInterval: time.Millisecond}); report.PaidRequestCount != expectedCount {
+			t.Errorf("maxRequestsPerMinute %s: sent %d requests, expected %d", limit, report.PaidRequestCount, expectedCount)
 		}
 	}
 }

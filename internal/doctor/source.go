@@ -18,31 +18,80 @@ type sample struct {
 	version             uint64
 	hash                [sha256.Size]byte
 	publishedAt, nextAt int64
+	// servedBy is the latest that the provider's clock can have shown, from Date or asOf, or 0 without either.
+	servedBy int64
+	// delay is how far asOf is behind Date.
+	delay time.Duration
 }
 
-func (c *check) checkSource(ctx context.Context, feed *provider.Feed, feedCount int, options *Options) {
+func newSample(sentAt time.Time, result *core.FetchResult) sample {
+	s := sample{sentAt: sentAt, receivedAt: time.Now(), version: result.Version, hash: sha256.Sum256(result.Content), publishedAt: result.PublishedAt, nextAt: result.NextAt}
+	if providerTime := max(result.Date, result.AsOf); providerTime != 0 {
+		s.servedBy = providerTime + (time.Second + result.Age).Milliseconds() // Either may be in whole seconds.
+	}
+	if result.AsOf != 0 && result.Date != 0 {
+		s.delay = time.Duration(result.Date-result.AsOf) * time.Millisecond
+	}
+	return s
+}
+
+// checkSource observes the first feed of groups, and bills each group. Its feeds have one getBillKey.
+func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, options *Options) {
+	feed := groups[0][0]
 	if !feed.Source.IsPrivate && !feed.Descriptor.IsSigned() {
 		c.add(LevelWarn, "trust is trustPeers, so any peer can forge the content: confirm with fetchDirect before acting on it")
 	}
 	var meanGap time.Duration
 	if strings.HasPrefix(feed.BuildRequest(core.FetchRequest{}).URL, "/") {
 		c.add(LevelWarn, "url is relative, so only a browser can use it and it is not checked")
-	} else if samples := c.collectSamples(ctx, feed, options); len(samples) > 0 {
+	} else if samples := c.collectSamples(ctx, groups[0], options); len(samples) > 0 {
 		meanGap = c.checkCadence(samples, feed.Descriptor.Contract)
 	}
-	if bill, ok := estimateBill(feed, feedCount, meanGap, options); ok {
-		c.Bills = append(c.Bills, bill)
+	for _, group := range groups {
+		if bill, ok := estimateBill(group[0], len(group), meanGap, options); ok {
+			c.Bills = append(c.Bills, bill)
+		}
 	}
 }
 
-// collectSamples polls feed, and stops at the first failure so that it does not pile onto a failing provider.
-func (c *check) collectSamples(ctx context.Context, feed *provider.Feed, options *Options) []sample {
-	client := &http.Client{Transport: originTransport(options.Origin), CheckRedirect: node.CheckRedirect, Timeout: probeTimeout}
-	var headers []http.Header
+// checkBatch sends one request for the first two feeds of a batched group, which shows whether the provider understands the list.
+func (c *check) checkBatch(ctx context.Context, probe node.Feed, group []*provider.Feed) {
+	if len(group) < 2 || probe.Descriptor.Batch.Limit < 2 || c.HasFailure() || ctx.Err() != nil || !c.caps.admitRequest(probe.Source) {
+		return
+	}
+	c.PaidRequestCount++
+	request := core.FetchRequest{Items: []core.FetchItem{{Parameter: group[0].Descriptor.GetParameter()}, {Parameter: group[1].Descriptor.GetParameter()}}}
+	result, err := probe.Request(ctx, request, nil)
+	// The first feed has succeeded alone. The second may have an error of its own.
+	if err == nil && result.Items[0].Outcome == core.OutcomeContent {
+		c.add(LevelOK, "a request for two feeds succeeds")
+	} else if err == nil || result.Outcome == core.OutcomeRejected {
+		c.add(LevelFail, "feed %q fails in a request with feed %q: check batch.separator and that feed", group[0].Descriptor.Name, group[1].Descriptor.Name)
+	}
+}
+
+// collectSamples polls the first feed of group, and stops at the first failure so that it does not pile onto a failing provider.
+func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, options *Options) []sample {
+	feed := group[0]
+	// A browser checks CORS on each response of a chain of redirects, and each request of it is paid.
+	var headers, redirectHeaders []http.Header
+	client := &http.Client{Transport: originTransport(options.Origin), Timeout: probeTimeout, CheckRedirect: func(request *http.Request, previous []*http.Request) error {
+		if request.Response.Request.Method == http.MethodOptions {
+			return http.ErrUseLastResponse // A preflight must not redirect.
+		}
+		if err := node.CheckRedirect(request, previous); err != nil {
+			return err
+		}
+		redirectHeaders = append(redirectHeaders, request.Response.Header)
+		c.caps.admitRequest(feed.Source)
+		c.PaidRequestCount++
+		return nil
+	}}
+	var lastStatus int
 	probe := node.Feed{Feed: feed, Proofs: options.Proofs, Fetch: func(request *http.Request) (*http.Response, error) {
 		response, err := client.Do(request)
-		if err == nil {
-			headers = append(headers, response.Header)
+		if lastStatus = 0; err == nil {
+			headers, lastStatus = append(headers, response.Header), response.StatusCode
 		}
 		return response, err
 	}}
@@ -53,21 +102,31 @@ func (c *check) collectSamples(ctx context.Context, feed *provider.Feed, options
 	}
 	var samples []sample
 	for end := time.Now().Add(options.Duration); ctx.Err() == nil; {
+		if !c.caps.admitRequest(feed.Source) {
+			c.add(LevelWarn, "observation ended after %d requests: maxRequestsPerMinute allows no more", len(samples))
+			break
+		}
 		sentAt := time.Now()
 		c.PaidRequestCount++
 		result, err := probe.Request(ctx, core.FetchRequest{}, nil)
 		if err != nil {
+			// A throttle, an outage or a lost connection may pass. A refusal or an invalid response is a fault of the deployment.
+			isInvalid := result.Outcome == core.OutcomeRejected || result.Outcome == core.OutcomeFailed && lastStatus/100 == 2
 			if len(samples) == 0 {
 				c.add(LevelFail, "%v", err)
+			} else if isInvalid && ctx.Err() == nil {
+				c.add(LevelFail, "observation ended after %d requests: %v", len(samples), err)
 			} else {
 				c.add(LevelWarn, "observation ended after %d requests: %v", len(samples), err)
 			}
 			break
 		}
-		samples = append(samples, sample{sentAt, time.Now(), result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.NextAt})
+		samples = append(samples, newSample(sentAt, &result))
 		if len(samples) == 1 {
 			c.add(LevelOK, "feed %q has %d bytes of valid content after %v", feed.Descriptor.Name, len(result.Content), time.Since(sentAt).Round(time.Millisecond))
+			c.checkRedirects(feed, redirectHeaders, options.Origin)
 			c.checkCORS(ctx, client, feed, headers[0], options.Origin)
+			c.checkBatch(ctx, probe, group)
 		}
 		if sentAt.Add(interval).After(end) {
 			break

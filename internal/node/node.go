@@ -108,6 +108,14 @@ type Node struct {
 	sleepCount   int
 }
 
+// ValidateRequestCap returns an error unless limit is valid as Options.MaxRequestsPerMinute.
+func ValidateRequestCap(limit *float64) error {
+	if limit != nil && (math.IsNaN(*limit) || *limit < 0 || *limit > maxRequestCap) {
+		return fmt.Errorf("maxRequestsPerMinute is %v, expected a number from 0 to %d", *limit, maxRequestCap)
+	}
+	return nil
+}
+
 // New starts a peer, which joins the mesh in the background.
 func New(options Options) (*Node, error) {
 	if options.Peer.Namespace == "" {
@@ -121,8 +129,8 @@ func New(options Options) (*Node, error) {
 			return nil, err
 		}
 	}
-	if limit := options.MaxRequestsPerMinute; limit != nil && (math.IsNaN(*limit) || *limit < 0 || *limit > maxRequestCap) {
-		return nil, fmt.Errorf("maxRequestsPerMinute is %v, expected a number from 0 to %d", *limit, maxRequestCap)
+	if err := ValidateRequestCap(options.MaxRequestsPerMinute); err != nil {
+		return nil, err
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

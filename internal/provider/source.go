@@ -49,6 +49,9 @@ type Source struct {
 	batch     batchRules
 }
 
+// IsOracle reports whether the source has the kind "oracle".
+func (s *Source) IsOracle() bool { return s.policy != nil }
+
 // format is what differs between the kinds of source.
 type format interface {
 	buildName(parameters map[string]string) string
