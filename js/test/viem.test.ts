@@ -4,7 +4,7 @@ import { BaseError, createPublicClient, createWalletClient, custom, decodeFuncti
 import { mainnet, optimism } from 'viem/chains';
 import { afterEach, beforeEach, expect, expectTypeOf, test, vi } from 'vitest';
 import { createConfig, injected } from 'wagmi';
-import { connect, getPublicClient, getWalletClient, readContract, waitForCallsStatus } from 'wagmi/actions';
+import { connect, getPublicClient, getTransactionConfirmations, getWalletClient, readContract, waitForCallsStatus } from 'wagmi/actions';
 import { ethereum, type Feed, type Mesh } from '../src/index.ts';
 import { useReadStatus } from '../src/react.ts';
 import { callContract, createSharedReads, StaleReadError, type ContractCallResult, type SharedReads, type SharedReadsOptions } from '../src/viem/index.ts';
@@ -420,4 +420,34 @@ test.for([false, true])("connectors-14: an event watcher of wagmi's public clien
   await advance(5 * BLOCK_TIME_MS);
   unwatch();
   expect(onLogs.mock.calls.length).toBeGreaterThanOrEqual(4);
+});
+
+test("clients-18: a receipt at the feed's own height may be of a reorg, so reads wait for the next block", async () => {
+  const { client } = openReads();
+  await settle(client.readContract(supply));
+  expect(await settle(client.getTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 100n });
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  await advance(BLOCK_TIME_MS + 4000);
+  expect(await settle(client.readContract(supply))).toBe(101n);
+});
+
+test('clients-13: confirmations do not need the mesh', async () => {
+  const config = openWagmi(openReads({ mesh: openMesh({ mode: 'off' }) }).reads);
+  expect(await settle(getTransactionConfirmations(config, { transactionReceipt: { blockNumber: 99n } as never }))).toBe(2n);
+});
+
+test('connectors-5: a shared call that fails with no data is repeated at the provider', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  const read = client.readContract(supply);
+  await advance(100);
+  await getWorker().display(8, { blockNumber: 8, timestamp: 1, results: [{ isSuccess: false, data: '0x' }] });
+  expect(await settle(read)).toBe(PROVIDER_VALUE);
+});
+
+test.fails("connectors-5: a read that uses up the feed's gas does not fail the others", async () => {
+  const invalidData = encodeFunctionData(decimals).slice(2);
+  const outOfGas = JSON.stringify({ error: { code: -32000, message: 'out of gas' } });
+  const { client } = openReads({ fetch: (url, init) => ((init?.body as string).includes(invalidData) ? Promise.resolve(new Response(outOfGas)) : answerFeed(url as string, init as RequestInit)) });
+  void client.readContract(decimals).catch(() => undefined);
+  expect(await settle(client.readContract(supply), READ_TIMEOUT_MS)).toBeTypeOf('bigint');
 });

@@ -67,7 +67,7 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
 
   /** Runs one of the two forms of a public read. */
   function routeRead<Result>(readFromProvider: () => Promise<Result>, readFromFeed: () => Promise<Result>): Promise<Result> {
-    return barrier.isBlocking(calls.getBlockNumber()) ? barrier.trackBypassedRead(readFromProvider()) : readFromFeed();
+    return barrier.isBlocking() ? barrier.trackBypassedRead(readFromProvider()) : readFromFeed();
   }
 
   function readCall(call: EthereumCall | undefined): Promise<CallAnswer> {

@@ -1,5 +1,7 @@
 /** Far longer than a live feed can lack a block. Without a limit, a restarted development chain would never be shared again. */
 const BARRIER_TIMEOUT_MS = 60_000;
+/** A receipt this close to the feed's block may be in a block that has replaced the feed's. */
+const MAX_REORG_DEPTH = 2;
 
 /** Block numbers that each count for `BARRIER_TIMEOUT_MS`. */
 class RecentBlocks {
@@ -31,13 +33,20 @@ export class ReceiptBarrier {
   /** The `bypassedReadCount` that `providerBlocks` accounts for. */
   private coveredReadCount = 0;
   private headRequest: Promise<void> | undefined;
+  private readonly getLiveBlockNumber: () => number | undefined;
 
-  addReceiptBlock(blockNumber: number): void {
-    this.receiptBlocks.add(blockNumber);
+  constructor(getLiveBlockNumber: () => number | undefined) {
+    this.getLiveBlockNumber = getLiveBlockNumber;
   }
 
-  isBlocking(liveBlockNumber: number | undefined): boolean {
-    return (liveBlockNumber ?? -1) < this.receiptBlocks.getHighest();
+  /** A feed has no block hash, so one that already has the receipt's height may be on the replaced fork, and must advance first. */
+  addReceiptBlock(blockNumber: number): void {
+    const liveBlockNumber = this.getLiveBlockNumber() ?? -1;
+    if (blockNumber > liveBlockNumber - MAX_REORG_DEPTH) this.receiptBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
+  }
+
+  isBlocking(): boolean {
+    return (this.getLiveBlockNumber() ?? -1) < this.receiptBlocks.getHighest();
   }
 
   /** Returns the result of `read`, which goes to the provider because the barrier is blocking. */

@@ -61,7 +61,7 @@ export function createSharedReads(options: SharedReadsOptions): SharedReads {
   const timeoutMs = declaredTimeoutMs ?? REQUEST_TIMEOUT_MS + (blockTimeMs ?? 0);
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
-  const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier() };
+  const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier(() => calls.getBlockNumber()) };
   const observer = new ReceiptObserver(context.barrier, chain.id);
   // wagmi compares clients by identity.
   const extendedClients = new WeakMap<object, unknown>();
