@@ -1,8 +1,8 @@
-# storage-8, operator-4, field-14: a damaged database crashed the application at every start
+# storage-8, operator-4, field-14, record-4, operations-6: a damaged database crashed the application at every start
 
 **Found by** the storage, operator and field testers (models).
 
-**Symptom.** One zeroed page, a truncated file, or a `tar` of a running peer's directory made `fetchmesh.New` panic or end with SIGBUS.
+**Symptom.** One zeroed page, a truncated file, or a `tar` of a running peer's directory made `fetchmesh.New` panic or end with SIGBUS. A flipped bit in a stored record showed its content under another version (record-4 and operations-6, from the record and operations testers, models).
 
 **Cause.** bbolt maps its file and trusts every page.
 

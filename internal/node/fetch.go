@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
@@ -39,7 +40,7 @@ type Feed struct {
 
 // NewHTTPRequest converts request.
 func NewHTTPRequest(ctx context.Context, request provider.Request) (*http.Request, error) {
-	converted, err := http.NewRequestWithContext(ctx, request.Method, request.URL, bytes.NewReader(request.Body))
+	converted, err := http.NewRequestWithContext(ctx, request.Method, escapePath(request.URL), bytes.NewReader(request.Body))
 	if err != nil {
 		return nil, RemoveURL(err)
 	}
@@ -47,6 +48,28 @@ func NewHTTPRequest(ctx context.Context, request provider.Request) (*http.Reques
 		converted.Header.Set(header.Name, header.Value)
 	}
 	return converted, nil
+}
+
+// escapePath percent-encodes the bytes that are invalid in a path, such as "|". With one
+// of them net/url would decode the whole path, and send a parameter's "/" and ".." as they are.
+func escapePath(address string) string {
+	path, query, hasQuery := strings.Cut(address, "?")
+	start := 0
+	if _, remainder, isAbsolute := strings.Cut(path, "://"); isAbsolute {
+		start = len(path) - len(remainder) + strings.IndexByte(remainder+"/", '/')
+	}
+	escaped := []byte(path[:start])
+	for _, character := range []byte(path[start:]) {
+		if character >= utf8.RuneSelf || strings.IndexByte("\"<>\\^`{|}", character) >= 0 {
+			escaped = fmt.Appendf(escaped, "%%%02X", character)
+		} else {
+			escaped = append(escaped, character)
+		}
+	}
+	if hasQuery {
+		return string(escaped) + "?" + query
+	}
+	return string(escaped)
 }
 
 // RemoveURL returns the cause of an HTTP client's error without the URL, which can hold credentials.
@@ -91,7 +114,7 @@ func (f Feed) sendRequest(
 	}
 	httpResponse, err := f.Fetch(httpRequest)
 	if err != nil {
-		return failed, RemoveURL(err)
+		return failed, f.redactError(RemoveURL(err))
 	}
 	if httpResponse.Body == nil {
 		httpResponse.Body = http.NoBody
@@ -115,6 +138,14 @@ func (f Feed) sendRequest(
 		return failed, fmt.Errorf("read response: %w", err)
 	}
 	return parse(response)
+}
+
+// redactError returns err itself unless it has a credential, as that of the application's Fetch may.
+func (f Feed) redactError(err error) error {
+	if text := f.Source.Redact(err.Error()); text != err.Error() {
+		return errors.New(text)
+	}
+	return err
 }
 
 func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
@@ -144,12 +175,12 @@ func (n *Node) applyDefaultFetch(feed Feed) Feed {
 	return feed
 }
 
-// getCapWindow returns a sliding window that keeps the source's cap: a cap under 1 allows one request in a longer window.
-func getCapWindow(source *provider.Source) (requestCount int, seconds float64) {
-	if source.MaxRequestsPerMinute == math.SmallestNonzeroFloat64 {
+// GetCapWindow returns a sliding window that keeps a cap: a cap under 1 allows one request in a longer window.
+func GetCapWindow(requestsPerMinute float64) (requestCount int, seconds float64) {
+	if requestsPerMinute <= math.SmallestNonzeroFloat64 {
 		return 0, 0
 	}
-	return max(int(source.MaxRequestsPerMinute), 1), 60 / min(source.MaxRequestsPerMinute, 1)
+	return max(int(requestsPerMinute), 1), 60 / min(requestsPerMinute, 1)
 }
 
 // countRequest records a request, unless isOptional and the source has reached its cap.
@@ -157,7 +188,7 @@ func (n *Node) countRequest(source *provider.Source, isOptional bool) bool {
 	if source.MaxRequestsPerMinute == 0 {
 		return true
 	}
-	limit, windowSeconds := getCapWindow(source)
+	limit, windowSeconds := GetCapWindow(source.MaxRequestsPerMinute)
 	times := slices.DeleteFunc(n.requestTimes[source.Key], func(sentAt core.Time) bool { return (n.now - sentAt).Seconds() >= windowSeconds })
 	isAllowed := !isOptional || len(times) < limit
 	if isAllowed {

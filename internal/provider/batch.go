@@ -110,7 +110,8 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 	switch status := response.Status; {
 	case status < 200 || status > 299:
 		result.Outcome, err = ClassifyErrorStatus(status), errors.New("provider returned HTTP "+strconv.Itoa(status))
-		if slices.Contains(divisibleStatuses, status) {
+		// Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
+		if slices.Contains(divisibleStatuses, status) || status == 403 && containsAny(string(response.Body), "entitle") {
 			result.ItemError = core.ItemErrorUnknown
 		}
 	case len(response.Body) > MaxResponseBytes:

@@ -20,7 +20,7 @@ func decodeBase64(text string) ([]byte, bool) {
 	if strings.ContainsAny(text, "-_") {
 		encoding = base64.RawURLEncoding
 	}
-	data, err := encoding.DecodeString(strings.TrimRight(text, "="))
+	data, err := encoding.DecodeString(strings.TrimRight(text, "=\r\n"))
 	return data, err == nil
 }
 

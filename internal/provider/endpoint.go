@@ -41,6 +41,8 @@ func (s *Source) readEndpoint(root section) {
 		root.fail("url", "has a placeholder in its host, expected placeholders only in the path and the query")
 	case isAbsolute && strings.IndexAny(remainder+"/", "/?") == 0:
 		root.fail("url", "has no host")
+	case isAbsolute && !hasValidPort(getAuthority(s.url[0])): // An HTTP client would name that part of a password in its error.
+		root.fail("url", "has an invalid port, or a password whose / or ? is not percent-encoded")
 	case strings.ContainsFunc(url, func(character rune) bool { return character <= ' ' || character == '#' }):
 		root.fail("url", "has white space, a control character or #, expected them percent-encoded")
 	case root.has("endpointGroup") && group == "":
@@ -71,6 +73,17 @@ func (s *Source) readHeaders(root section) {
 			s.headers = append(s.headers, Header{Name: name, Value: value})
 		}
 	}
+}
+
+// getAuthority returns the user information, host and port of an absolute URL.
+func getAuthority(url string) string {
+	_, remainder, _ := strings.Cut(url, "://")
+	return remainder[:strings.IndexAny(remainder+"/", "/?")]
+}
+
+func hasValidPort(authority string) bool {
+	_, port, _ := strings.Cut(authority[strings.LastIndexAny(authority, "@]")+1:], ":")
+	return port == "" || isDigits(port)
 }
 
 func isAbsoluteURL(text string) bool {

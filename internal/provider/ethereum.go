@@ -209,18 +209,20 @@ func (f *ethereumFormat) completeRequest(request *Request, feeds []*Feed, _ core
 }
 
 func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
-	document, err := parseJSON(response.Body)
+	document, err := parseResponseJSON(response.Body)
 	if err != nil {
 		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	if failure := document.find("error"); !failure.isAbsent() {
 		outcome, text := classifyRPCError(failure), string(failure.appendJSON(nil, nil))
-		switch err = errors.New("node returned the error " + quote(text)); {
+		switch err = errors.New("node returned the error " + quote(feeds[0].Source.Redact(text))); {
 		case outcome == core.OutcomeThrottled:
 		case containsAny(text, "size length"):
 			err = itemError{err, core.ItemErrorOversized}
 		case containsAny(text, "gas revert"):
 			err = itemError{err, core.ItemErrorReverted}
+		case f.joinCalls(feeds).hasIsolatedCalls() && (failure.findText("code") == "-32602" || containsAny(text, "override")): // A single feed needs no state override.
+			err = itemError{err, core.ItemErrorInvalid}
 		}
 		return nil, outcome, err
 	}
@@ -286,12 +288,18 @@ func parseBlock(block *node) (core.FetchResult, error) {
 	return buildBlockResult("number", number, timestamp, members), nil
 }
 
+var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas, or the node ignores state overrides"), core.ItemErrorReverted}
+
 func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader, core.Outcome, error) {
 	if value.text == "0x" && f.batch.contract != nil {
 		return nil, core.OutcomeRejected, errors.New("chain has no Multicall3 contract at " + formatHexData(f.batch.contract) + `: set multicall to its address or to "deployless"`)
 	}
 	encoded, isHex := wire.DecodeHex(value.text)
-	output, ok := f.joinCalls(feeds).decodeOutput(encoded)
+	joined := f.joinCalls(feeds)
+	output, ok := joined.decodeOutput(encoded)
+	if isHex && !ok && joined.hasIsolatedCalls() {
+		return nil, core.OutcomeFailed, errBatchLacksGas
+	}
 	if value.kind != jsonparser.String || !isHex || !ok {
 		return nil, core.OutcomeFailed, errors.New("eth_call result is malformed")
 	}
@@ -299,6 +307,9 @@ func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader
 		return nil, core.OutcomeRejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
 	}
 	outputs := splitOutput(output, feeds)
+	if mayLackGas(feeds, outputs) {
+		return nil, core.OutcomeFailed, errBatchLacksGas
+	}
 	return func(index int) (core.FetchResult, error) {
 		return f.describeTimestamp(feeds[index].getEthereumFormat().readOutput(outputs[index]))
 	}, core.OutcomeContent, nil
@@ -323,10 +334,11 @@ func (f *ethereumFormat) readOutput(output batchOutput) (core.FetchResult, error
 	if f.query == queryBalances {
 		balances := make([]string, len(f.addresses))
 		for index, address := range f.addresses {
-			if len(output.results[index].data) != wordBytes {
+			// Some tokens return further words, which Solidity's decoder ignores too.
+			if len(output.results[index].data) < wordBytes {
 				return rejected, errors.New("token did not return a balance, expected an ERC-20 contract")
 			}
-			balances[index] = `"` + address + `":"` + formatDecimal(output.results[index].data) + `"`
+			balances[index] = `"` + address + `":"` + formatDecimal(output.results[index].data[:wordBytes]) + `"`
 		}
 		members = `,"balances":{` + strings.Join(balances, ",") + `}`
 	}

@@ -29,13 +29,32 @@ func (f *ethereumFormat) readBatch(root section, s *Source) {
 	s.batch.addIdentity(strconv.FormatUint(f.gasLimit, 10))
 }
 
-// joinCalls returns the calls of all feeds, in their order.
+// joinCalls returns the calls of all feeds, in their order. Those that may write are isolated from the other feeds.
 func (f *ethereumFormat) joinCalls(feeds []*Feed) *callBatch {
 	joined := &callBatch{contract: f.batch.contract}
 	for _, feed := range feeds {
-		joined.calls = append(joined.calls, feed.getEthereumFormat().batch.calls...)
+		if own := feed.getEthereumFormat(); own.query != queryBalances && len(own.batch.calls) > 0 && len(feeds) > 1 {
+			joined.calls = append(joined.calls, contractCall{isolated: own.batch.calls})
+		} else {
+			joined.calls = append(joined.calls, own.batch.calls...)
+		}
 	}
 	return joined
+}
+
+func (b *callBatch) hasIsolatedCalls() bool {
+	return slices.ContainsFunc(b.calls, func(call contractCall) bool { return call.isolated != nil })
+}
+
+// mayLackGas reports whether a call that is not isolated has failed with no data, as it does when earlier feeds have used the gas.
+func mayLackGas(feeds []*Feed, outputs []batchOutput) bool {
+	isEmptyFailure := func(result callResult) bool { return !result.isSuccess && len(result.data) == 0 }
+	for index, feed := range feeds[1:] {
+		if feed.getEthereumFormat().query == queryBalances && slices.ContainsFunc(outputs[index+1].results, isEmptyFailure) {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *Feed) getEthereumFormat() *ethereumFormat {
@@ -48,11 +67,15 @@ func (f *ethereumFormat) encodeCall(feeds []*Feed) string {
 	if f.query == queryBlock {
 		return `"eth_getBlockByNumber","params":["` + f.blockTag + `",false]`
 	}
-	transaction := f.joinCalls(feeds).encodeTransaction()
+	joined, overrides := f.joinCalls(feeds), ""
+	if joined.contract != nil && joined.hasIsolatedCalls() {
+		overrides = `,{"` + formatHexData(isolatorAddress) + `":{"code":"` + isolatorCode + `"}}`
+	}
+	transaction := joined.encodeTransaction()
 	if f.gasLimit != 0 {
 		transaction = strings.TrimSuffix(transaction, "}") + `,"gas":"0x` + strconv.FormatUint(f.gasLimit, 16) + `"}`
 	}
-	return `"eth_call","params":[` + transaction + `,"` + f.blockTag + `"]`
+	return `"eth_call","params":[` + transaction + `,"` + f.blockTag + `"` + overrides + `]`
 }
 
 // splitOutput returns the part of output that belongs to each of feeds.

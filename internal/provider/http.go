@@ -216,43 +216,80 @@ func (f *httpFormat) completeRequest(request *Request, feeds []*Feed, fetch core
 }
 
 func (f *httpFormat) parseBody(response Response, feeds []*Feed) (itemReader, core.Outcome, error) {
-	document, err := parseJSON(response.Body)
+	document, err := parseResponseJSON(response.Body)
 	if f.encoding == encodingText && len(f.content) == 0 && err != nil {
 		document, err = nil, nil
 	}
-	if err != nil {
+	if err == errDeepJSON && feeds[0].Source.batch.limit > 0 { //nolint:errorlint // Nothing wraps it.
+		return nil, core.OutcomeFailed, itemError{errors.New("response: " + err.Error()), core.ItemErrorInvalid}
+	} else if err != nil {
 		return nil, core.OutcomeFailed, errors.New("response: " + err.Error())
 	}
 	parameter := feeds[0].Source.batch.parameter
-	if err := f.checkFailure(response, document, feeds[0].parameters); err != nil && !f.hasErrorPerItem(parameter) {
-		// Bisection must not multiply the requests of an outage, a rate limit or a bad credential.
-		if containsAny(err.Error(), "unknown invalid found support exist") && !containsAny(err.Error(), "limit key auth") {
+	if text := f.findFailure(response, document, feeds[0].parameters); text != "" && !f.hasErrorPerItem(parameter) {
+		if err = describeFailure(feeds[0].Source, text); mayBlameAValue(text, feeds) {
 			err = itemError{err, core.ItemErrorUnknown}
 		}
 		return nil, core.OutcomeFailed, err
 	}
 	return func(index int) (core.FetchResult, error) {
-		return f.parseItem(response, document, feeds[index].parameters, feeds[index].parameters[parameter])
+		return f.parseItem(response, document, feeds[index])
 	}, core.OutcomeContent, nil
 }
 
-// checkFailure returns the value at response.error as an error.
-func (f *httpFormat) checkFailure(response Response, document *node, parameters map[string]string) error {
-	// APIs report success as null, false, 0, "", [] or {}.
-	if failure := f.failure.find(response, document, parameters); failure != nil && (len(failure.children) > 0 || !slices.Contains([]string{"", "false", "0"}, failure.text)) {
-		return errors.New("provider returned the error " + quote(string(failure.appendJSON(nil, nil))))
+// mayBlameAValue reports whether the provider's error text may be about one of the values that feeds have named.
+// Bisection must not multiply the requests of an outage, a rate limit or a bad credential.
+func mayBlameAValue(text string, feeds []*Feed) bool {
+	const requestWords = "limit key auth"
+	text = strings.ToLower(text)
+	ownWords := text // The text may repeat a value such as MONKEY.
+	for _, feed := range feeds {
+		if value := strings.ToLower(feed.parameters[feed.Source.batch.parameter]); containsAny(value, requestWords) {
+			ownWords = removeWord(ownWords, value)
+		}
 	}
-	return nil
+	return containsAny(text, "unknown invalid found support exist") && !containsAny(ownWords, requestWords)
 }
 
-// parseItem returns one feed's result. value is that of the batched parameter.
-func (f *httpFormat) parseItem(response Response, whole *node, parameters map[string]string, value string) (result core.FetchResult, err error) {
+// removeWord removes each occurrence of word that has no letter beside it. Both are in lower case.
+func removeWord(text, word string) string {
+	isLetterAt := func(index int) bool {
+		return index >= 0 && index < len(text) && text[index] >= 'a' && text[index] <= 'z'
+	}
+	result := []byte(text)
+	for start := 0; ; start++ {
+		offset := strings.Index(text[start:], word)
+		if offset < 0 {
+			return string(result)
+		}
+		if start += offset; !isLetterAt(start-1) && !isLetterAt(start+len(word)) {
+			clear(result[start : start+len(word)])
+		}
+	}
+}
+
+// findFailure returns the JSON text of the value at response.error, or "" if the provider reports success.
+func (f *httpFormat) findFailure(response Response, document *node, parameters map[string]string) string {
+	// APIs report success as null, false, 0, "", [] or {}.
+	if failure := f.failure.find(response, document, parameters); failure != nil && (len(failure.children) > 0 || !slices.Contains([]string{"", "false", "0"}, failure.text)) {
+		return string(failure.appendJSON(nil, nil))
+	}
+	return ""
+}
+
+func describeFailure(source *Source, text string) error {
+	return errors.New("provider returned the error " + quote(source.Redact(text)))
+}
+
+// parseItem returns one feed's result.
+func (f *httpFormat) parseItem(response Response, whole *node, feed *Feed) (result core.FetchResult, err error) {
+	parameters, value := feed.parameters, feed.parameters[feed.Source.batch.parameter]
 	document := whole
 	if f.batch.hasItems {
 		document = f.batch.selectItem(whole, f.batch.items, value)
 	}
-	if err := f.checkFailure(response, document, parameters); err != nil {
-		return core.FetchResult{Outcome: core.OutcomeFailed}, err
+	if text := f.findFailure(response, document, parameters); text != "" {
+		return core.FetchResult{Outcome: core.OutcomeFailed}, describeFailure(feed.Source, text)
 	}
 	if f.batch.hasItems && document == nil {
 		err = errors.New("response has no element for " + quote(value) + " at batch.items")

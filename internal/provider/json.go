@@ -32,6 +32,14 @@ type node struct {
 	children []*node
 }
 
+// parseResponseJSON is parseJSON that replaces invalid UTF-8, as a browser does, so that one item's text cannot fail a batch.
+func parseResponseJSON(body []byte) (*node, error) {
+	if !utf8.Valid(body) {
+		body = []byte(string([]rune(string(body))))
+	}
+	return parseJSON(body)
+}
+
 // parseJSON parses one complete JSON document. The result points into document.
 func parseJSON(document []byte) (*node, error) {
 	document = bytes.Trim(bytes.TrimPrefix(document, []byte("\ufeff")), " \t\r\n")

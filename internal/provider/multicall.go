@@ -30,12 +30,15 @@ var arbBlockNumberCall = contractCall{to: append(make([]byte, addressBytes-1), 0
 // EVM opcodes.
 const (
 	opAdd            = 0x01
+	opMul            = 0x02
+	opLessThan       = 0x10
 	opBalance        = 0x31
 	opReturnDataSize = 0x3d
 	opReturnDataCopy = 0x3e
 	opTimestamp      = 0x42
 	opNumber         = 0x43
 	opChainID        = 0x46
+	opPop            = 0x50
 	opMStore         = 0x52
 	opGas            = 0x5a
 	opPush1          = 0x60
@@ -46,15 +49,29 @@ const (
 	opDup2           = 0x81
 	opDup3           = 0x82
 	opDup4           = 0x83
+	opCreate         = 0xf0
 	opCall           = 0xf1
 	opReturn         = 0xf3
+	opRevert         = 0xfd
 )
 
 // contractCall calls to with data or, if isBalance, reads the native balance of to.
 type contractCall struct {
 	to, data  []byte
 	isBalance bool
+	// isolated replaces the other fields. These calls run in a frame that reverts, so that no later call sees their writes.
+	// The frame has no output if they have used three quarters of its gas, because one of them may then have run out.
+	isolated []contractCall
 }
+
+// isolatorAddress has no code on any chain. A state override gives it isolatorCode.
+var isolatorAddress = []byte("fetchmesh isolator 1")
+
+// isolatorCode passes its call data back to its caller, Multicall3, and reverts with the output:
+//
+//	before = GAS; CALLDATACOPY(0, 0, CALLDATASIZE); CALL(GAS, CALLER, 0, 0, CALLDATASIZE, 0, 0)
+//	RETURNDATACOPY(0, 0, RETURNDATASIZE); REVERT(0, RETURNDATASIZE * (4 * GAS > before))
+const isolatorCode = "0x5a366000803760008036600080335af1503d6000803e5a600402113d026000fd"
 
 // callBatch runs calls in one eth_call that also yields the block's number and
 // timestamp and the chain id. A call that reverts does not revert the batch, so its reason is kept.
@@ -82,18 +99,24 @@ func (b *callBatch) encodeTransaction() string {
 	return `{"to":"` + formatHexData(b.contract) + `","data":"` + formatHexData(b.encodeAggregate()) + `"}`
 }
 
-// encodeAggregate returns the ABI encoding of aggregate3((address,bool,bytes)[]), with every failure allowed.
+// encodeAggregate returns the call data of the batch for Multicall3.
 func (b *callBatch) encodeAggregate() []byte {
 	var calls []contractCall
 	for _, selector := range [...]string{selectorGetBlockNumber, selectorGetCurrentBlockTimestamp, selectorGetChainID} {
 		calls = append(calls, contractCall{to: b.contract, data: []byte(selector)})
 	}
-	calls = append(append(calls, b.calls...), arbBlockNumberCall)
+	return b.encodeAggregateOf(append(append(calls, b.calls...), arbBlockNumberCall))
+}
+
+// encodeAggregateOf returns the ABI encoding of aggregate3((address,bool,bytes)[]), with every failure allowed.
+func (b *callBatch) encodeAggregateOf(calls []contractCall) []byte {
 	head := appendInteger(appendInteger([]byte(selectorAggregate3), wordBytes), len(calls))
 	var tail []byte
 	for _, call := range calls {
 		if call.isBalance {
 			call = contractCall{to: b.contract, data: appendWord([]byte(selectorGetEthBalance), call.to)}
+		} else if call.isolated != nil {
+			call = contractCall{to: isolatorAddress, data: b.encodeAggregateOf(call.isolated)}
 		}
 		head = appendInteger(head, len(calls)*wordBytes+len(tail))
 		tail = appendInteger(appendInteger(appendInteger(appendWord(tail, call.to), 1), 3*wordBytes), len(call.data))
@@ -107,64 +130,86 @@ func (b *callBatch) encodeAggregate() []byte {
 // length plus the success flag, and the data. Between steps the stack holds only the length of the output so far.
 func (b *callBatch) encodeCreationCode() []byte {
 	code := []byte{opPush1, 0}
-	storeWord := []byte{opDup2, opMStore, opPush1, wordBytes, opAdd}
 	for _, opcode := range [...]byte{opNumber, opTimestamp, opChainID} {
 		code = append(append(code, opcode), storeWord...)
 	}
-	for index, call := range append(slices.Clip(b.calls), arbBlockNumberCall) {
-		if call.isBalance {
-			code = append(code, slices.Concat([]byte{opPush1, 2*wordBytes + 1}, storeWord, []byte{opPush20}, call.to, []byte{opBalance}, storeWord)...)
-			continue
-		}
-		// The call data is staged at the end of the output, which the result then overwrites.
-		padded := padToWords(call.data)
-		for offset := 0; offset < len(padded); offset += wordBytes {
-			code = append(append(code, opPush32), padded[offset:offset+wordBytes]...)
-			code = append(code, opDup2, opPush2, byte(offset>>8), byte(offset), opAdd, opMStore)
-		}
-		code = append(code, opPush1, 0, opDup1, opPush2, byte(len(call.data)>>8), byte(len(call.data)), opDup4, opPush1, 0, opPush20)
-		if code = append(code, call.to...); index < len(b.calls) {
-			code = append(code, opGas)
-		} else {
-			code = append(code, opPush2, 0xff, 0xff) // A creation pays 200 gas for each byte that it returns, afterward.
-		}
-		code = append(append(code, opCall, opReturnDataSize, opDup1, opAdd, opAdd), storeWord...)
-		code = append(code, opReturnDataSize, opPush1, 0, opDup3, opReturnDataCopy, opReturnDataSize, opAdd)
+	for _, call := range b.calls {
+		code = appendCallCode(code, call, opGas)
 	}
-	return append(code, opPush1, 0, opReturn)
+	// A creation pays 200 gas for each byte that it returns, afterward.
+	return append(appendCallCode(code, arbBlockNumberCall, opPush2, 0xff, 0xff), opPush1, 0, opReturn)
 }
 
+// Steps of a creation's program that append to its output: the word on the stack, and the last call's returned data.
+var (
+	storeWord       = []byte{opDup2, opMStore, opPush1, wordBytes, opAdd}
+	storeReturnData = []byte{opReturnDataSize, opPush1, 0, opDup3, opReturnDataCopy, opReturnDataSize, opAdd}
+)
+
+// appendCallCode appends the step for call. pushGas is the code that pushes its gas.
+func appendCallCode(code []byte, call contractCall, pushGas ...byte) []byte {
+	if call.isBalance {
+		return append(code, slices.Concat([]byte{opPush1, 2*wordBytes + 1}, storeWord, []byte{opPush20}, call.to, []byte{opBalance}, storeWord)...)
+	}
+	data := call.data
+	if call.isolated != nil { // A nested creation makes the calls, and reverts with their results.
+		data = []byte{opGas, opPush1, 0}
+		for _, inner := range call.isolated {
+			data = appendCallCode(data, inner, pushGas...)
+		}
+		data = append(data, opGas, opPush1, 4, opMul, opDup3, opLessThan, opMul, opPush1, 0, opRevert)
+	}
+	// The data is staged at the end of the output, which the result then overwrites.
+	padded := padToWords(data)
+	for offset := 0; offset < len(padded); offset += wordBytes {
+		code = append(append(code, opPush32), padded[offset:offset+wordBytes]...)
+		code = append(code, opDup2, opPush2, byte(offset>>8), byte(offset), opAdd, opMStore)
+	}
+	pushSize := []byte{opPush2, byte(len(data) >> 8), byte(len(data))}
+	if call.isolated != nil {
+		return append(code, slices.Concat(pushSize, []byte{opDup2, opPush1, 0, opCreate, opPop}, storeReturnData)...)
+	}
+	return append(code, slices.Concat([]byte{opPush1, 0, opDup1}, pushSize, []byte{opDup4, opPush1, 0, opPush20}, call.to, pushGas,
+		[]byte{opCall, opReturnDataSize, opDup1, opAdd, opAdd}, storeWord, storeReturnData)...)
+}
+
+// decodeOutput returns one result for each call, with those of isolated calls in their place.
 func (b *callBatch) decodeOutput(encoded []byte) (batchOutput, bool) {
 	r := abiReader{data: encoded}
 	var output batchOutput
 	chainState := [...]*uint64{&output.blockNumber, &output.timestamp, &output.chainID}
 	if b.contract == nil {
-		offset := uint64(0)
+		offset, count := uint64(0), 1
 		for _, target := range chainState {
 			*target, offset = r.getInteger(offset), offset+wordBytes
 		}
-		for range len(b.calls) + 1 {
+		for _, call := range b.calls {
+			count += max(len(call.isolated), 1)
+		}
+		for range count {
 			header := r.getInteger(offset)
 			result := callResult{isSuccess: header%2 == 1, data: r.getRaw(offset+wordBytes, header/2)}
 			output.results, offset = append(output.results, result), offset+wordBytes+uint64(len(result.data))
 		}
 	} else {
-		elements, count := r.getInteger(0)+wordBytes, len(chainState)+len(b.calls)+1
-		r.hasFailed = r.getInteger(elements-wordBytes) != uint64(count) || r.hasFailed
-		for index := range count {
-			element := elements + r.getInteger(elements+uint64(index)*wordBytes)
-			data := element + r.getInteger(element+wordBytes)
-			if index < len(chainState) {
-				*chainState[index] = r.getInteger(data + wordBytes)
-			} else {
-				output.results = append(output.results, callResult{isSuccess: r.getInteger(element) == 1, data: r.getBytes(data)})
+		for index, result := range r.getAggregateResults(len(chainState) + len(b.calls) + 1) {
+			inner := abiReader{data: result.data}
+			switch callIndex := index - len(chainState); {
+			case callIndex < 0:
+				*chainState[index] = inner.getInteger(0)
+			case callIndex < len(b.calls) && b.calls[callIndex].isolated != nil:
+				output.results = append(output.results, inner.getAggregateResults(len(b.calls[callIndex].isolated))...)
+			default:
+				output.results = append(output.results, result)
 			}
+			r.hasFailed = r.hasFailed || inner.hasFailed
 		}
 	}
-	if own := output.results[len(b.calls)]; own.isSuccess && len(own.data) == wordBytes {
+	last := len(output.results) - 1
+	if own := output.results[last]; own.isSuccess && len(own.data) == wordBytes {
 		output.blockNumber = binary.BigEndian.Uint64(own.data[wordBytes-8:])
 	}
-	output.results = output.results[:len(b.calls)]
+	output.results = output.results[:last]
 	return output, !r.hasFailed
 }
 
@@ -207,4 +252,19 @@ func (r *abiReader) getInteger(offset uint64) uint64 {
 // getBytes reads a length word and that many bytes.
 func (r *abiReader) getBytes(offset uint64) []byte {
 	return r.getRaw(offset+wordBytes, r.getInteger(offset))
+}
+
+// getAggregateResults reads the output of aggregate3 for count calls. It fails if their data exceeds
+// the whole, because offsets that all name one large result would multiply it.
+func (r *abiReader) getAggregateResults(count int) []callResult {
+	results, dataBytes := make([]callResult, count), 0
+	elements := r.getInteger(0) + wordBytes
+	isCountValid := r.getInteger(elements-wordBytes) == uint64(count)
+	for index := range results {
+		element := elements + r.getInteger(elements+uint64(index)*wordBytes)
+		results[index] = callResult{isSuccess: r.getInteger(element) == 1, data: r.getBytes(element + r.getInteger(element+wordBytes))}
+		dataBytes += len(results[index].data)
+	}
+	r.hasFailed = r.hasFailed || !isCountValid || dataBytes > len(r.data)
+	return results
 }

@@ -5,8 +5,9 @@ import { quote } from '../sources/section.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
-import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, padAddress, type BatchOutput, type ContractCall } from './multicall.ts';
+import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, padAddress, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
 import { ProviderError, type FailureKind } from './provider-error.ts';
+import { redactCredentials } from './redact.ts';
 
 /** Addresses and data are lower-case hex with 0x, and `addresses` is sorted. */
 export type EthereumQuery =
@@ -24,6 +25,7 @@ const REJECTED_CODES = ['-32600', '-32601', '-32602', '-32004', '401', '403'];
 const DIVISIBLE_MESSAGE = /gas|revert|size|length/i;
 /** Bounds a batch's creation code (EIP-3860: 49,152 bytes), of which a call takes at most 60 bytes and 40 per word of data. */
 const MAX_CODE_BYTES = 48_000;
+const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas, or the node ignores state overrides';
 
 function classifyRpcError(failure: JsonNode): FailureKind {
   const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
@@ -62,12 +64,14 @@ function listCalls(query: EthereumQuery): ContractCall[] {
   );
 }
 
-function parseRpcResult(body: Uint8Array): JsonNode {
+function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedCalls = false): JsonNode {
   const document = parseTree(new TextDecoder().decode(body));
   const failure = findNode(document, ['error']);
   if (failure) {
     const [kind, text] = [classifyRpcError(failure), formatNode(failure)];
-    throw new ProviderError(`node returned the error ${quote(text)}`, kind, 0, kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text));
+    // A single feed needs no state override.
+    const isDivisible = DIVISIBLE_MESSAGE.test(text) || (hasIsolatedCalls && (findNode(failure, ['code'])?.text === '-32602' || /override/i.test(text)));
+    throw new ProviderError(`node returned the error ${quote(redactCredentials(options, text))}`, kind, 0, kind !== 'throttled' && isDivisible);
   }
   const result = findNode(document, ['result']);
   if (!result) throw new Error('response has no JSON-RPC result');
@@ -88,7 +92,9 @@ export class EthereumFormat implements DirectFormat {
     this.calls = listCalls(query);
     this.contract = options.multicall === 'deployless' ? undefined : options.multicall;
     if (query.query === 'block') return;
-    const codeBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
+    const callBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
+    // An isolated feed's code is the data of a nested creation.
+    const codeBytes = this.contract || query.query === 'balances' ? callBytes : 20 + 40 * Math.ceil((callBytes + 13) / 32);
     this.batch = {
       // The queries have different default keys, and a cap belongs to a key.
       key: JSON.stringify([options, options.maxRequestsPerMinute !== undefined && (options.key || query.query)]),
@@ -103,7 +109,7 @@ export class EthereumFormat implements DirectFormat {
   }
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
-    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(body)), ...readCacheHeaders(headers) };
+    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body)), ...readCacheHeaders(headers) };
   }
 
   private buildRpcRequest(method: string, params: unknown[]): HttpRequest {
@@ -112,22 +118,37 @@ export class EthereumFormat implements DirectFormat {
 
   private buildCallRequest(formats: EthereumFormat[]): HttpRequest {
     const { contract, options: { batch, blockTag = 'latest' } } = this;
-    const calls = formats.flatMap((format) => format.calls);
+    const calls = this.joinCalls(formats);
     const data = `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(calls)}`;
     const gas = batch && `0x${(batch.gasLimit ?? DEFAULT_GAS_LIMIT).toString(16)}`;
-    return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag]);
+    return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag, ...(contract && calls.some(Array.isArray) ? [ISOLATOR_OVERRIDE] : [])]);
+  }
+
+  /** Calls that may write are isolated from the other feeds. */
+  private joinCalls(formats: EthereumFormat[]): BatchStep[] {
+    return formats.flatMap(({ calls, query }): BatchStep[] => (query.query !== 'balances' && calls.length > 0 && formats.length > 1 ? [calls] : calls));
   }
 
   private parseCallResponse(formats: EthereumFormat[], body: Uint8Array, headers: Headers): (index: number) => Reading {
     const { contract } = this;
-    const encoded = parseRpcResult(body).text.toLowerCase();
+    const steps = this.joinCalls(formats);
+    const hasIsolatedCalls = steps.some(Array.isArray);
+    const encoded = parseRpcResult(this.options, body, hasIsolatedCalls).text.toLowerCase();
     if (encoded === '0x' && contract) {
       throw new ProviderError(`chain has no Multicall3 contract at ${contract}: set multicall to its address or to "deployless"`, 'rejected');
     }
     if (!/^0x[0-9a-f]*$/.test(encoded)) throw new Error('eth_call result is malformed');
-    const output = decodeOutput(encoded.slice(2), formats.flatMap((format) => format.calls).length, !contract);
+    let output: BatchOutput;
+    try {
+      output = decodeOutput(encoded.slice(2), steps, !contract);
+    } catch (error) {
+      throw hasIsolatedCalls ? new ProviderError(BATCH_LACKS_GAS, 'failed', 0, true) : error;
+    }
     if (output.chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${output.chainId}, expected chainId ${this.options.chainId}`, 'rejected');
     const outputs = formats.map(({ calls }) => ({ ...output, results: output.results.splice(0, calls.length) }));
+    // A call that is not isolated fails with no data when earlier feeds have used the gas.
+    const mayLackGas = outputs.some(({ results }, index) => index > 0 && formats[index]?.query.query === 'balances' && results.some(({ isSuccess, data }) => !isSuccess && data === ''));
+    if (mayLackGas) throw new ProviderError(BATCH_LACKS_GAS, 'failed', 0, true);
     return (index) => ({ ...(formats[index] as EthereumFormat).readOutput(outputs[index] as BatchOutput), ...readCacheHeaders(headers) });
   }
 
@@ -140,8 +161,9 @@ export class EthereumFormat implements DirectFormat {
       return data;
     });
     if (query.query !== 'balances') return buildReading('blockNumber', blockNumber, timestamp, { result: `0x${results[0]}` });
-    if (results.some((result) => result.length !== 64)) throw new ProviderError('token did not return a balance, expected an ERC-20 contract', 'rejected');
-    const balances = Object.fromEntries(query.addresses.map((address, index) => [address, String(BigInt(`0x${results[index]}`))]));
+    // Some tokens return further words, which Solidity's decoder ignores too.
+    if (results.some((result) => result.length < 64)) throw new ProviderError('token did not return a balance, expected an ERC-20 contract', 'rejected');
+    const balances = Object.fromEntries(query.addresses.map((address, index) => [address, String(BigInt(`0x${results[index]?.slice(0, 64)}`))]));
     return buildReading('blockNumber', blockNumber, timestamp, { balances });
   }
 }

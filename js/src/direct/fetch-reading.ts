@@ -52,9 +52,9 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
     const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
     response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
-    if (!response.ok) throw classifyStatus(response);
     let body = new Uint8Array();
-    for await (body of readBody(response, false));
+    if (response.ok || response.status === 403) for await (body of readBody(response, false));
+    if (!response.ok) throw classifyStatus(response, body);
     const [receivedAt, wallClock] = [performance.now(), Date.now()];
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
     const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
@@ -84,10 +84,12 @@ export function buildEntry({ reading, wallClock }: PolledResponse, epoch: number
   return { epoch, version, revision: 0n, content, publishedAt, record: undefined };
 }
 
-function classifyStatus({ status }: Response): ProviderError {
+function classifyStatus({ status }: Response, body: Uint8Array): ProviderError {
   // Binance answers 418 to clients that ignore 429.
   const isThrottled = status === 429 || status === 418;
   const isRejected = status >= 400 && status < 500 && status !== 408 && status !== 425;
   const kind = isThrottled ? 'throttled' : isRejected ? 'rejected' : 'failed';
-  return new ProviderError(`provider returned HTTP ${status}`, kind, 0, DIVISIBLE_STATUSES.includes(status));
+  // Pyth refuses a whole request with "403 Not entitled" for one feed outside the key's plan.
+  const isDivisible = DIVISIBLE_STATUSES.includes(status) || (status === 403 && /entitle/i.test(new TextDecoder().decode(body)));
+  return new ProviderError(`provider returned HTTP ${status}`, kind, 0, isDivisible);
 }

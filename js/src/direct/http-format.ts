@@ -8,12 +8,13 @@ import { readCacheHeaders } from './headers.ts';
 import { expandBatchBody, selectItem } from './http-batch.ts';
 import { filterNode, findNode, formatNode, parseTree, type JsonNode } from './json.ts';
 import { ProviderError } from './provider-error.ts';
+import { redactCredentials } from './redact.ts';
 
 const ENVELOPE: ResponseLayout = {
   version: 'version', content: 'content', encoding: 'base64', publishedAt: 'published_at', asOf: 'as_of', nextAt: 'next_at', unchanged: 'unchanged',
 };
-/** An error that one value of a batch may have caused. Bisection must not multiply the requests of an outage, a rate limit or a bad credential. */
-const DIVISIBLE_MESSAGE = /^(?!.*(limit|key|auth)).*(unknown|invalid|found|support|exist)/is;
+/** The words of an error about a rate limit or a credential. */
+const REQUEST_WORDS = /limit|key|auth/;
 /** A time outside this range, 1973 to 2109, is in another unit than declared. */
 const MIN_UNIX_MS = 100_000_000_000n;
 const MAX_UNIX_MS = 2n ** 42n;
@@ -72,6 +73,16 @@ export function parseNumber(name: string, text: string, format: NumberFormat): b
   return value;
 }
 
+/** Reports whether the provider's error `text` may be about one of `values`. Bisection must not multiply the requests of an outage, a rate limit or a bad credential. */
+function mayBlameAValue(text: string, values: string[]): boolean {
+  // The text may repeat a value such as MONKEY.
+  const ownWords = values
+    .map((value) => value.toLowerCase())
+    .filter((value) => REQUEST_WORDS.test(value))
+    .reduce((remainder, value) => remainder.replace(new RegExp(`(?<![a-z])${value.replace(/[^a-z0-9]/g, '\\$&')}(?![a-z])`, 'g'), ' '), text.toLowerCase());
+  return /unknown|invalid|found|support|exist/i.test(text) && !REQUEST_WORDS.test(ownWords);
+}
+
 export class HttpFormat implements DirectFormat {
   readonly batch: BatchFormat | undefined;
   private readonly options: Options;
@@ -89,7 +100,7 @@ export class HttpFormat implements DirectFormat {
       buildRequest: (formats) => this.buildBatchRequest(formats as HttpFormat[]),
       parseResponse: (formats, body, headers) => {
         const document = this.parseDocument(body);
-        if (!this.hasErrorPerItem()) this.checkFailure(document, headers);
+        if (!this.hasErrorPerItem()) this.checkFailure(document, headers, (formats as HttpFormat[]).map((format) => String(format.parameters[batch.parameter])));
         return (index) => (formats[index] as HttpFormat).readDocument(document, body, headers);
       },
     };
@@ -130,6 +141,7 @@ export class HttpFormat implements DirectFormat {
       return parseTree(new TextDecoder().decode(body));
     } catch (error) {
       if (this.isWholeText()) return undefined;
+      if (error instanceof RangeError) throw new ProviderError(`response: ${error.message}`, 'failed', 0, this.batch !== undefined);
       throw new Error('response: text is not valid JSON', { cause: error });
     }
   }
@@ -141,13 +153,14 @@ export class HttpFormat implements DirectFormat {
     return text ? { kind: 'string', raw: text, text, children: [] } : undefined;
   }
 
-  /** Throws if `document` has a value at `response.error`. */
-  private checkFailure(document: JsonNode | undefined, headers: Headers, isOwnError = false): void {
+  /** Throws if `document` has a value at `response.error`. `batchValues` is set if that is the error of a whole batch. */
+  private checkFailure(document: JsonNode | undefined, headers: Headers, batchValues?: string[]): void {
     const failure = this.findField(document, headers, this.layout.error);
     // APIs report success as null, false, 0, "", [] or {}.
     if (failure && (failure.children.length > 0 || !['', 'false', '0'].includes(failure.text))) {
-      const text = formatNode(failure).slice(0, 160);
-      throw new ProviderError(`provider returned the error ${text}`, 'failed', 0, !isOwnError && DIVISIBLE_MESSAGE.test(text));
+      const text = formatNode(failure);
+      const message = `provider returned the error ${redactCredentials(this.options, text).slice(0, 160)}`;
+      throw new ProviderError(message, 'failed', 0, batchValues !== undefined && mayBlameAValue(text, batchValues));
     }
   }
 
@@ -156,7 +169,8 @@ export class HttpFormat implements DirectFormat {
     const value = String(this.parameters[parameter]);
     const keyPath = this.expandPath(itemKey ?? '');
     const document = itemKey === undefined ? whole : selectItem(whole, this.expandPath(items), (item) => findNode(item, keyPath)?.text ?? '', value);
-    this.checkFailure(document, headers, true);
+    this.checkFailure(document, headers);
+    if (this.findField(document, headers, this.layout.unchanged)?.text === 'true') throw new ProviderError('response has no content', 'failed');
     try {
       if (itemKey !== undefined && !document) throw new Error(`response has no element for ${quote(value)} at batch.items`);
       const reading = this.mapResponse((field) => this.findField(document, headers, field), this.isWholeText() ? body : undefined);
@@ -199,8 +213,9 @@ export class HttpFormat implements DirectFormat {
     if (encoding !== 'json' && node.kind !== 'string') throw new Error('value at response.content is not a string');
     if (encoding === 'text') return encoder.encode(node.text);
     if (encoding === 'base64') {
-      if (!/^([\w-]*|[A-Za-z0-9+/]*)=*$/.test(node.text.replace(/[\r\n]/g, ''))) throw new Error('value at response.content is not base64');
-      const binary = atob(node.text.replaceAll('-', '+').replaceAll('_', '/'));
+      const digits = /^([\w-]*|[A-Za-z0-9+/]*)=*$/.exec(node.text.replace(/[\r\n]/g, ''))?.[1];
+      if (digits === undefined || digits.length % 4 === 1) throw new Error('value at response.content is not base64');
+      const binary = atob(digits.replaceAll('-', '+').replaceAll('_', '/'));
       return Uint8Array.from(binary, (character) => character.charCodeAt(0));
     }
     // A signature covers the provider's exact bytes.

@@ -17,7 +17,7 @@ export function parseTree(document: string): JsonNode {
   const tokens = document.matchAll(TOKEN);
   const readToken = (): RegExpExecArray => tokens.next().value as RegExpExecArray;
   const parseNode = (token: RegExpExecArray, depth: number): JsonNode => {
-    if (depth > MAX_DEPTH) throw new Error(`JSON is nested deeper than ${MAX_DEPTH} levels`);
+    if (depth > MAX_DEPTH) throw new RangeError(`JSON is nested deeper than ${MAX_DEPTH} levels`);
     const [raw] = token;
     if (raw.startsWith('"')) return { kind: 'string', raw, text: JSON.parse(raw) as string, children: [] };
     if (raw !== '{' && raw !== '[') return { kind: 'scalar', raw, text: raw === 'null' ? '' : raw, children: [] };
@@ -34,7 +34,7 @@ export function parseTree(document: string): JsonNode {
 
 /** Returns the value at `path`, or undefined if it is missing or null. */
 export function findNode(root: JsonNode | undefined, path: string[]): JsonNode | undefined {
-  const node = path.reduce((parent, segment) => parent?.children.findLast(([name]) => name === segment)?.[1], root);
+  const node = path.reduce((parent, segment) => (parent?.kind === 'array' && /^\+?\d+$/.test(segment) ? parent.children[Number(segment)] : parent?.children.findLast(([name]) => name === segment))?.[1], root);
   return node?.raw === 'null' ? undefined : node;
 }
 

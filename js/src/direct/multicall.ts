@@ -8,6 +8,9 @@ export interface ContractCall {
   data?: string;
 }
 
+/** Calls that run in a frame that reverts, so that no later call sees their writes. */
+export type BatchStep = ContractCall | ContractCall[];
+
 export interface BatchOutput {
   blockNumber: number;
   timestamp: number;
@@ -25,41 +28,54 @@ const WORD_BYTES = 32;
 /** ArbSys.arbBlockNumber(), the last call of every batch. On Arbitrum chains the EVM's block number is the parent chain's. */
 const ARB_BLOCK_NUMBER_CALL: ContractCall = { to: '0000000000000000000000000000000000000064', data: 'a3b1b31d' };
 const CHAIN_STATE_SELECTORS = [SELECTOR_GET_BLOCK_NUMBER, SELECTOR_GET_CURRENT_BLOCK_TIMESTAMP, SELECTOR_GET_CHAIN_ID];
+const ISOLATOR_ADDRESS = '66657463686d6573682069736f6c61746f722031';
+/** The third parameter of an eth_call to Multicall3 with isolated calls. */
+export const ISOLATOR_OVERRIDE = { [`0x${ISOLATOR_ADDRESS}`]: { code: '0x5a366000803760008036600080335af1503d6000803e5a600402113d026000fd' } };
+const STORE_WORD = '8152602001'; // DUP2 MSTORE PUSH1 32 ADD
+const STORE_RETURN_DATA = '3d6000823e3d01';
 
 const formatInteger = (value: number, byteCount = WORD_BYTES): string => value.toString(16).padStart(2 * byteCount, '0');
 const padToWords = (data: string): string => data.padEnd(Math.ceil(data.length / 64) * 64, '0');
 export const padAddress = (address: string): string => address.padStart(64, '0');
 
-/** Returns the call data of Multicall3's aggregate3((address,bool,bytes)[]), with every failure allowed. */
-export function encodeAggregate(contract: string, batch: ContractCall[]): string {
-  const calls = [...CHAIN_STATE_SELECTORS.map((data) => ({ to: contract, data })), ...batch, ARB_BLOCK_NUMBER_CALL];
-  let head = SELECTOR_AGGREGATE3 + formatInteger(WORD_BYTES) + formatInteger(calls.length);
+/** Returns the call data of `batch` for Multicall3. */
+export function encodeAggregate(contract: string, batch: BatchStep[]): string {
+  return encodeAggregateOf(contract, [...CHAIN_STATE_SELECTORS.map((data) => ({ to: contract, data })), ...batch, ARB_BLOCK_NUMBER_CALL]);
+}
+
+/** Returns the call data of aggregate3((address,bool,bytes)[]), with every failure allowed. */
+function encodeAggregateOf(contract: string, steps: BatchStep[]): string {
+  let head = SELECTOR_AGGREGATE3 + formatInteger(WORD_BYTES) + formatInteger(steps.length);
   let tail = '';
-  for (const call of calls) {
+  for (const step of steps) {
+    const call = Array.isArray(step) ? { to: ISOLATOR_ADDRESS, data: encodeAggregateOf(contract, step) } : step;
     const [to, data] = call.data === undefined ? [contract, SELECTOR_GET_ETH_BALANCE + padAddress(call.to)] : [call.to, call.data];
-    head += formatInteger(calls.length * WORD_BYTES + tail.length / 2);
+    head += formatInteger(steps.length * WORD_BYTES + tail.length / 2);
     tail += padAddress(to) + formatInteger(1) + formatInteger(3 * WORD_BYTES) + formatInteger(data.length / 2) + padToWords(data);
   }
   return head + tail;
 }
 
 /** Returns a program that eth_call runs as a contract creation, so that the chain needs no contract. */
-export function encodeCreationCode(calls: ContractCall[]): string {
-  const storeWord = '8152602001'; // DUP2 MSTORE PUSH1 32 ADD
-  let code = `600043${storeWord}42${storeWord}46${storeWord}`; // PUSH1 0, then NUMBER, TIMESTAMP, CHAINID
-  for (const [callIndex, { to, data }] of [...calls, ARB_BLOCK_NUMBER_CALL].entries()) {
-    if (data === undefined) {
-      code += `6041${storeWord}73${to}31${storeWord}`; // PUSH1 65, then PUSH20 to BALANCE
-      continue;
-    }
-    for (const { 0: word, index } of padToWords(data).matchAll(/.{64}/g)) {
-      code += `7f${word}8161${formatInteger(index / 2, 2)}0152`; // PUSH32 word DUP2 PUSH2 offset ADD MSTORE
-    }
-    const gas = callIndex < calls.length ? '5a' : '61ffff'; // GAS or PUSH2
-    code += `60008061${formatInteger(data.length / 2, 2)}83600073${to}${gas}f1`; // CALL with the staged data
-    code += `3d800101${storeWord}3d6000823e3d01`; // Append twice RETURNDATASIZE plus the success flag, and the returned data
+export function encodeCreationCode(steps: BatchStep[]): string {
+  const chainState = `600043${STORE_WORD}42${STORE_WORD}46${STORE_WORD}`; // PUSH1 0, then NUMBER, TIMESTAMP, CHAINID
+  return `${chainState}${steps.map((step) => encodeStep(step)).join('')}${encodeStep(ARB_BLOCK_NUMBER_CALL, '61ffff')}6000f3`; // PUSH1 0 RETURN
+}
+
+/** `pushGas` is the code that pushes a call's gas. */
+function encodeStep(step: BatchStep, pushGas = '5a'): string {
+  // A nested program reverts with its output, or with none if it has used three quarters of its gas.
+  const data = Array.isArray(step) ? `5a6000${step.map((call) => encodeStep(call)).join('')}5a6004028210026000fd` : step.data;
+  const to = Array.isArray(step) ? undefined : step.to;
+  if (data === undefined) return `6041${STORE_WORD}73${to}31${STORE_WORD}`; // PUSH1 65, then PUSH20 to BALANCE
+  let code = '';
+  for (const { 0: word, index } of padToWords(data).matchAll(/.{64}/g)) {
+    code += `7f${word}8161${formatInteger(index / 2, 2)}0152`; // PUSH32 word DUP2 PUSH2 offset ADD MSTORE
   }
-  return `${code}6000f3`; // PUSH1 0 RETURN
+  const pushSize = `61${formatInteger(data.length / 2, 2)}`;
+  if (to === undefined) return `${code}${pushSize}816000f050${STORE_RETURN_DATA}`; // CREATE with the staged program, POP
+  // CALL with the staged data, then append twice RETURNDATASIZE plus the success flag, and the returned data.
+  return `${code}600080${pushSize}83600073${to}${pushGas}f13d800101${STORE_WORD}${STORE_RETURN_DATA}`;
 }
 
 /** Reads at byte offsets, and throws beyond the end. */
@@ -85,25 +101,42 @@ class AbiReader {
   }
 }
 
-export function decodeOutput(encoded: string, callCount: number, isDeployless: boolean): BatchOutput {
+/** Reads the output of aggregate3 for `count` calls. Their data must not exceed the whole, as with offsets that all name one large result. */
+function decodeAggregate(encoded: string, count: number): BatchOutput['results'] {
   const reader = new AbiReader(encoded);
-  const stateCount = CHAIN_STATE_SELECTORS.length;
-  const length = stateCount + callCount + 1;
-  let offset = isDeployless ? 0 : reader.readInteger(0) + WORD_BYTES;
-  if (!isDeployless && reader.readInteger(offset - WORD_BYTES) !== length) throw new Error('eth_call result is malformed');
-  const results = Array.from({ length }, (_, index) => {
-    if (!isDeployless) {
-      const element = offset + reader.readInteger(offset + index * WORD_BYTES);
-      return { isSuccess: reader.readInteger(element) === 1, data: reader.readBytes(element + reader.readInteger(element + WORD_BYTES)) };
-    }
+  const offset = reader.readInteger(0) + WORD_BYTES;
+  if (reader.readInteger(offset - WORD_BYTES) !== count) throw new Error('eth_call result is malformed');
+  const results = Array.from({ length: count }, (_, index) => {
+    const element = offset + reader.readInteger(offset + index * WORD_BYTES);
+    return { isSuccess: reader.readInteger(element) === 1, data: reader.readBytes(element + reader.readInteger(element + WORD_BYTES)) };
+  });
+  if (results.reduce((sum, { data }) => sum + data.length, 0) > encoded.length) throw new Error('eth_call result is malformed');
+  return results;
+}
+
+function decodeCreationOutput(encoded: string, count: number): BatchOutput['results'] {
+  const reader = new AbiReader(encoded);
+  let offset = 0;
+  return Array.from({ length: count }, (_, index) => {
     const word = reader.readRaw(offset, WORD_BYTES);
     offset += WORD_BYTES;
-    if (index < stateCount) return { isSuccess: true, data: word };
+    if (index < CHAIN_STATE_SELECTORS.length) return { isSuccess: true, data: word };
     const header = Number(`0x${word}`);
     const data = reader.readRaw(offset, Math.floor(header / 2));
     offset += data.length / 2;
     return { isSuccess: header % 2 === 1, data };
   });
+}
+
+/** Returns one result for each call, with those of isolated calls in their place. */
+export function decodeOutput(encoded: string, steps: BatchStep[], isDeployless: boolean): BatchOutput {
+  const stateCount = CHAIN_STATE_SELECTORS.length;
+  const results = isDeployless
+    ? decodeCreationOutput(encoded, stateCount + steps.flat().length + 1)
+    : decodeAggregate(encoded, stateCount + steps.length + 1).flatMap((result, index) => {
+        const step = steps[index - stateCount];
+        return Array.isArray(step) ? decodeAggregate(result.data, step.length) : [result];
+      });
   const [evmNumber = 0, timestamp = 0, chainId = 0] = results.splice(0, stateCount).map(({ data }) => new AbiReader(data).readInteger(0));
   const own = results.pop();
   const blockNumber = own?.isSuccess && own.data.length === 2 * WORD_BYTES ? Number(`0x${own.data}`) : evmNumber;
