@@ -79,7 +79,9 @@ type link struct {
 	isForSlot bool
 	// distrustedUntil is set when the neighbor sent an invalid record.
 	distrustedUntil Time
-	setup           *linkSetup // Nil once the link is ready.
+	// hasForged is false if that was an oracle's record, which the neighbor's signer sets may accept.
+	hasForged bool
+	setup     *linkSetup // Nil once the link is ready.
 }
 
 // linkSetup is the state of a link that is not ready yet.

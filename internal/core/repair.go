@@ -193,6 +193,7 @@ func (p *Peer) distrustLink(f *feed, l *link) {
 	}
 	wasTrusted := p.now >= l.distrustedUntil
 	l.distrustedUntil, f.starvedAt = p.now+distrustInterval, p.now
+	l.hasForged = f.descriptor.Proof == nil || (l.hasForged && !wasTrusted)
 	if wasTrusted {
 		p.rebuildRouters()
 	}

@@ -94,7 +94,7 @@ func (f *feed) listReplicas() []*replica {
 func (p *Peer) listReplicaCandidates(f *feed, count int) (links []*link) {
 	devices := []uint32{p.options.Device}
 	for _, r := range p.table.ListClosest(uint64(f.id), maxReplicaCandidates) {
-		if len(links) < count && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && p.now >= r.Link.distrustedUntil {
+		if len(links) < count && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.now >= r.Link.distrustedUntil || !r.Link.hasForged) {
 			links, devices = append(links, r.Link), append(devices, r.Link.device)
 		}
 	}

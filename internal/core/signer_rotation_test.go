@@ -1,0 +1,60 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// countSavedSince returns the number of versions of the feed with id, after version, that have been reported saved.
+func (n *testNetwork) countSavedSince(id FeedID, version uint64) int {
+	versions := map[uint64]bool{}
+	for _, tab := range n.tabs {
+		for _, event := range tab.events {
+			if event.Kind == EventSaved && event.Feed == id && event.Version > version {
+				versions[event.Version] = true
+			}
+		}
+	}
+	return len(versions)
+}
+
+func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *testing.T) {
+	t.Parallel()
+	n, unrelated := newTestNetwork(t, 3), newTestDescriptor("eth")
+	oracle := n.serveOracle(0)
+	id := n.subscribeAll(oracle)
+	n.run(10 * time.Second)
+	// The provider is down, so the retired record stays the latest.
+	n.rotateOracle(oracle, n.tabs)
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		if descriptor == oracle {
+			return FetchResult{Outcome: OutcomeFailed}
+		}
+		return n.buildResponse(descriptor)
+	}
+	for _, tab := range n.tabs {
+		for _, l := range tab.peer.links.all {
+			tab.runAction(func(p *Peer) { p.distrustLink(p.feeds.get(id), l) })
+		}
+	}
+	version, unrelatedID := n.getVersion(unrelated), n.subscribeAll(unrelated)
+	if n.run(30 * time.Second); n.countSavedSince(unrelatedID, version) < 12 {
+		t.Errorf("%d of 15 versions of an unrelated feed were saved, expected at least 12", n.countSavedSince(unrelatedID, version))
+	}
+}
+
+func TestOracleIsSavedAtItsUsualCostAlthoughItsClosestRoutersLackTheSigners(t *testing.T) {
+	knownbug.ExpectFailure(t, "operations-1", " 0 saved versions", func(t *testing.T) {
+		n := newTestNetwork(t, 4+HolderCount)
+		descriptor := n.serveOracle(0)
+		id, _, watchers := n.startWatchers(descriptor, 4)
+		n.rotateOracle(descriptor, watchers)
+		n.run(20 * time.Second)
+		version := watchers[0].values[id].Record.Version
+		if requestCount, savedCount := n.countRequests(2*time.Minute), n.countSavedSince(id, version); requestCount > 90 || savedCount < 55 {
+			t.Errorf("60 periods had %d requests and %d saved versions, expected at most 90 and at least 55", requestCount, savedCount)
+		}
+	})
+}

@@ -1,0 +1,20 @@
+# operations-1: a root without an oracle's new signers saves nothing
+
+**Found by** the operations tester (a model). **Open.**
+
+**How it showed.** Three peers of the namespace did not use an oracle, and so had no `signers`. After a rotation, the feeds rooted at them had no saved version, and cost up to 3 requests per sample.
+
+**Cause.** The closest router stays the root although it can verify none of the feed's records, and only a root counts holders. If all three holders are outdated, the members also lack each other's content and repeat requests.
+
+**Attempt.** A holder applied the unsigned part of a result whose record it could not verify, so that it would not take the members for failed. Simulated, with three outdated holders and four seeds, 60 periods
+cost 89 to 96 requests instead of 110 to 118. Nothing was saved, and the live time fell from 66 to 98 s of 120 to 34 to 86 s, so it was removed. With one or two outdated holders the cost is 60 to 73 without it.
+
+| option | why not |
+| --- | --- |
+| holders take signer sets from watchers, only to hold and relay | A visitor would name its own set, and its far version would stop any oracle feed. |
+| an outdated router steps down | An invented oracle with invalid records would demote every router. |
+
+**To try next.** A router declines one feed to its neighbors, which then route, probe and choose replicas for that id as if it were absent. That changes every use of the routing table by feed id,
+and routes that skip many routers can end at several roots.
+
+**Test.** `TestOracleIsSavedAtItsUsualCostAlthoughItsClosestRoutersLackTheSigners` is expected to fail.
