@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { test } from 'node:test';
-import { ethereum, exportConfig, httpSource } from '../js/src/index.ts';
+import { ethereum, exportConfig, httpSource, type Source } from '../js/src/index.ts';
 import { CLI_PATH } from './harness/commands.ts';
 
 const ORIGIN = 'https://app.test';
@@ -29,4 +29,15 @@ test('a relative URL needs the origin, and then has the id of its absolute form'
   const declare = (url: string): ReturnType<typeof httpSource> => httpSource({ key: 'news/v1', scope: 'public', trust: 'trustPeers', url });
   assert.throws(() => exportConfig(OPTIONS, [declare('/news')]), /relative url/);
   assert.deepEqual(checkConfig(exportConfig(OPTIONS, [declare('/news')], `${ORIGIN}/`)), checkConfig(exportConfig(OPTIONS, [declare(`${ORIGIN}/news`)])));
+});
+
+test('the export of 2,000 feeds has their source once', () => {
+  const allowedValues = Array.from({ length: 2000 }, (_, index) => `coin${index}`);
+  const declare = (url: string): Source<unknown> =>
+    httpSource({ key: 'coins', scope: 'public', trust: 'trustPeers', url, response: { content: '{id}' }, pollIntervalMs: 2000, batch: { parameter: 'id', limit: 50, allowedValues } });
+  const source = declare(`${ORIGIN}/?ids={id}`);
+  const feeds = [...allowedValues.map((id) => source.withParameters({ id })), declare(`${ORIGIN}/other?ids={id}`).withParameters({ id: 'coin0' })];
+  const text = exportConfig(OPTIONS, feeds);
+  assert.ok(text.length < 400_000, `the file has ${text.length} characters`);
+  assert.ok(checkConfig(text).length > 0);
 });

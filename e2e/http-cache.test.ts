@@ -10,12 +10,12 @@ import type { SourceDocument } from './page/types.ts';
 
 const REQUEST_COUNT = 12;
 /** The first request and each change of the bypass cost a preflight. */
-const PREFLIGHT_COUNTS = { post: 1, uncacheable: 2, cacheable: 2, restricted: Infinity, changing: 3 };
+const PREFLIGHT_COUNTS = { post: 1, uncacheable: 2, cacheable: 2, restricted: Infinity, changing: 3, revalidated: 2 };
 /** Expected to fail: without the header, only a second paid request could show that a response is not from the cache. See journal/browser-5-repeated-request.md. */
 const MISSED_TARGETS = ['uncacheable'];
 /** Firefox repeats this many by itself. */
 const FIREFOX_EXTRA_COUNT = 2;
-const CACHEABLE = { 'cache-control': 'public, max-age=600' };
+const CACHEABLE = { 'cache-control': 'public, max-age=600', 'last-modified': 'Wed, 01 Jan 2020 00:00:00 GMT' };
 const CASES = {
   post: { headers: CACHEABLE, allowedHeaders: 'content-type, x-api-key' },
   uncacheable: { headers: {}, allowedHeaders: 'x-api-key' },
@@ -24,6 +24,7 @@ const CASES = {
   restricted: { headers: CACHEABLE, allowedHeaders: 'x-api-key' },
   // From its third response on it is cacheable.
   changing: { headers: {}, allowedHeaders: 'cache-control, x-api-key' },
+  revalidated: { headers: { ...CACHEABLE, 'cache-control': 'no-cache' }, allowedHeaders: 'cache-control, x-api-key' },
 };
 
 for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', launchFirefox]] as const) {
@@ -37,6 +38,7 @@ for (const [browserName, launch] of [['Chromium', launchChromium], ['Firefox', l
         const corsHeaders = { 'access-control-allow-origin': '*', 'access-control-allow-headers': CASES[name].allowedHeaders, 'access-control-max-age': '600' };
         count[request.method === 'OPTIONS' ? 'preflights' : 'requests']++;
         if (request.method === 'OPTIONS') return void response.writeHead(204, corsHeaders).end();
+        if (request.headers['if-modified-since']) return void response.writeHead(304, corsHeaders).end();
         const headers = name === 'changing' && count.requests > 2 ? CACHEABLE : CASES[name].headers;
         response.writeHead(200, { ...corsHeaders, ...headers }).end(JSON.stringify({ version: count.requests }));
       });

@@ -75,7 +75,8 @@ export class UncachedFetcher {
     // A request that fails leaves its URL ineligible.
     if (this.eligibleUrls.delete(url) && !this.isLoading && this.isHeaderAllowed.get(path) !== false) {
       try {
-        response = await sendWith({ cache: 'default', headers: [...headers, ['Cache-Control', 'no-cache']] });
+        // With `no-cache` alone, Firefox sends a conditional request, whose validator may count whole seconds.
+        response = await sendWith({ cache: 'default', headers: [...headers, ['Cache-Control', 'no-cache, no-store']] });
       } catch (error) {
         // If the preflight has refused the header, the provider has not seen the request.
         if (this.isHeaderAllowed.get(path) || signal.aborted) throw error;
