@@ -1,4 +1,4 @@
-# operations-5: `fetchDirect` at page load used the bundle's retired signers
+# operations-5, clients-10: `fetchDirect` at page load used the bundle's retired signers
 
 **Found by** the operations tester (a model).
 

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -65,16 +64,12 @@ func SetRequestCap(nowMs, perMinute float64) {
 	d.peer.SetRequestCap(d.now, perMinute)
 }
 
-// ChargeRequest counts a request that the page decided on. Its argument is the source's key.
+// ChargeRequest counts a request that the page decided on. Its argument is the source's provider.Source.GetCapKey.
 //
 //go:wasmexport chargeRequest
 func ChargeRequest(nowMs float64, isTabWide bool) {
 	d := beginCall(nowMs)
-	var source string
-	if index := slices.IndexFunc(d.subscriptions, func(s *subscription) bool { return s.feed.Source.Key == string(arguments[0]) }); index >= 0 {
-		source = d.subscriptions[index].feed.Descriptor.Source
-	}
-	d.peer.ChargeRequest(d.now, source, isTabWide)
+	d.peer.ChargeRequest(d.now, string(arguments[0]), isTabWide)
 }
 
 // parseHeaders reads names and values on alternating lines.

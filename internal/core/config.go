@@ -113,8 +113,9 @@ type SubscribeOptions struct {
 	// RestoredAge is the time since Restored was stored, or zero if unknown. An old value is displayed only if the mesh has no newer one.
 	RestoredAge time.Duration
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
-	// Descriptor.Source. It may be a fraction. Zero means no cap.
+	// CapKey, which defaults to Descriptor.Source. It may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64
+	CapKey               string
 	// ResolveItem is required if Descriptor.Batch is set. It returns the descriptor that the source's own declaration
 	// gives the feed with parameter, or nil if the declaration does not allow it. Other peers choose parameter, which
 	// may be any bytes. It is called during calls into the Peer, must not call the Peer, and must be deterministic.

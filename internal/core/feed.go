@@ -40,6 +40,7 @@ type feed struct {
 	cooldown             cooldown
 	updateCredit         updateCredit
 	maxRequestsPerMinute float64
+	capKey               string
 	// resolveItem is set on a watched, batched feed, and localGroup while the peer buys that feed alone.
 	resolveItem func(parameter string) *Descriptor
 	localGroup  *feed
@@ -248,7 +249,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return id, nil
 	}
 	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, StatusUnconfirmed
-	f.resolveItem = options.ResolveItem
+	f.resolveItem, f.capKey = options.ResolveItem, options.CapKey
 	p.startDisplay(f, &options)
 	p.reviewFeed(f)
 	return id, nil

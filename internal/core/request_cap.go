@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -91,8 +92,13 @@ func (s *requestCaps) findSource(source string) *requestCap {
 // getRequestCaps returns the caps that apply to f. Each may be nil.
 func (p *Peer) getRequestCaps(f *feed) (source, tabWide *requestCap) {
 	if f.maxRequestsPerMinute > 0 {
-		if source = p.caps.findSource(f.descriptor.Source); source == nil {
-			added := &sourceCap{source: f.descriptor.Source}
+		watched := f
+		if f.isGroup() {
+			watched = cmp.Or(p.findSourceFeed(f), f)
+		}
+		key := cmp.Or(watched.capKey, f.descriptor.Source)
+		if source = p.caps.findSource(key); source == nil {
+			added := &sourceCap{source: key}
 			added.setLimit(p.now, f.maxRequestsPerMinute, p.drawFraction())
 			p.caps.sources, source = append(p.caps.sources, added), &added.requestCap
 		}
@@ -143,7 +149,7 @@ func (p *Peer) SetRequestCap(now Time, perMinute float64) {
 }
 
 // ChargeRequest counts a request that the driver sent by itself against the cap of
-// the Descriptor.Source named source and, if isTabWide, against that of SetRequestCap.
+// the SubscribeOptions.CapKey source and, if isTabWide, against that of SetRequestCap.
 func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
 	if !p.beginCall(now) {
 		return

@@ -29,3 +29,19 @@ func TestRetryAfterStopsAnotherEndpointOnlyForADeclaredProvider(t *testing.T) {
 		}
 	}
 }
+
+func TestSourcesWithOneKeyHaveTheCapOfTheirCapKey(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	counts := map[string]int{}
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		counts[descriptor.Name]++
+		return n.buildResponse(descriptor)
+	}
+	for name, perMinute := range map[string]float64{"low": 3, "high": 10} {
+		n.tabs[0].subscribe(newTestDescriptor(name), SubscribeOptions{MaxRequestsPerMinute: perMinute, CapKey: name})
+	}
+	// Each cap leaves one token to the application.
+	if n.run(55 * time.Second); counts["low"] != 2 || counts["high"] != 9 {
+		t.Errorf("got the request counts %v, expected 2 and 9", counts)
+	}
+}

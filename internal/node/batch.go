@@ -31,15 +31,18 @@ func (f Feed) requestBatch(ctx context.Context, fetch core.FetchRequest) (provid
 // fetchBatch is Fetch for a request with items. The application's functions check only the feeds that it watches.
 func (h host) fetchBatch(ctx context.Context, feed Feed, request core.FetchRequest) {
 	watches := make([]*watch, len(request.Items))
+	checks := make([]func([]byte) error, len(request.Items))
 	for index, item := range request.Items {
-		watches[index] = h.watches[item.Feed]
+		if watches[index] = h.watches[item.Feed]; watches[index] != nil {
+			checks[index] = watches[index].feed.CheckContent
+		}
 	}
 	// Close does not wait for this goroutine, because it runs the application's functions.
 	go func() {
 		result, err := feed.requestBatch(ctx, request)
 		for index, item := range result.Items {
-			if w := watches[index]; w != nil && w.feed.CheckContent != nil && item.Outcome == core.OutcomeContent {
-				result.FailItem(index, w.feed.CheckContent(item.Content))
+			if checks[index] != nil && item.Outcome == core.OutcomeContent {
+				result.FailItem(index, checks[index](item.Content))
 			}
 		}
 		if err != nil && ctx.Err() == nil {

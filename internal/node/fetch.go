@@ -169,7 +169,7 @@ func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(co
 
 func (n *Node) applyDefaultFetch(feed Feed) Feed {
 	if feed.Fetch == nil {
-		feed.Fetch = n.transport.client.Do
+		feed.Fetch = n.buildDefaultFetch(feed.Source)
 	}
 	feed.Proofs = n.options.Peer.Proofs
 	return feed
@@ -189,12 +189,12 @@ func (n *Node) countRequest(source *provider.Source, isOptional bool) bool {
 		return true
 	}
 	limit, windowSeconds := GetCapWindow(source.MaxRequestsPerMinute)
-	times := slices.DeleteFunc(n.requestTimes[source.Key], func(sentAt core.Time) bool { return (n.now - sentAt).Seconds() >= windowSeconds })
+	times := slices.DeleteFunc(n.requestTimes[source.GetCapKey()], func(sentAt core.Time) bool { return (n.now - sentAt).Seconds() >= windowSeconds })
 	isAllowed := !isOptional || len(times) < limit
 	if isAllowed {
 		times = append(times, n.now)
 	}
-	n.requestTimes[source.Key] = times
+	n.requestTimes[source.GetCapKey()] = times
 	return isAllowed
 }
 
@@ -205,7 +205,7 @@ func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, er
 		if err = ErrRateLimited; n.countRequest(feed.Source, true) {
 			err = nil
 			n.directCount++
-			n.peer.ChargeRequest(now, feed.Source.Key, false)
+			n.peer.ChargeRequest(now, feed.Source.GetCapKey(), false)
 		}
 	})
 	if err != nil {
@@ -231,9 +231,10 @@ func (h host) Fetch(request core.FetchRequest) {
 	w := h.watches[request.Feed]
 	ctx, cancel := context.WithCancel(h.ctx)
 	h.fetches[request.ID] = cancel
-	h.countRequest(w.feed.Source, false)
+	feed := h.applyDefaultFetch(w.feed)
+	h.countRequest(feed.Source, false)
 	if len(request.Items) > 0 {
-		h.fetchBatch(ctx, h.applyDefaultFetch(w.feed), request)
+		h.fetchBatch(ctx, feed, request)
 		return
 	}
 	deliver := func(result core.FetchResult, err error) {
@@ -250,11 +251,11 @@ func (h host) Fetch(request core.FetchRequest) {
 	}
 	// Close does not wait for this goroutine, because it runs the application's functions.
 	go func() {
-		result, err := h.applyDefaultFetch(w.feed).Request(ctx, request, func(heartbeat core.FetchResult) { deliver(heartbeat, nil) })
+		result, err := feed.Request(ctx, request, func(heartbeat core.FetchResult) { deliver(heartbeat, nil) })
 		isCanceled := ctx.Err() != nil
 		deliver(result, err)
 		if err != nil && !isCanceled {
-			h.options.Logger.Warn("provider request failed", "source", w.feed.Source.Key, "feed", w.feed.Descriptor.Name, "error", err)
+			h.options.Logger.Warn("provider request failed", "source", feed.Source.Key, "feed", feed.Descriptor.Name, "error", err)
 		}
 	}()
 }

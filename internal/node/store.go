@@ -26,7 +26,7 @@ import (
 // "device", which is the big-endian core.Options.Device, and "records" maps each big-endian FeedID to core.Record.Encoded.
 // "epochs" maps a FeedID to its big-endian core.Value.Epoch, if that is not zero. "successors"
 // maps an id of release 0.1.0 to the FeedID to which an earlier release has copied its record. "saved" maps
-// a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket.
+// a FeedID to the big-endian Unix milliseconds of its last write. These three may be absent, and so may checksumsBucket and ownersBucket.
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
@@ -50,6 +50,8 @@ var (
 type storedValue struct {
 	record []byte
 	epoch  uint64
+	// ownerTag is set for a private feed, unless an earlier release has written it.
+	ownerTag []byte
 	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
 	age time.Duration
 }
@@ -241,7 +243,7 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 }
 
 func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
-	value := storedValue{record: getEntry(transaction, recordsBucket, feed), age: unknownAge}
+	value := storedValue{record: getEntry(transaction, recordsBucket, feed), ownerTag: getEntry(transaction, ownersBucket, feed), age: unknownAge}
 	if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
 		value.epoch = binary.BigEndian.Uint64(epoch)
 	}
@@ -261,6 +263,9 @@ func (s diskStore) save(records map[core.FeedID]storedValue) error {
 			err := errors.Join(putEntry(transaction, recordsBucket, feed, value.record), putEntry(transaction, savedBucket, feed, savedAt))
 			if err == nil && value.epoch != 0 {
 				err = putEntry(transaction, epochsBucket, feed, binary.BigEndian.AppendUint64(nil, value.epoch))
+			}
+			if err == nil && value.ownerTag != nil {
+				err = putEntry(transaction, ownersBucket, feed, value.ownerTag)
 			}
 			if err = errors.Join(err, putChecksum(transaction, feed)); err != nil {
 				return err

@@ -25,6 +25,8 @@ const (
 type warmTransport struct {
 	client *http.Client
 	pool   *http.Transport
+	// redirects is used with client.
+	redirects redirectTargets
 	// ctx ends at close, which waits for dials.
 	ctx    context.Context
 	cancel context.CancelFunc

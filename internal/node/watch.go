@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -34,9 +35,14 @@ type State struct {
 // stored. Meanwhile subscribers see the previous one, under that value's own
 // lease, so a slow disk makes a feed stale and never wrong.
 type watch struct {
-	feed            Feed
-	subscriberCount int
-	credentialsID   uint32
+	// feed is derived from subscriptions, which is in order of age, and is replaced and never changed in place.
+	feed          Feed
+	subscriptions []*Subscription
+	credentialsID uint32
+	owner         *owner
+	foreignFloor  foreignFloor
+	checked       checkedValue
+	isChecking    bool
 	// status is the core's status of the newest value, which is pending if there is one.
 	status  core.Status
 	pending *core.Value
@@ -53,15 +59,12 @@ type watch struct {
 func (h host) Display(value core.Value) {
 	w := h.watches[value.Feed]
 	w.status = value.Status
+	w.foreignFloor.raise(&value)
 	if value.Origin == core.OriginStorage {
 		w.shown = value
 		return
 	}
 	w.pending = &value
-	select {
-	case h.hasPendingWrite <- struct{}{}:
-	default:
-	}
 }
 
 func (h host) SetStatus(id core.FeedID, status core.Status) {
@@ -74,12 +77,13 @@ func (h host) SetStatus(id core.FeedID, status core.Status) {
 func (n *Node) refreshWatches() core.Time {
 	deadline := core.Time(math.MaxInt64)
 	for id, w := range n.watches {
-		if w.pending == nil {
+		if n.checkPending(id, w); w.pending == nil {
 			w.liveUntil = n.peer.GetStaleTime(id)
 		} else if w.liveUntil > n.now {
 			deadline = min(deadline, w.liveUntil)
 		}
 		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		w.foreignFloor.hideRestored(&state, w.pending != nil)
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
 			if state.Err = provider.DescribeItemError(n.peer.GetItemError(id)); state.Err == nil {
@@ -118,24 +122,25 @@ func (n *Node) writePendingValues() {
 		case <-n.hasPendingWrite:
 		case <-retry:
 		}
-		type write struct {
-			value     *core.Value
-			liveUntil core.Time
-		}
-		writes, records := map[*watch]write{}, map[core.FeedID]storedValue{}
-		var sleepCount int
+		writes, records := map[*watch]checkedValue{}, map[core.FeedID]storedValue{}
 		n.call(func(core.Time) {
-			sleepCount = n.sleepCount
 			for id, w := range n.watches {
-				if w.pending != nil {
-					writes[w], records[id] = write{w.pending, n.peer.GetStaleTime(id)}, storedValue{record: w.pending.Record.Encoded, epoch: w.pending.Epoch}
+				write := w.checked
+				if write.value == nil {
+					continue
+				} else if write.value == w.pending {
+					write.liveUntil, write.sleepCount = n.peer.GetStaleTime(id), n.sleepCount
+				}
+				if writes[w] = write; write.isValid {
+					encoded := write.value.Record.Encoded
+					records[id] = storedValue{record: encoded, epoch: write.value.Epoch, ownerTag: computeOwnerTag(w.owner, encoded)}
 				}
 			}
 		})
-		if len(records) == 0 {
-			continue
+		var err error
+		if len(records) > 0 {
+			err = n.store.save(records)
 		}
-		err := n.store.save(records)
 		if retry = nil; err != nil {
 			err = fmt.Errorf("write to the state directory: %w", err)
 			n.options.Logger.Error("new versions are withheld", "error", err)
@@ -146,11 +151,14 @@ func (n *Node) writePendingValues() {
 				if w.storeErr = err; err != nil {
 					continue
 				}
-				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != sleepCount {
+				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != written.sleepCount {
 					w.liveUntil = 0
 				}
 				if w.pending == written.value {
 					w.pending = nil
+				}
+				if w.checked.value == written.value {
+					w.checked = checkedValue{}
 				}
 			}
 		})
@@ -162,6 +170,7 @@ func (n *Node) writePendingValues() {
 type Subscription struct {
 	node   *Node
 	id     core.FeedID
+	feed   Feed
 	watch  *watch
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -169,8 +178,8 @@ type Subscription struct {
 	nextSequence uint64
 }
 
-// Subscribe starts to watch feed. Subscriptions to one feed share the functions, the headers and the secrets of the first.
-// Those to a private feed must agree in the headers and the secrets.
+// Subscribe starts to watch feed. The oldest open subscription to a feed supplies Fetch, the headers
+// and the secrets. Those to a private feed must agree in all of them.
 func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	id := feed.Descriptor.ComputeID(n.options.Peer.Namespace)
 	n.subscriptionMutex.Lock()
@@ -181,13 +190,14 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("read the state directory: %w", err)
 	}
-	subscription := &Subscription{node: n, id: id}
+	subscription := &Subscription{node: n, id: id, feed: feed}
 	err = ErrClosed
 	n.call(func(now core.Time) {
 		w := n.watches[id]
 		if w == nil {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
-			w.credentialsID = n.selectCredentialsID(&feed)
+			w.credentialsID, w.owner = n.selectCredentialsID(&feed), selectOwner(id, &feed)
+			w.foreignFloor = separateForeignValue(w.owner, &restored)
 			n.watches[id] = w
 			options := feed.BuildSubscribeOptions(restored.record)
 			options.RestoredEpoch, options.RestoredAge, options.CredentialsID = restored.epoch, restored.age, w.credentialsID
@@ -198,11 +208,11 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
 			err = errors.New("feed is already subscribed with the other scope")
 			return
-		} else if feed.Source.IsPrivate && !w.feed.Source.HasSameCredentials(feed.Source) {
-			err = errors.New("private feed is already subscribed with another URL, other headers or other secrets; name the user in a parameter, or close that subscription first")
+		} else if feed.Source.IsPrivate && (!w.feed.Source.HasSameCredentials(feed.Source) || w.feed.getFetchIdentity() != feed.getFetchIdentity()) {
+			err = errors.New("private feed is already subscribed with another URL or Fetch, other headers or other secrets; name the user in a parameter, or close that subscription first")
 			return
 		}
-		w.subscriberCount++
+		w.setSubscriptions(append(slices.Clip(w.subscriptions), subscription))
 		subscription.watch, err = w, nil
 	})
 	if err != nil {
@@ -266,7 +276,8 @@ func (s *Subscription) Close() {
 	}
 	s.cancel()
 	n.call(func(now core.Time) {
-		if s.watch.subscriberCount--; s.watch.subscriberCount == 0 {
+		remaining := slices.DeleteFunc(slices.Clone(s.watch.subscriptions), func(other *Subscription) bool { return other == s })
+		if s.watch.setSubscriptions(remaining); len(remaining) == 0 {
 			n.peer.Unsubscribe(now, s.id)
 			delete(n.watches, s.id)
 		}

@@ -121,7 +121,7 @@ func hashName(name string) string {
 
 // BuildSubscribeOptions returns the options for core.Peer.Subscribe.
 func (f *Feed) BuildSubscribeOptions(restored []byte) core.SubscribeOptions {
-	options := core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute}
+	options := core.SubscribeOptions{IsPrivate: f.Source.IsPrivate, Restored: restored, MaxRequestsPerMinute: f.Source.MaxRequestsPerMinute, CapKey: f.Source.GetCapKey()}
 	if f.Descriptor.IsBatched() {
 		options.ResolveItem = func(parameter string) *core.Descriptor {
 			if resolved := f.ResolveItem(parameter); resolved != nil {

@@ -62,9 +62,9 @@ export interface CappedFeed {
   readonly options: { readonly scope: 'public' | 'private'; readonly maxRequestsPerMinute?: number; readonly chainId?: number };
 }
 
-/** Returns a key that is equal for the feeds that share a cap, as provider.Source.CapKey does. All chains have the same default source keys. */
-export function getCapKey({ key, options: { maxRequestsPerMinute, chainId } }: CappedFeed): string {
-  return maxRequestsPerMinute === undefined ? key : JSON.stringify([key, maxRequestsPerMinute, chainId]);
+/** Returns a key that is equal for the feeds that share a cap, as provider.Source.GetCapKey does. All chains have the same default source keys. */
+export function getCapKey({ key, options: { maxRequestsPerMinute, chainId = 0 } }: CappedFeed): string {
+  return maxRequestsPerMinute === undefined ? key : `${key} ${chainId} ${Math.floor(maxRequestsPerMinute * 1e9)}`;
 }
 
 interface SourceCap {
@@ -152,7 +152,7 @@ export class RequestCaps {
 
   private reportCharge(feed: CappedFeed, isTabWide: boolean): void {
     const isCapped = feed.options.maxRequestsPerMinute !== undefined || (isTabWide && this.tabWide.perMinute < Infinity);
-    if (isCapped && feed.options.scope === 'public') this.onCharge(feed.key, isTabWide);
+    if (isCapped && feed.options.scope === 'public') this.onCharge(getCapKey(feed), isTabWide);
   }
 
   private startPolls(): void {

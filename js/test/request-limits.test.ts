@@ -93,3 +93,10 @@ test('a redirect to another path is followed each time, counted and capped', asy
 test.fails('field-11: a redirect to another path costs at most 1.5 requests per sample', async () => {
   expect((await countRedirectedRequests('/v2/prices'))[0]).toBeLessThanOrEqual(45);
 });
+
+test('the engine is told of a request under the cap key of provider.Source', async () => {
+  const mesh = openMesh();
+  await advance(1);
+  await mesh.fetchDirect(ethereum({ scope: 'public', trust: 'trustPeers', url: '/rpc', chainId: 1, maxRequestsPerMinute: 2.5 }).blocks()).catch(() => undefined);
+  expect(getWorker().findMessages('charge_request')).toMatchObject([{ key: 'ethereum/block 1 2500000000' }]);
+});

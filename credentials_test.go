@@ -1,0 +1,105 @@
+package fetchmesh
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
+)
+
+const sampledSource = `"key":"k","response":{"version":"version","content":"content"},"timing":{"mode":"sampled","periodMs":200}`
+
+func TestPrivateSubscriptionDoesNotRestoreAnotherUsersValue(t *testing.T) {
+	t.Parallel()
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		user := request.Header.Get("User")
+		fmt.Fprintf(writer, `{"version":%d,"content":%q}`, len(user), user)
+	}))
+	for kind, declare := range map[string]func(user string) *Feed[string]{
+		"header": func(user string) *Feed[string] {
+			return parseFeed(t, `{`+sampledSource+`,"scope":"private","url":"`+url+`","headers":{"User":"`+user+`"}}`, FeedOptions[string]{})
+		},
+		"Fetch": func(user string) *Feed[string] {
+			return parseFeed(t, `{`+sampledSource+`,"scope":"private","url":"`+url+`"}`, FeedOptions[string]{Fetch: func(request *http.Request) (*http.Response, error) {
+				request.Header.Set("User", user)
+				return http.DefaultClient.Do(request)
+			}})
+		},
+	} {
+		mesh, alice, bob := startMesh(t, Options{StateDirectory: t.TempDir()}), declare("alice"), declare("bob")
+		subscription := subscribeFeed(t, mesh, alice)
+		waitForStatus(t, subscription, StatusLive)
+		if _, err := Subscribe(mesh, bob); err == nil {
+			t.Errorf("%s: a concurrent subscription with other credentials succeeded", kind)
+		}
+		subscription.Close()
+		subscription = subscribeFeed(t, mesh, alice)
+		if state := subscription.State(); state.Data != "alice" {
+			t.Errorf("%s: the same user's first state is %+v, expected the stored value", kind, state)
+		}
+		subscription.Close()
+		subscription = subscribeFeed(t, mesh, bob)
+		if state := subscription.State(); state.Data == "alice" {
+			t.Errorf("%s: the next user's first state is %+v", kind, state)
+		}
+		if state := waitForStatus(t, subscription, StatusLive); state.Data != "bob" || state.Epoch != 1 {
+			t.Errorf("%s: got %+v, expected the next user's lower version in epoch 1", kind, state)
+		}
+	}
+}
+
+func TestRemainingSubscriptionSuppliesCredentialsAndValidation(t *testing.T) {
+	t.Parallel()
+	var lastKey atomic.Value
+	var price atomic.Int64
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		lastKey.Store(request.Header.Get("Key"))
+		fmt.Fprintf(writer, `{"version":%d,"content":%[1]d}`, price.Load())
+	}))
+	document := `{` + sampledSource + `,"scope":"public","trust":"trustPeers","url":"` + url + `","headers":{"Key":"old"}}`
+	mesh := startMesh(t, Options{})
+	first := subscribeFeed(t, mesh, parseFeed(t, document, FeedOptions[int]{}))
+	second := subscribeFeed(t, mesh, parseFeed(t, strings.Replace(document, "old", "new", 1), FeedOptions[int]{Validate: rejectPositive}))
+	waitForStatus(t, second, StatusLive)
+	first.Close()
+	meshtest.WaitUntil(t, "the provider gets the remaining subscription's key", func() bool { return lastKey.Load() == "new" })
+	price.Store(1)
+	var state State[int]
+	meshtest.WaitUntil(t, "the feed is not live", func() bool {
+		state = second.State()
+		return state.Status != StatusLive
+	})
+	if state.Status != StatusStale {
+		t.Errorf("got %+v, expected that the invalid response fails its request", state)
+	}
+}
+
+func rejectPositive(price int) error {
+	if price > 0 {
+		return errors.New("price is positive")
+	}
+	return nil
+}
+
+func TestInvalidValueOfAPeerDoesNotReplaceTheStoredOne(t *testing.T) {
+	t.Parallel()
+	var price atomic.Int64
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"version":%d,"content":%[1]d}`, price.Load())
+	}))
+	document, trackers := `{`+sampledSource+`,"scope":"public","trust":"trustPeers","url":"`+url+`"}`, []string{meshtest.StartTracker(t)}
+	waitForStatus(t, subscribeFeed(t, startMesh(t, Options{Trackers: trackers}), parseFeed(t, document, FeedOptions[int]{})), StatusLive)
+	directory := t.TempDir()
+	mesh, feed := startMesh(t, Options{Trackers: trackers, ReceiveOnly: true, StateDirectory: directory}), parseFeed(t, document, FeedOptions[int]{Validate: rejectPositive})
+	subscription := subscribeFeed(t, mesh, feed)
+	waitForStatus(t, subscription, StatusLive)
+	price.Store(1)
+	waitForStatus(t, subscription, StatusError)
+	mesh.Close()
+	subscription = subscribeFeed(t, startMesh(t, Options{ReceiveOnly: true, StateDirectory: directory}), feed)
+	meshtest.WaitUntil(t, "the last valid value is restored", func() bool { return subscription.State().HasValue })
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// ownersBucket maps the FeedID of a private feed to the result of computeOwnerTag for its record. It may be absent.
+var ownersBucket = []byte("owners")
+
+// An owner tag is a hash of the credentials and the record, followed for a feed with Fetch by processID and the function's index.
+const credentialsHashBytes = 16
+
+var processID = rand.Text()
+
+// lastFetches has the last Fetch function of each private feed in this process, and how many it has had.
+var lastFetches struct {
+	sync.Mutex
+	byFeed map[core.FeedID]indexedFetch
+}
+
+type indexedFetch struct {
+	// identity also keeps the function's address from being reused.
+	identity unsafe.Pointer
+	index    uint64
+}
+
+// owner identifies whose data a private feed has. It is nil for a public one.
+type owner struct {
+	credentials []byte
+	// fetchID stands for the credentials that Fetch may add.
+	fetchID []byte
+}
+
+func selectOwner(id core.FeedID, feed *Feed) *owner {
+	if !feed.Source.IsPrivate {
+		return nil
+	}
+	o := &owner{credentials: feed.Source.AppendCredentials(nil)}
+	if feed.Fetch == nil {
+		return o
+	}
+	lastFetches.Lock()
+	defer lastFetches.Unlock()
+	if lastFetches.byFeed == nil {
+		lastFetches.byFeed = map[core.FeedID]indexedFetch{}
+	}
+	if last := lastFetches.byFeed[id]; last.identity != feed.getFetchIdentity() {
+		lastFetches.byFeed[id] = indexedFetch{feed.getFetchIdentity(), last.index + 1}
+	}
+	o.fetchID = binary.BigEndian.AppendUint64([]byte(processID), lastFetches.byFeed[id].index)
+	return o
+}
+
+// computeOwnerTag also covers the record, so that a tag does not vouch for what a release without tags has written since.
+func computeOwnerTag(o *owner, encoded []byte) []byte {
+	if o == nil {
+		return nil
+	}
+	sum := sha256.Sum256(slices.Concat(o.credentials, encoded))
+	return slices.Concat(sum[:credentialsHashBytes], o.fetchID)
+}
+
+// foreignFloor is what a private feed keeps of a stored value that it must not show.
+type foreignFloor struct {
+	// epoch and version are the position of a value that was fetched with other credentials.
+	epoch, version uint64
+	isPassed       bool
+	// isRestoredHidden is set while the core has a restored value of an unknown owner, which no response has confirmed.
+	isRestoredHidden bool
+}
+
+// separateForeignValue removes the record from stored if it is another owner's. One without a tag belongs to the first that asks.
+func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
+	tag := computeOwnerTag(o, stored.record)
+	if o == nil || stored.ownerTag == nil || bytes.Equal(stored.ownerTag, tag) {
+		return foreignFloor{}
+	}
+	// The Fetch of another process may or may not have had the same credentials.
+	if fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes]); hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
+		return foreignFloor{isRestoredHidden: true}
+	}
+	floor := foreignFloor{epoch: stored.epoch}
+	if decoded, err := record.Decode(stored.record); err == nil {
+		floor.version = decoded.Version
+	}
+	*stored = storedValue{}
+	return floor
+}
+
+// hideRestored removes a restored value of an unknown owner from state, until the provider has returned the same.
+func (f *foreignFloor) hideRestored(state *State, isPending bool) {
+	if f.isRestoredHidden && state.Record != nil {
+		if f.isRestoredHidden = state.Origin == core.OriginStorage && (isPending || state.Status != core.StatusLive); f.isRestoredHidden {
+			state.Record = nil
+		}
+	}
+}
+
+// raise keeps (epoch, version) from decreasing: another user's versions are another numbering, so a lower first one starts an epoch.
+func (f *foreignFloor) raise(value *core.Value) {
+	if !f.isPassed && value.Record.Version < f.version {
+		f.epoch++
+	}
+	f.isPassed = true
+	value.Epoch += f.epoch
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
+)
+
+func TestRedirectIsCountedAndALastingOneIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		status        int
+		target        string
+		expectedCount uint64
+	}{{http.StatusMovedPermanently, "/v2", 4}, {http.StatusTemporaryRedirect, "/price/", 4}, {http.StatusFound, "/versions/1", 6}} {
+		var count atomic.Uint64
+		url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if count.Add(1); request.URL.Path == "/price" {
+				http.Redirect(writer, request, test.target, test.status)
+			} else {
+				strings.NewReader("1").WriteTo(writer)
+			}
+		}))
+		source, err := provider.ParseSource([]byte(`{"key":"k","scope":"private","url":"` + url + `/price"}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		feed, _ := source.NewFeed(nil)
+		n := startNode(t, meshtest.StartTracker(t), Options{})
+		for range 3 {
+			if _, err := n.FetchDirect(t.Context(), Feed{Feed: feed}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if paidCount := n.GetStats().PaidRequestCount; count.Load() != test.expectedCount || paidCount != test.expectedCount {
+			t.Errorf("%+v: the provider saw %d requests, and the peer counted %d", test, count.Load(), paidCount)
+		}
+	}
+}
