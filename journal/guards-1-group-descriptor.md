@@ -18,4 +18,6 @@ in which half of all messages are preceded by a copy with fields at the limits o
 the same for a table. Their seeds run in CI in about 4 s. 1,120 further runs of the first and 185,000 of the second found nothing.
 `FuzzPacket` could not have found this bug: a changed descriptor no longer hashes to the message's feed id.
 
+In Chromium the same message left three tabs' Workers running.
+
 **Cost.** None.

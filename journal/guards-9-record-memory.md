@@ -10,4 +10,6 @@
 
 **Test.** `TestRecordsOfInventedFeedsTakeBoundedMemory`.
 
+In Chromium, after 3,000 such publications (750 MiB), the receiving Worker had 236 MiB of WebAssembly memory.
+
 **Cost.** One pass over the feeds per second, on peers with 32 or more.

@@ -154,3 +154,20 @@ func TestPrivateSubscriptionGetsNothingOfThePreviousOne(t *testing.T) {
 		}
 	})
 }
+
+func TestPrivateSubscriptionKeepsThePublicVersionsThatThePeerHolds(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, 3), newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	for _, tab := range n.tabs {
+		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
+	}
+	n.run(5 * time.Second)
+	for _, tab := range n.tabs {
+		heldCount := tab.peer.GetStats().HeldVersionCount
+		if tab.subscribe(descriptor, SubscribeOptions{IsPrivate: true}); heldCount == 0 || tab.peer.GetStats().HeldVersionCount != heldCount {
+			t.Errorf("tab %d holds %d versions, expected the %d from before", tab.index, tab.peer.GetStats().HeldVersionCount, heldCount)
+		}
+	}
+}
