@@ -351,6 +351,9 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 			reply.round.evidence.AllowForTransit(reply.round.record, p.now-m.getUnbiasedStamp())
 		}
 	}
+	if reply.table != nil {
+		reply.table.AllowForTransit(p.now - m.getUnbiasedStamp())
+	}
 	defer p.reviewElection(f)
 	e, own := f.election, f.membership
 	e.repliedAt = p.now

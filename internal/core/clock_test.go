@@ -1,8 +1,15 @@
 package core
 
 import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 func TestInventedProvidersDoNotEvictTheClockOfAWatchedFeed(t *testing.T) {
@@ -25,5 +32,54 @@ func TestUnsignedDescriptorCannotNameTheClockOfASignedFeed(t *testing.T) {
 	unsigned := &Descriptor{Provider: signed.Provider + string(signed.PublicKey), Endpoint: signed.Endpoint}
 	if key := computeClockKey(signed, false); key == computeClockKey(unsigned, false) || key>>32 == 0 {
 		t.Errorf("the signed feed has the clock key %x, expected one of 64 bits that the unsigned feed lacks", key)
+	}
+}
+
+func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, 2), newTestDescriptor("eth")
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		result := n.buildResponse(descriptor)
+		result.AsOf = 0
+		result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
+		return result
+	}
+	id := n.subscribeAll(descriptor)
+	n.run(30 * time.Second)
+	n.requireLive(n.tabs, descriptor)
+	peer := n.tabs[0].peer
+	f := peer.feeds.get(id)
+	forged := f.notice
+	forged.checkedAt, forged.leaseAt = peer.now+time.Second, peer.now+time.Hour
+	peer.acceptUpdate(f, f.proof, forged, nil, OriginPeer, peer.now)
+	if remaining := f.staleAt - peer.now; remaining > descriptor.Contract.Period+FreshnessBound {
+		t.Errorf("the feed is live for another %v, expected at most the period and 5 s", remaining)
+	}
+}
+
+func TestTableThatASlowLinkDatedEarlyKeepsItsUpperBounds(t *testing.T) {
+	t.Parallel()
+	const dateError = 3800 * time.Millisecond
+	n := newBatchNetwork(t, 1)
+	descriptor := &Descriptor{Source: "prices", Name: "coin", Contract: blindContract, Batch: record.Batch{Limit: 100}}
+	n.respondToItem = func(string) FetchResult { return FetchResult{Version: 7, Content: []byte("7"), PublishedAt: testEpoch} }
+	n.grow(2)
+	for _, tab := range n.tabs {
+		tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+	}
+	n.run(5 * time.Second)
+	peer := n.tabs[0].peer
+	index := slices.IndexFunc(peer.feeds.entries, func(entry feedEntry) bool { return entry.feed.getTable() != nil })
+	group := peer.feeds.entries[index].feed
+	getUpperBound := func() Time {
+		return group.getTable().ListItems()[0].Evidence.GetPhase(&Record{PublishedAt: testEpoch}).FoundAt
+	}
+	expected := getUpperBound()
+	var w wire.Writer
+	group.getTable().Encode(&w, peer.now)
+	*group.getTable() = batch.Table{}
+	peer.handleTable(&routed{feed: group.id, stamp: peer.now - dateError}, &wire.Reader{Bytes: w.Bytes})
+	if excess := getUpperBound() - expected; expected == 0 || excess < -time.Millisecond {
+		t.Errorf("the upper bound on the publication moved by %v, expected no earlier one", excess)
 	}
 }

@@ -110,7 +110,7 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 	e, c := f.election, p.getConnection(f)
 	p.useConnection(c)
 	p.lastRequestID++
-	hasKnownVersion := f.record != nil && f.record.Compare(e.record) == 0 && !e.evidence.History.IsKnownInDoubt()
+	hasKnownVersion := f.record != nil && f.record.Compare(e.record) == 0 && !e.evidence.History.IsKnownInDoubt() && !e.evidence.NeedsCurrentVersion(p.now)
 	q := &request{
 		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,

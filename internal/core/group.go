@@ -210,6 +210,7 @@ func (p *Peer) handleTable(m *routed, r *wire.Reader) {
 		return
 	}
 	if received := batch.DecodeTable(r, stamp, m.stampUncertainty); !r.HasFailed {
+		received.AllowForTransit(p.now - stamp)
 		p.mergeTable(group, received)
 	}
 }

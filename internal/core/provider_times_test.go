@@ -308,3 +308,13 @@ func TestLagThatBeginsIsNoCorrectionOfTheClock(t *testing.T) {
 		"Date lags too":            {contract: sampledContract, interval: time.Second, fields: "ad", getCacheAge: lag},
 	}, "unsigned", "batched", "private")
 }
+
+func TestAsOfInWholeSecondsMakesNoMarkLate(t *testing.T) {
+	truncateAsOf := func(_ time.Duration, result *FetchResult) { result.AsOf -= result.AsOf % 1000 }
+	cases := map[string]timesCase{}
+	for _, delay := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
+		cases[fmt.Sprint("stalled at phase ", delay)] = timesCase{contract: declaredContract, fields: "pa", getDelay: returnAlways(delay), editResult: truncateAsOf, getLag: getElapsedTime}
+		cases[fmt.Sprint("healthy at phase ", delay)] = timesCase{contract: slowContract, fields: "pad", getDelay: returnAlways(delay), editResult: truncateAsOf, minFinalLive: 0.99}
+	}
+	runTimesCases(t, cases, "unsigned", "signed", "batched", "private")
+}

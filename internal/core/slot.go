@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -24,6 +25,24 @@ func (p *Peer) countSiblings(f *feed) (count int) {
 
 // getLeaseTime returns the earliest time at which a version after f.proof can exist.
 func (p *Peer) getLeaseTime(f *feed) Time {
+	leaseAt := p.getSharedLeaseTime(f)
+	if f.descriptor.IsSigned() && f.proof.AsOf == 0 {
+		// A relay could attach a new notice to an old record.
+		return min(leaseAt, lease.GetReceiptLimit(&f.descriptor.Contract, f.proof, p.getReceiptTime(f, f.proof)))
+	}
+	return leaseAt
+}
+
+// getReceiptTime returns a time at which current, a record of f, existed.
+func (p *Peer) getReceiptTime(f *feed, current *Record) Time {
+	if f.displayed != nil && f.displayed.Compare(current) == 0 {
+		return f.displayedAt
+	}
+	return p.now
+}
+
+// getSharedLeaseTime is getLeaseTime by the notices of f and its siblings.
+func (p *Peer) getSharedLeaseTime(f *feed) Time {
 	bound, maxExcess := p.getSlotBound(f, f.proof), f.descriptor.Contract.Jitter
 	if bound == 0 {
 		return f.notice.leaseAt
@@ -45,10 +64,7 @@ func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 || f.notice.isEarly {
 		return 0
 	}
-	existedAt := p.now
-	if f.displayed != nil && f.displayed.Compare(current) == 0 {
-		existedAt = f.displayedAt
-	}
+	existedAt := p.getReceiptTime(f, current)
 	var buffer [32]Time
 	bounds := buffer[:0]
 	for _, entry := range p.feeds.entries {

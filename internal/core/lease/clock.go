@@ -24,6 +24,8 @@ type Clock struct {
 	sampledAt  wire.Time // Zero without a sample.
 	// isConfirmed means that the samples do not all come from a replica that is stuck or a version behind.
 	isConfirmed bool
+	// isExact means that some sample was no whole second. Otherwise the clock can be up to a second ahead of the upper bound.
+	isExact bool
 	// reported is a lower bound from reportCount other peers, or zero.
 	reported    time.Duration
 	reportCount int
@@ -64,6 +66,7 @@ func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Rec
 	case low+width >= c.low-drift:
 		c.low, c.width, c.sampledAt = max(low, c.low-drift), min(width, c.width+2*drift), receivedAt
 	}
+	c.isExact = c.isExact || fetched.AsOf%1000 != 0
 	hasAdvanced := previous != nil && previous.AsOf != 0 && fetched.AsOf > previous.AsOf
 	// A replica that is a version behind reports a time at which the next version was due.
 	isBeforeNext := fetched.AsOf < fetched.NextAt-1 ||

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // getMinInterval returns the least time to the next version from one that was published at most delay after its nominal time.
@@ -51,6 +52,14 @@ func getMaxInterval(contract *record.Contract, current *record.Record) (interval
 		return contract.MaxInterval + contract.Jitter, false
 	}
 	return 0, false
+}
+
+// GetReceiptLimit returns the latest Evidence.LeaseAt of received, which has no AsOf and existed at receivedAt, whatever a relay claims.
+func GetReceiptLimit(contract *record.Contract, received *record.Record, receivedAt wire.Time) wire.Time {
+	if maxInterval, _ := getMaxInterval(contract, dropRefutedTimes(contract, received)); maxInterval != 0 {
+		return receivedAt + maxInterval
+	}
+	return wire.Never
 }
 
 // IsExpiredAt reports whether stored has times, and they justify no lease at wallClock, in Unix milliseconds.

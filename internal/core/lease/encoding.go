@@ -64,7 +64,7 @@ func (e *Evidence) hasRareFields() bool {
 
 func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 	times, durations, providerTimes := e.listRareFields()
-	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0)
+	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, e.mayHaveBacklog)
 	for _, t := range times {
 		if *t != 0 {
 			w.PutDuration(max(*t-stamp, -unknownAge))
@@ -84,6 +84,7 @@ func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 func (e *Evidence) decodeRareFields(r *wire.Reader, stamp wire.Time) {
 	times, durations, providerTimes := e.listRareFields()
 	isSet := r.GetByte()
+	e.mayHaveBacklog = isSet&(1<<len(times)) != 0
 	for index, t := range times {
 		if isSet&(1<<index) != 0 {
 			*t = stamp + r.GetDuration()

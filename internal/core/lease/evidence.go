@@ -183,7 +183,7 @@ func (e *Evidence) describeResponse(contract *record.Contract, clock *Clock, kno
 	response := record.Response{
 		Fetcher: o.Fetcher, GeneratedAfter: o.SentAt, GeneratedBefore: o.ReceivedAt, ReceivedAt: o.ReceivedAt, WallClock: o.WallClock,
 	}
-	if o.IsHeld {
+	if e.mayHaveBacklog = false; o.IsHeld {
 		response.GeneratedAfter = e.observeHeldReply(contract, known, fetched, o)
 	}
 	if o.HasAge {
@@ -284,12 +284,17 @@ func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known,
 		// A response that lags by less than the earlier round trips must not lengthen its own lease.
 		high = max(high, previousHigh)
 	}
-	high = e.date.raiseOffset(high, 0, o)
-	start := getLeaseStart(contract, fetched, e.maxDelay, e.getAdvance())
-	if known != nil && known.Hash == fetched.Hash && known.Version == fetched.Version && known.AsOf > fetched.AsOf && toDuration(known.AsOf) <= o.ReceivedAt+high {
-		start = getLeaseStart(contract, known, e.maxDelay, e.getAdvance())
+	exactHigh := high
+	if !clock.isExact {
+		// The rounding of AsOf cancels out in its own conversion, but not in that of the next version's time.
+		exactHigh += resolution
 	}
-	e.LeaseAt, e.confirmedAt = start-high, e.CheckedAt
+	high, latest := e.date.raiseOffset(high, 0, o), fetched
+	if known != nil && known.Hash == fetched.Hash && known.Version == fetched.Version && known.AsOf > fetched.AsOf && toDuration(known.AsOf) <= o.ReceivedAt+high {
+		latest = known
+	}
+	e.LeaseAt = max(toDuration(latest.AsOf)-high, getEarliestNext(contract, latest, e.maxDelay)-e.getAdvance()-max(high, exactHigh))
+	e.confirmedAt = e.CheckedAt
 	if !isKnown {
 		e.LeaseAt = o.ReceivedAt - unknownAge
 	}

@@ -16,9 +16,16 @@ type heartbeats struct {
 	heardAt, stallEndedAt wire.Time
 	// heartbeatGap is the usual silence before an unchanged reply, and lastGap the last one. Both are zero before the first.
 	heartbeatGap, lastGap time.Duration
+	// mayHaveBacklog means that the last reply had a new version and was not held, so the provider may be sending missed versions in order.
+	mayHaveBacklog bool
 }
 
-// observeHeldReply returns the earliest time at which the provider can have sent fetched, a reply to a long poll.
+// NeedsCurrentVersion reports whether the next request must not name the known version, because its reply could be outdated too.
+func (e *Evidence) NeedsCurrentVersion(now wire.Time) bool {
+	return e.mayHaveBacklog && now-e.LeaseAt > FreshnessBound/2
+}
+
+// observeHeldReply returns a time until which fetched, a reply to a long poll, was current or did not exist yet.
 func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *record.Record, o *Observation) wire.Time {
 	receivedAt := o.ReceivedAt - o.ValidationTime
 	silence := receivedAt - max(o.SentAt, e.heardAt)
@@ -36,13 +43,18 @@ func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *r
 	}
 	// On a working connection the reply took no longer than a whole request, or than the retransmission of a segment.
 	sentAt := receivedAt - max(e.roundTrip, time.Second)
-	if fetched.AsOf == 0 && known != nil && e.confirmedAt != 0 && fetched.IsPublishedAfter(known) {
-		// The provider sends a version when it is published.
-		sentAt = min(sentAt, e.publishedBefore+toDuration(fetched.PublishedAt-known.PublishedAt))
-	}
 	if receivedAt-e.stallEndedAt < resolution {
 		// The replies that a stalled connection has buffered arrive together.
 		sentAt = min(sentAt, e.CheckedAt)
 	}
-	return max(o.SentAt, sentAt)
+	sentAt, e.mayHaveBacklog = max(o.SentAt, sentAt), !isUnchanged && receivedAt-o.SentAt <= e.roundTrip*3/2+resolution/4
+	switch {
+	case fetched.AsOf != 0 || known == nil || e.confirmedAt == 0:
+	case fetched.IsPublishedAfter(known):
+		// The reply shows only that the version was current when it was published.
+		sentAt = min(sentAt, e.publishedBefore+toDuration(fetched.PublishedAt-known.PublishedAt))
+	case e.mayHaveBacklog:
+		sentAt = min(sentAt, e.CheckedAt)
+	}
+	return sentAt
 }

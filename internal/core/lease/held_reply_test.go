@@ -49,3 +49,27 @@ func TestDelayedReplyToALongPollIsAsOldAsItsDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestBacklogOfALongPollIsNotLive(t *testing.T) {
+	const period = 2 * time.Second
+	for _, hasPublishedAt := range []bool{false, true} {
+		contract, tab := &record.Contract{Timing: record.TimingLongPoll}, testTab{}
+		request := func(version uint64, sentAt time.Duration, isHeld bool) {
+			fetched := &record.Record{Version: version, Hash: sha256.Sum256(fmt.Append(nil, version))}
+			if hasPublishedAt {
+				fetched.PublishedAt = providerOrigin + int64(version)*period.Milliseconds()
+			}
+			tab.observe(contract, fetched, &Observation{SentAt: localOrigin + sentAt, ReceivedAt: localOrigin + sentAt + 100*time.Millisecond, WallClock: providerOrigin + sentAt.Milliseconds(), IsHeld: isHeld})
+			tab.evidence = passEvidence(t, &tab.evidence, localOrigin+sentAt, 0)
+		}
+		request(1, period, false)
+		request(2, 16*period, true)
+		if excess := tab.evidence.LeaseAt - localOrigin - 3*period; excess > 0 || !tab.evidence.NeedsCurrentVersion(localOrigin+16*period) {
+			t.Errorf("PublishedAt %t: the lease starts %v after the next version, expected a shorter one and a request for the current version", hasPublishedAt, excess)
+		}
+		request(16, 16*period+time.Second, false)
+		if now := localOrigin + 17*period; tab.evidence.LeaseAt < now-period || tab.evidence.NeedsCurrentVersion(now) {
+			t.Errorf("PublishedAt %t: the current version has a lease from %v ago, expected at most %v and a long poll", hasPublishedAt, now-tab.evidence.LeaseAt, period)
+		}
+	}
+}

@@ -21,6 +21,8 @@ function measureContradiction(contract: Contract, previous: Sample | undefined, 
 
 /** lease.Clock: bounds the offset of a provider's clock, which is its reading minus the local time. */
 export class Clock {
+  /** Set if some sample was no whole second. Otherwise the clock can be up to a second ahead of the upper bound. */
+  isExact = false;
   private low = 0;
   private width = 0;
   private sampledAt = 0;
@@ -60,6 +62,7 @@ export class Clock {
     } else if (low + width >= this.low - drift) {
       [this.low, this.width, this.sampledAt] = [Math.max(low, this.low - drift), Math.min(width, this.width + 2 * drift), receivedAt];
     }
+    this.isExact ||= fetched.asOf % 1000 !== 0;
     const hasAdvanced = previous !== undefined && previous.asOf !== 0 && fetched.asOf > previous.asOf;
     // A replica that is a version behind reports a time at which the next version was due.
     const isBeforeNext =

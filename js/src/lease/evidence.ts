@@ -1,5 +1,5 @@
 import type { Clock } from './clock.ts';
-import { getEarliestNext, getLeaseStart, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
+import { getEarliestNext, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
 import { Credibility } from './credible-times.ts';
 import { DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
@@ -283,9 +283,12 @@ export class Evidence {
     }
     // A response that lags by less than the earlier round trips must not lengthen its own lease.
     if (previousHigh !== undefined && previousHigh - high < RESOLUTION) high = Math.max(high, previousHigh);
+    // The rounding of `asOf` cancels out in its own conversion, but not in that of the next version's time.
+    const exactHigh = clock.isExact ? high : high + RESOLUTION;
     high = this.dateClock.raiseOffset(high, 0, observation);
     const isKnownLater = known?.version === fetched.version && hasSameContent(known, fetched) && known.asOf > fetched.asOf && known.asOf <= receivedAt + high;
-    this.leaseAt = getLeaseStart(contract, isKnownLater ? known : fetched, this.maxDelay, this.getAdvance()) - high;
+    const latest = isKnownLater ? known : fetched;
+    this.leaseAt = Math.max(latest.asOf - high, getEarliestNext(contract, latest, this.maxDelay) - this.getAdvance() - Math.max(high, exactHigh));
   }
 
   /** Bounds the next publication by the times of requests, for a response without `asOf`. */

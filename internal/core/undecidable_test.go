@@ -1,0 +1,70 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// The executions of these tests have twins that give a peer the same inputs and need the opposite answer. The journal has each pair.
+
+func TestFirstEarlyPublicationIsMarkedInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K3", "a mark was late by [1-9]", func(t *testing.T) {
+		// A delay of every slot but one makes that one 8 s early.
+		getDelay := func(elapsed time.Duration) time.Duration {
+			return 8*time.Second - during(time.Second, 8*time.Second)(elapsed)
+		}
+		timesCase{contract: slowContract, interval: slowContract.Period, fields: "pad", getDelay: getDelay}.run(t, "unsigned")
+	})
+}
+
+func TestFirstLateTimerMarksInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K4", "the pushed status is still live", func(t *testing.T) {
+		n, descriptor := newTestNetwork(t, 3), newTestDescriptor("eth")
+		id := n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		tab := n.tabs[0]
+		deadline := Time(tab.values[id].Record.Version)*descriptor.Contract.Period + FreshnessBound
+		n.isCut = func(_, _ *testTab) bool { return true }
+		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+		n.run(deadline - 500*time.Millisecond - n.now)
+		// The tab gets no CPU time for 800 ms.
+		tab.isStopped = true
+		if n.run(800 * time.Millisecond); tab.values[id].Status == StatusLive {
+			t.Errorf("the pushed status is still live %v after the deadline", n.now-deadline)
+		}
+	})
+}
+
+func TestProviderWhoseTimesAreBehindItsDateIsLive(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K24", "the final live fraction is 0.00", func(t *testing.T) {
+		advanceDate := func(_ time.Duration, result *FetchResult) { result.Date += 20_000 }
+		timesCase{contract: declaredContract, interval: declaredContract.Period, fields: "pad", getClockError: returnAlways(-20 * time.Second), editResult: advanceDate, minFinalLive: 0.9}.run(t, "unsigned")
+	})
+}
+
+func TestOnlyNeighborCannotReplayProofsOf30SecondsAgoAsLive(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K7", "the old proofs were live for", func(t *testing.T) {
+		const age = 30 * time.Second
+		n := newTestNetwork(t, 1)
+		descriptor, relay := n.serveOracle(age), n.tabs[0]
+		relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-age)
+		watcher := n.addTab(Options{IsReceiveOnly: true})
+		if liveTime := n.measureLiveTime(watcher, n.subscribeAll(descriptor), time.Minute); liveTime > 0 {
+			t.Errorf("the old proofs were live for %v", liveTime)
+		}
+	})
+}
+
+func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K2", "a mark was late by 9m", func(t *testing.T) {
+		const blockTime = 250 * time.Millisecond
+		timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}.run(t, "unsigned")
+	})
+}
