@@ -25,12 +25,14 @@ The root renumbers instead: any peer may sign under `trustPeers`, and the fetche
 
 - A stored revision from a fast clock was first passed by raising the fresh record's revision. That record equals the fetchers' own, so they never adopted it and their clock stayed behind. It now also raises the mesh's epoch, which the application does not see.
 - Request times do not order overlapping requests. The test showed content 3 ms older than the previous one, from an offline fetcher. Watchers now skip such a record.
+- The clock first travelled only with the round, and a fetcher that continued from the tree took the later of that record's time and its wall clock. `TestContentKeepsTheProvidersOrderUnderRandomFaults` found a side that ran 14 s ahead that way. Updates now carry the clock too.
 - The fetcher first compared the tree's record with a batch's known one by `Compare`. The table has 8 bytes of the hash, so the same record seemed later, and a confirmed reorg was refused.
 
 ## Limits
 
-A fetcher that knows neither an earlier round nor a holder's record uses its wall clock. If a side of a partition has only such fetchers, the error of that clock can decide between two forks of a past version.
+A fetcher that has had no round and no update uses its wall clock. If the mesh splits before a feed's first value has spread, or a side starts the feed during a split, the errors of two wall clocks can decide between two forks of a version that is no longer current.
+Nothing else relates the two sides' requests. With clocks up to 30 s off and a split in the feed's first seconds, that happened in 1 of 160 simulated runs.
 
 ## Cost
 
-6 bytes per `trustPeers` record with a version, 7 per round or batched feed, 1 to 2 per update, and 14 per subscription. The stored formats are unchanged.
+6 bytes per `trustPeers` record with a version, 7 per round or batched feed, 1 to 2 per update and 2 more per confirmation, and 14 per subscription. The stored formats are unchanged.

@@ -98,6 +98,7 @@ func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	if w.PutByte(uint8(bits.Len32(f.sumWeights()))); latest != nil {
 		w.PutRaw([]byte{n.group.level, n.requestCount})
 		w.PutDuration(p.now - n.checkedAt)
+		w.PutDuration(n.recordAge)
 		w.PutRaw(latest.Announcement)
 	}
 	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.root.level, f.notice.group.level, batch.TopLevel), w.Bytes)
@@ -177,11 +178,15 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	}
 	if item != nil && len(state.Bytes) > 0 {
 		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.stamp - max(state.GetDuration(), 0)}
+		recordAge := state.GetDuration()
 		if displayed, err := p.options.VerifyRecord(id, descriptor, state.Bytes); err == nil {
 			if lastLevel == level {
 				lastLevel = 0
 			}
-			hasChanged = item.Adopt(displayed, descriptor.IsSigned(), count.At, p.now) || hasChanged
+			if item.Adopt(displayed, descriptor.IsSigned(), count.At, p.now) {
+				item.Evidence.History.SyncClock(&item.Contract, displayed, count.At, recordAge)
+				hasChanged = true
+			}
 			if item.Inherit(displayed, count, lastLevel); count.At < p.share.reducedAt {
 				item.NoteSplitSince(count)
 			}

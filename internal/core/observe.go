@@ -146,6 +146,7 @@ func (r *round) buildNotice(contract *Contract) (notice, bool) {
 		return n, false
 	}
 	n.checkSpan = max(r.evidence.History.GetGeneratedBefore()-n.checkedAt, 0)
+	n.recordAge = r.evidence.History.GetRecordAge(contract, r.record, n.checkedAt)
 	if contract.Timing == record.TimingLongPoll && !r.isPolling && r.failure == StatusLive {
 		// The next request is held until its first heartbeat.
 		n.dueAt += schedule.HeartbeatInterval
@@ -158,6 +159,7 @@ func (p *Peer) rebuildRound(f *feed) round {
 	rebuilt := f.election.round
 	rebuilt.record, rebuilt.answeredAt = cmp.Or(f.proof, f.record), cmp.Or(f.notice.checkedAt, p.now)
 	rebuilt.evidence.Adopt(&f.descriptor.Contract, f.election.record, rebuilt.record, rebuilt.answeredAt, f.notice.leaseAt, p.now)
+	rebuilt.evidence.History.SyncClock(&f.descriptor.Contract, rebuilt.record, f.notice.checkedAt, f.notice.recordAge)
 	rebuilt.plan, rebuilt.failure, rebuilt.isPolling = schedule.Plan{}, StatusLive, false
 	dueAt := f.notice.dueAt
 	if f.notice.failure == StatusLive {

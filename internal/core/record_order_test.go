@@ -76,6 +76,11 @@ func (n *testNetwork) delayNextResponse(delay time.Duration, onRequest func(tab 
 	}
 }
 
+func parseRank(r *Record) int {
+	rank, _ := strconv.Atoi(strings.Fields(string(r.Content))[0])
+	return rank
+}
+
 // requireAscendingRanks runs the network, and fails if a tab shows a content below the rank in shown, which it updates.
 func (s *orderedSource) requireAscendingRanks(shown []int, duration time.Duration) {
 	n := s.network
@@ -83,7 +88,7 @@ func (s *orderedSource) requireAscendingRanks(shown []int, duration time.Duratio
 	for end := n.now + duration; n.now < end; n.run(sampleInterval) {
 		for _, tab := range n.tabs {
 			if current := tab.values[s.id].Record; current != nil {
-				rank, _ := strconv.Atoi(strings.Fields(string(current.Content))[0])
+				rank := parseRank(current)
 				if rank < shown[tab.index] {
 					n.t.Fatalf("tab %d shows content %d after %d at %v", tab.index, rank, shown[tab.index], n.now)
 				}

@@ -99,6 +99,10 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 		}
 		return e.record, false
 	}
+	if history := &o.evidence.History; f.proof != nil && !history.HasClock() {
+		// Another fetcher has had the feed's first response meanwhile.
+		history.SyncClock(&f.descriptor.Contract, f.proof, f.notice.checkedAt, f.notice.recordAge)
+	}
 	context := p.buildLeaseObservation(q, result)
 	if e.shortlist.CountAvailable(p.now) > 1 {
 		context.Fetcher = p.id

@@ -25,6 +25,8 @@ type notice struct {
 	checkedAt Time
 	// checkSpan is the time from checkedAt to the latest instant at which the provider can have generated that response.
 	checkSpan time.Duration
+	// recordAge is record.History.GetRecordAge for checkedAt, from which any watcher can continue the feed's clock.
+	recordAge time.Duration
 	// leaseAt is the earliest time at which a newer version can exist. A watcher
 	// limits it by the provider's signed times, where there are any.
 	leaseAt Time
@@ -46,8 +48,11 @@ func putNotice(w *wire.Writer, n *notice) {
 	w.PutDuration(n.checkSpan)
 	w.PutDuration(n.leaseAt - n.checkedAt)
 	w.PutDuration(max(n.dueAt-n.checkedAt, 0))
-	if w.PutFlags(n.isEarly, n.group.level != 0); n.group.level != 0 {
+	if w.PutFlags(n.isEarly, n.group.level != 0, n.recordAge != 0); n.group.level != 0 {
 		n.group.encode(w)
+	}
+	if n.recordAge != 0 {
+		w.PutDuration(n.recordAge)
 	}
 	w.PutByte(byte(n.failure))
 	w.PutByte(n.requestCount)
@@ -61,9 +66,12 @@ func (p *Peer) getNotice(r *wire.Reader, clockOffset uint32) notice {
 	if delay := r.GetDuration(); delay > 0 {
 		n.dueAt = n.checkedAt + delay
 	}
-	var hasGroup bool
-	if r.GetFlags(&n.isEarly, &hasGroup); hasGroup {
+	var hasGroup, hasRecordAge bool
+	if r.GetFlags(&n.isEarly, &hasGroup, &hasRecordAge); hasGroup {
 		n.group = decodeGroupNotice(r)
+	}
+	if hasRecordAge {
+		n.recordAge = r.GetDuration()
 	}
 	n.failure, n.requestCount, n.callLevel = getFailure(r), min(r.GetByte(), schedule.MaxRequestsPerVersion), election.CallLevel(r.GetByte())
 	return n

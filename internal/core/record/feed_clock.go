@@ -12,13 +12,14 @@ const (
 	// slewDivisor limits the rate at which a feed's clock follows a wall clock that disagrees with it.
 	slewDivisor = 512
 	// maxReading keeps a forged revision from overflowing the clock.
-	maxReading = 1 << 62
+	maxReading   = 1 << 62
+	maxRecordAge = 30 * 24 * time.Hour
 )
 
 // feedClock dates the requests of one feed, in Unix milliseconds. It starts at the first fetcher's wall clock and
-// then travels with the round, so the errors of other devices' clocks cannot change the order of two requests.
+// then travels with the round and the updates, so the errors of other devices' clocks cannot change the order of two requests.
 type feedClock struct {
-	// offset is the reading less the local time. Unless isSet, it is a lower bound, or zero.
+	// offset is the reading less the local time.
 	offset int64
 	isSet  bool
 }
@@ -30,10 +31,7 @@ func (c *feedClock) getReading(at wire.Time) uint64 {
 // followWallClock moves the clock toward the fetcher's. elapsed is the time since the previous response.
 func (c *feedClock) followWallClock(response *Response, elapsed time.Duration) {
 	difference := response.WallClock - response.ReceivedAt.Milliseconds() - c.offset
-	switch limit := max(elapsed.Milliseconds()/slewDivisor, 1); {
-	case !c.isSet && c.offset != 0:
-		difference = max(difference, 0)
-	case c.isSet && max(difference, -difference) > agreementMilliseconds:
+	if limit := max(elapsed.Milliseconds()/slewDivisor, 1); c.isSet && max(difference, -difference) > agreementMilliseconds {
 		difference = min(max(difference, -limit), limit)
 	}
 	c.offset, c.isSet = c.offset+difference, true
@@ -41,10 +39,31 @@ func (c *feedClock) followWallClock(response *Response, elapsed time.Duration) {
 
 // raiseReading makes the clock read at least reading at the given time.
 func (c *feedClock) raiseReading(reading uint64, at wire.Time) {
-	if offset := int64(reading) - at.Milliseconds(); reading != 0 && reading < maxReading && (offset > c.offset || *c == feedClock{}) {
-		c.offset = offset
+	if offset := int64(reading) - at.Milliseconds(); reading != 0 && reading < maxReading && (offset > c.offset || !c.isSet) {
+		c.offset, c.isSet = offset, true
 	}
 }
+
+// GetRecordAge returns the time on the feed's clock from the request that dates known to checkedAt. It is zero for the request itself, or if unknown.
+func (h *History) GetRecordAge(contract *Contract, known *Record, checkedAt wire.Time) time.Duration {
+	fetchTime := getFetchTime(contract, known)
+	age := int64(h.clock.getReading(checkedAt)) - int64(fetchTime)
+	if !h.clock.isSet || fetchTime == 0 || fetchTime >= maxReading || age <= 1 {
+		return 0
+	}
+	return time.Duration(min(age, maxRecordAge.Milliseconds())) * time.Millisecond
+}
+
+// SyncClock continues the clock of the fetchers of adopted. age is their GetRecordAge for checkedAt.
+func (h *History) SyncClock(contract *Contract, adopted *Record, checkedAt wire.Time, age time.Duration) {
+	var synced feedClock
+	if synced.raiseReading(getFetchTime(contract, adopted), checkedAt-age); synced.isSet && checkedAt != 0 {
+		h.clock = synced
+	}
+}
+
+// HasClock reports whether the next response is dated by an earlier one's clock, and not by the fetcher's wall clock.
+func (h *History) HasClock() bool { return h.clock.isSet }
 
 // getFetchTime returns the reading of the feed's clock that dates r, or zero.
 func getFetchTime(contract *Contract, r *Record) uint64 {

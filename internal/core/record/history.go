@@ -362,11 +362,11 @@ func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict,
 // Encode writes h with its times relative to stamp.
 func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 	d := &h.dispute
-	w.PutFlags(h.seenAt != 0, d.count > 0, h.isInDoubt, h.generatedBefore != 0, h.clock != feedClock{}, h.clock.isSet)
+	w.PutFlags(h.seenAt != 0, d.count > 0, h.isInDoubt, h.generatedBefore != 0, h.clock.isSet)
 	if h.generatedBefore != 0 {
 		w.PutDuration(h.generatedBefore - stamp)
 	}
-	if h.clock != (feedClock{}) {
+	if h.clock.isSet {
 		w.PutUvarint(h.clock.getReading(stamp))
 	}
 	if h.seenAt != 0 {
@@ -392,12 +392,12 @@ func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 	*h = History{}
 	d := &h.dispute
-	var hasVersion, hasDispute, hasResponse, hasClock bool
-	r.GetFlags(&hasVersion, &hasDispute, &h.isInDoubt, &hasResponse, &hasClock, &h.clock.isSet)
+	var hasVersion, hasDispute, hasResponse bool
+	r.GetFlags(&hasVersion, &hasDispute, &h.isInDoubt, &hasResponse, &h.clock.isSet)
 	if hasResponse {
 		h.generatedBefore = stamp + min(r.GetDuration(), 0)
 	}
-	if hasClock {
+	if h.clock.isSet {
 		h.clock.offset = int64(min(r.GetUvarint(), maxReading)) - stamp.Milliseconds()
 	}
 	if hasVersion {

@@ -16,7 +16,9 @@ const maxResponseSpan = 20 * time.Second
 func (h *History) Adopt(contract *Contract, adopted *Record, checkedAt, now wire.Time) {
 	if *h = (History{clock: h.clock, generatedBefore: now}); checkedAt != 0 {
 		h.generatedBefore = min(now, checkedAt+maxResponseSpan+contract.MaxLag)
-		h.clock.raiseReading(getFetchTime(contract, adopted), checkedAt)
+	}
+	if h.clock.isSet {
+		h.clock.raiseReading(getFetchTime(contract, adopted), now)
 	}
 }
 
