@@ -13,6 +13,7 @@ A result or an update with a later record could likewise bring any income. The m
 - Other content of the same version keeps the ledger, and can only postpone the next request.
 - `limitReportedUpdate` follows all three ways in which a later record arrives. A token bucket that only time fills, at the contract's shortest interval, must have a token.
   Otherwise the peer keeps its ledger and its due time. With a token, `Ledger.LimitGain` removes any income beyond the tokens.
+- A received time is never zero, which would mean that the peer has no round, and takes the next one unchecked.
 - The cap on the contract's bound counts from the arrival of the report if that is later than its due time.
 
 **Options.**
@@ -26,7 +27,7 @@ A result or an update with a later record could likewise bring any income. The m
 A first version kept the ledger unchanged when a reply with a later version had an empty one. The version's limit then filled, and a signed feed stopped. The update is now settled in the peer's own ledger.
 
 **Test.** `TestForgedRoundsDoNotRaiseTheBill` forges for 2 of 10 minutes, with 300 updates: four kinds of message, each with a higher revision, version or epoch, and with the provider's own signature.
-Simulated, the worst case fell from 1,135 requests and 20 for one version to 325 and 4.
+Simulated, the worst case fell from 1,135 requests and 20 for one version to 325 and 4. With 80 ms of latency and forgeries for all 10 minutes it is 403 and 4.
 
 **What remains.** A forger of versions is believed at the contract's rate. A feed that is much slower than its shortest interval, or declares none, can so cost more than 1.5 requests per real update.
 See [K8](K8-unsigned-sources.md).

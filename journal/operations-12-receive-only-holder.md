@@ -1,11 +1,8 @@
-# operations-12: a peer that was switched to `receiveOnly` still held and uploaded
+# operations-12: a peer that was switched to `receiveOnly` still holds and uploads
 
-**Found by** the operations tester (a model).
+**Found by** the operations tester (a model). **The behavior stays, and the document was wrong.**
 
-**Cause.** `RestoreHeld` did not read the option.
+**Cause.** `RestoreHeld` does not read the option, so such a peer serves the versions that it took earlier. It takes no new ones.
 
-**Fix.** A receive-only peer ignores the entries and leaves them in storage, so they are served again once the option is removed. Deleting them could lose a saved version's last copy.
-
-**Test.** `TestReceiveOnlyPeerLeavesItsStorageUnread`.
-
-**Cost.** Switching a holder to `receiveOnly` counts as its departure.
+**Attempt.** Ignoring the entries made the tester's script pass, and broke `TestOneRestartedHolderServesEverySavedVersion`, whose last holder restarts as receive-only: ten saved versions could not be retrieved.
+The brief promises retrieval while one holder lives, so the change was undone. docs/promises.md now says what such a peer does.

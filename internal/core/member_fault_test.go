@@ -93,15 +93,3 @@ func (n *testNetwork) rotateOracle(descriptor *Descriptor, tabs []*testTab) {
 	}
 	n.serveOracleOfGeneration(1, 0)
 }
-
-func TestReceiveOnlyPeerLeavesItsStorageUnread(t *testing.T) {
-	t.Parallel()
-	n, _, _ := newDiskNetwork(t, 1, 3)
-	disk := getDisk(n.tabs[0])
-	disk.tab.isStopped = true
-	entryCount := len(disk.entries)
-	disk.start(n, Options{IsReceiveOnly: true})
-	if n.run(20 * time.Second); disk.tab.peer.GetStats().HeldVersionCount != 0 || len(disk.entries) != entryCount || entryCount == 0 {
-		t.Errorf("the peer holds %d versions and its disk has %d, expected 0 and %d", disk.tab.peer.GetStats().HeldVersionCount, len(disk.entries), entryCount)
-	}
-}

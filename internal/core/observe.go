@@ -61,12 +61,15 @@ func (o *observation) encode(w *wire.Writer, stamp Time) {
 	}
 }
 
+// getPastTime reads a time that is written as its age at stamp. It is never zero, which means that there is none.
+func getPastTime(r *wire.Reader, stamp Time) Time { return max(stamp-max(r.GetDuration(), 0), 1) }
+
 func decodeObservation(r *wire.Reader, stamp Time) observation {
 	o := observation{id: r.GetUint32(), requestID: r.GetUint32(), outcome: Outcome(r.GetByte())}
 	o.verdict = min(record.Verdict(r.GetByte()), record.VerdictHeld)
 	r.GetFlags(&o.isHeartbeat, &o.hasTimedOut)
 	for _, t := range [...]*Time{&o.sentAt, &o.servedAt, &o.readAt} {
-		*t = stamp - max(r.GetDuration(), 0)
+		*t = getPastTime(r, stamp)
 	}
 	o.retryAfter, o.lead = max(r.GetDuration(), 0), min(max(r.GetDuration(), 0), time.Second)
 	o.responseTime = min(max(r.GetDuration(), 0), requestTimeout)
@@ -128,7 +131,7 @@ func (r *round) decode(source *wire.Reader, stamp Time, uncertainty time.Duratio
 	r.plan.Decode(source, stamp)
 	r.evidence.Decode(source, stamp)
 	r.evidence.Widen(uncertainty)
-	r.answeredAt = stamp - max(source.GetDuration(), 0)
+	r.answeredAt = getPastTime(source, stamp)
 	r.responseTime = min(max(source.GetDuration(), 0), requestTimeout)
 	r.lead = min(max(source.GetDuration(), 0), time.Second)
 	r.failures.Decode(source)

@@ -23,9 +23,9 @@ func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
 
 // RestoreHeld passes in the entries that Storage had at the start, in one call or several.
 // The Peer serves them to Get and offers them to the feeds' roots. It never displays or announces them,
-// because it cannot know that they are the latest. A receive-only Peer ignores them, and leaves them in storage.
+// because it cannot know that they are the latest. A receive-only Peer does the same, because it may be their last holder.
 func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
-	if p.options.IsReceiveOnly || !p.beginCall(now) {
+	if !p.beginCall(now) {
 		return
 	}
 	p.store.Restore(p.now, entries, func(id FeedID, descriptor []byte) *store.History {
