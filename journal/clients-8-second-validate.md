@@ -1,4 +1,4 @@
-# clients-8, and browser-1 in Go: a subscription used another's functions, credentials or stored value
+# clients-8, clients-19: a subscription used another's functions, credentials or stored value
 
 **Found by** the clients tester (a model); the stored value by reading.
 

@@ -193,13 +193,14 @@ class PageMesh implements Mesh {
     this.abortController.abort(error);
     this.rollout?.close();
     clearTimeout(this.clockTimer);
-    for (const { controller, removalTimer } of this.subscriptions.values()) {
+    for (const [key, { controller, removalTimer }] of this.subscriptions) {
       clearTimeout(removalTimer);
+      // The others stay, because React reads a listener's last state from `getState` in a later render.
+      if (controller.listeners.size === 0) this.subscriptions.delete(key);
       // Listeners get a last state that is stale, because nothing will tell them when the lease ends.
       controller.setMode(undefined, true);
       controller.close();
     }
-    this.subscriptions.clear();
     this.modes.clear();
     for (const pending of this.pendingGets) pending.onModeKnown();
     for (const resolve of this.configWaiters.splice(0)) resolve();

@@ -60,3 +60,11 @@ test('a hook that is disabled, or has no feed, is loading and does not subscribe
   await advance(1000);
   expect(getWorker().findMessages('unsubscribe')).toHaveLength(1);
 });
+
+test('after close the hook keeps its value, stale', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const { result } = renderHook(() => useFeed(mesh, declarePrices()));
+  await act(() => advance(1));
+  act(() => mesh.close());
+  expect(result.current).toMatchObject({ status: 'stale', staleReason: 'suspended', data: 100 });
+});
