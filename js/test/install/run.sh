@@ -14,7 +14,10 @@ repository="$APPS_DIRECTORY/repository"
 git init --quiet "$repository"
 git -C "$root" --git-dir="$repository/.git" --work-tree="$root" add --all
 git -C "$repository" -c user.name=test -c user.email=test@localhost commit --quiet --no-gpg-sign --message snapshot
-(cd "$root" && npm pack --pack-destination "$APPS_DIRECTORY" >/dev/null)
+# The README's own command, in a fresh clone.
+git clone --quiet "$repository" "$APPS_DIRECTORY/clone"
+pack_command=$(sed -n 's/.*tarball made by `\([^`]*\)`.*/\1/p' "$root/README.md")
+(cd "$APPS_DIRECTORY/clone" && sh -c "$pack_command" >/dev/null && mv fetchmesh-*.tgz "$APPS_DIRECTORY")
 
 cd "$APPS_DIRECTORY"
 for app in tarball git wagmi; do
