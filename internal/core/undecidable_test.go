@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -67,4 +68,31 @@ func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
 		const blockTime = 250 * time.Millisecond
 		timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}.run(t, "unsigned")
 	})
+}
+
+// The sweeps stop at the first late mark, so they need no fixed seed to fail.
+func TestNoSeedOfLaggingReplicasMakesAMarkLate(t *testing.T) {
+	t.Parallel()
+	for name, measureExcess := range map[string]func(t *testing.T, seed uint64) time.Duration{
+		"a period without publish times": func(t *testing.T, seed uint64) time.Duration {
+			return replicaCase{contract: Contract{Timing: record.TimingDeclared, Period: 2 * time.Second, Jitter: 50 * time.Millisecond}, laggingFraction: 0.1}.run(t, seed).excess
+		},
+		"a slow device": func(t *testing.T, seed uint64) time.Duration {
+			return chainCase{behindFraction: 0.1, clockError: -5 * time.Second}.run(t, seed).excess
+		},
+		"half of the answers behind": func(t *testing.T, seed uint64) time.Duration {
+			return chainCase{behindFraction: 0.5}.run(t, seed).excess
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, "K2", `seed \d+: a mark was late by`, func(t *testing.T) {
+				for seed := range uint64(1000) {
+					if excess := measureExcess(t, seed); excess > 0 {
+						t.Fatalf("seed %d: a mark was late by %v", seed, excess)
+					}
+				}
+			})
+		})
+	}
 }

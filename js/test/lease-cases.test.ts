@@ -4,7 +4,7 @@ import { afterEach, expect, test, vi } from 'vitest';
 import { Deadline } from '../src/deadline.ts';
 import { PollJudge, ProviderStates } from '../src/direct/poll-judge.ts';
 import { ethereum, httpSource, type Timing } from '../src/index.ts';
-import { buildContract } from '../src/lease/contract.ts';
+import { buildContract, type Contract } from '../src/lease/contract.ts';
 import { Evidence } from '../src/lease/evidence.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import type { StoredEntry } from '../src/value-store.ts';
@@ -62,7 +62,7 @@ test('an Ethereum source has the contract that internal/provider derives', () =>
 });
 
 test('a sampled chain keeps its block time, unless the source asks for delayed blocks', () => {
-  const getContract = (blockTag: 'latest' | 'finalized') => getDefinition(ethereum({ url: 'https://node.test/', chainId: 42161, blockTimeMs: 250, blockTag, scope: 'private' }).blocks()).contract;
+  const getContract = (blockTag: 'latest' | 'finalized'): Contract => getDefinition(ethereum({ url: 'https://node.test/', chainId: 42161, blockTimeMs: 250, blockTag, scope: 'private' }).blocks()).contract;
   expect(getContract('latest')).toMatchObject({ timing: 'sampled', period: 2000, blockTime: 250, isDelayed: false });
   expect(getContract('finalized')).toMatchObject({ timing: 'sampled', blockTime: 0, isDelayed: true });
 });

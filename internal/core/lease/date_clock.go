@@ -1,8 +1,10 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -13,6 +15,8 @@ const (
 	uncachedCount = 4
 	// A shortfall that the device's clock neither confirms nor refutes must have blindStepCount readings over blindStepTime.
 	blindStepCount, blindStepTime = 5, 10 * time.Second
+	// refutingChangeCount new versions under one old Date show that it is not the time of a cached copy.
+	refutingChangeCount = 2
 )
 
 // dateClock bounds the offset of the clock of a feed's Date headers from below. A cache repeats the Date of the
@@ -29,10 +33,25 @@ type dateClock struct {
 	shortfall shortfall
 	// isLagging means that shortfall began with an older version, so it is no step of the clock.
 	isLagging bool
+	// changeCount is the number of new versions that have come with lastDate since it was old.
+	changeCount uint8
 }
 
-// observe takes in o.Date, and reports whether it shows that the clock was set back. isOlderVersion describes o's record.
-func (d *dateClock) observe(o *Observation, isOlderVersion bool) (hasStepped bool) {
+// compareVersions returns -1 if fetched has an older version than known, which may be nil, 1 if it may have a newer one, and otherwise 0.
+func compareVersions(contract *record.Contract, known, fetched *record.Record) int {
+	switch {
+	case known == nil:
+		return 0
+	case !contract.IsUnversioned:
+		return cmp.Compare(fetched.Version, known.Version)
+	case fetched.Hash != known.Hash:
+		return 1
+	}
+	return 0
+}
+
+// observe takes in o.Date, and reports whether it shows that the clock was set back. order is compareVersions of o's record.
+func (d *dateClock) observe(o *Observation, order int) (hasStepped bool) {
 	if o.Date == 0 {
 		return false
 	}
@@ -43,12 +62,14 @@ func (d *dateClock) observe(o *Observation, isOlderVersion bool) (hasStepped boo
 		*d = dateClock{low: offset, sampledAt: o.ReceivedAt, lastDate: o.Date, support: 1, currentCount: 1, isCached: d.isCached}
 		return false
 	}
-	d.sampledAt, d.lastDate = o.ReceivedAt, o.Date
+	if d.sampledAt, d.lastDate = o.ReceivedAt, o.Date; !isRepeated {
+		d.changeCount = 0
+	}
 	switch isOld := isOldDate(o, d.low); {
 	case isOld && isRepeated:
-		d.currentCount, d.isCached = 0, true
+		d.currentCount, d.isCached, d.changeCount = 0, true, min(d.changeCount+uint8(max(order, 0)), refutingChangeCount)
 	case isOld:
-		d.currentCount, d.isLagging = 0, (d.isLagging && d.shortfall.count > 0) || (isOlderVersion && d.shortfall.count == 0)
+		d.currentCount, d.isLagging = 0, (d.isLagging && d.shortfall.count > 0) || (order < 0 && d.shortfall.count == 0)
 		if hasStepped = d.shortfall.add(o.Date, width, o.ReceivedAt) && d.isStep(o); hasStepped {
 			d.low, d.support, d.shortfall = d.shortfall.level, confirmingSupport, shortfall{}
 		}
@@ -79,7 +100,7 @@ func (d *dateClock) isStep(o *Observation) bool {
 
 // limitResponse narrows the times between which the response of o, which observe has taken in, was generated.
 func (d *dateClock) limitResponse(after, before wire.Time, o *Observation) (generatedAfter, generatedBefore wire.Time) {
-	if o.Date == 0 || o.IsHeld {
+	if o.Date == 0 || o.IsHeld || d.changeCount >= refutingChangeCount {
 		return after, before
 	}
 	date, low := toDuration(o.Date), d.low
@@ -113,7 +134,7 @@ func (d *dateClock) raiseOffset(offset, tolerance time.Duration, o *Observation)
 func (d *dateClock) encode(w *wire.Writer, stamp wire.Time) {
 	putOffset(w, d.low-max(stamp-d.sampledAt, 0)/driftDivisor, stamp)
 	w.PutUvarint(uint64(d.lastDate / 1000))
-	w.PutByte(d.support<<4 | d.currentCount)
+	w.PutByte(d.changeCount<<6 | d.support<<4 | d.currentCount)
 	if w.PutFlags(d.isCached, d.isLagging, d.shortfall.count > 0); d.shortfall.count > 0 {
 		d.shortfall.encode(w, stamp)
 	}
@@ -122,7 +143,7 @@ func (d *dateClock) encode(w *wire.Writer, stamp wire.Time) {
 func (d *dateClock) decode(r *wire.Reader, stamp wire.Time) {
 	d.low, d.sampledAt, d.lastDate = getOffset(r, stamp)-conversionAllowance, stamp, getProviderTime(r)*1000
 	counts, hasShortfall := r.GetByte(), false
-	d.support, d.currentCount = counts>>4, counts&15
+	d.changeCount, d.support, d.currentCount = counts>>6, counts>>4&3, counts&15
 	if r.GetFlags(&d.isCached, &d.isLagging, &hasShortfall); hasShortfall {
 		d.shortfall.decode(r, stamp)
 	}

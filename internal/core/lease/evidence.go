@@ -103,7 +103,7 @@ type Evidence struct {
 // Observe judges fetched, which it may renumber as record.History.Judge does, and updates the lease. known is the
 // record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
 func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
-	if e.date.observe(o, known != nil && !contract.IsUnversioned && fetched.Version < known.Version) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
+	if e.date.observe(o, compareVersions(contract, known, fetched)) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
 		e.isPublishTimeOutdated = true
 	}
 	response := e.describeResponse(contract, clock, known, fetched, o)
@@ -265,7 +265,8 @@ func (e *Evidence) noteEarliness(earliness time.Duration, o *Observation) {
 // consecutive PublishedAt, and sinceAsOf the time from the first version's last AsOf to the second's PublishedAt.
 func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf time.Duration) {
 	minDelay, maxDelay := time.Duration(0), contract.Jitter
-	if contract.Timing == record.TimingDeclared && 2*contract.Jitter < contract.Period {
+	// The intervals around an early version say nothing about the slots.
+	if contract.Timing == record.TimingDeclared && 2*contract.Jitter < contract.Period && e.earliness == 0 {
 		shift := interval - interval.Round(contract.Period)
 		low, high := max(0, e.minDelay+shift), min(contract.Jitter, e.maxDelay+shift, contract.Jitter+sinceAsOf)
 		if low <= high {

@@ -194,10 +194,16 @@ func TestEarlyPublicationIsUnsafeOnlyOnce(t *testing.T) {
 			p := &w.publications[index]
 			p.stampedAt, p.visibleAt = p.dueAt-earliness, p.dueAt-earliness
 		}
+		lateVersions := map[uint64]bool{}
 		for w.now < worldDuration {
 			if w.request(0, nil); w.now > 5*time.Minute {
 				w.requireSafeLease(80 * time.Millisecond)
+			} else if known := w.tab.known; known != nil && w.isLive() && w.tab.evidence.LeaseAt-localOrigin > w.publications[known.Version-1000+1].visibleAt+80*time.Millisecond {
+				lateVersions[known.Version] = true
 			}
+		}
+		if len(lateVersions) > 1 {
+			w.fail("the versions %v had too long a lease, expected at most one", lateVersions)
 		}
 	}
 }

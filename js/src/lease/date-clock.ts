@@ -1,4 +1,5 @@
-import type { ResponseTimes } from './history.ts';
+import type { Contract, Sample } from './contract.ts';
+import { hasSameContent, type ResponseTimes } from './history.ts';
 import type { Observation } from './observation.ts';
 import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE, UNWITNESSED_STEP_TIME } from './shortfall.ts';
 
@@ -9,6 +10,14 @@ const UNCACHED_COUNT = 4;
 /** A shortfall that the device's clock neither confirms nor refutes must have BLIND_STEP_COUNT readings over BLIND_STEP_TIME. */
 const BLIND_STEP_COUNT = 5;
 const BLIND_STEP_TIME = 10_000;
+/** This many new versions under one old Date show that it is not the time of a cached copy. */
+const REFUTING_CHANGE_COUNT = 2;
+
+/** Returns -1 if `fetched` has an older version than `known`, 1 if it may have a newer one, and otherwise 0. */
+export function compareVersions(contract: Contract, known: Sample | undefined, fetched: Sample): number {
+  if (!known) return 0;
+  return contract.isUnversioned ? Number(!hasSameContent(known, fetched)) : Math.sign(Number(fetched.version - known.version));
+}
 
 /** Reports whether a clock with at least `offset` had left the second of `date` when the request was sent. */
 function isOldDate({ date, sentAt }: Observation, offset: number): boolean {
@@ -29,21 +38,25 @@ export class DateClock {
   private shortfall = new Shortfall();
   /** Set if `shortfall` began with an older version, so it is no step of the clock. */
   private isLagging = false;
+  /** The number of new versions that have come with `lastDate` since it was old. */
+  private changeCount = 0;
 
-  /** Takes in a response's Date, and reports whether it shows that the clock was set back. */
-  observe(observation: Observation, isOlderVersion: boolean): boolean {
+  /** Takes in a response's Date, and reports whether it shows that the clock was set back. `order` is `compareVersions` of its sample. */
+  observe(observation: Observation, order: number): boolean {
     const { date, sentAt, receivedAt } = observation;
     if (!date) return false;
     const [offset, width, isRepeated, isFirst] = [date - receivedAt, receivedAt - sentAt, date === this.lastDate, this.sampledAt === 0];
     this.low -= Math.max(receivedAt - this.sampledAt, 0) / DRIFT_DIVISOR;
     [this.sampledAt, this.lastDate] = [receivedAt, date];
+    if (!isRepeated) this.changeCount = 0;
     if (isFirst || offset > this.low + RESOLUTION + width) {
       [this.low, this.support, this.currentCount, this.shortfall] = [offset, 1, 1, new Shortfall()];
     } else if (isOldDate(observation, this.low)) {
       this.currentCount = 0;
       this.isCached ||= isRepeated;
+      if (isRepeated && order > 0) this.changeCount++;
       if (isRepeated) return false;
-      if (this.shortfall.count === 0) this.isLagging = isOlderVersion;
+      if (this.shortfall.count === 0) this.isLagging = order < 0;
       if (!this.shortfall.add(date, width, receivedAt) || !this.isStep(observation)) return false;
       [this.low, this.support, this.shortfall] = [this.shortfall.level, CONFIRMING_SUPPORT, new Shortfall()];
       return true;
@@ -64,7 +77,7 @@ export class DateClock {
   /** Narrows the times between which a response that `observe` has taken in was generated. */
   limitResponse(response: ResponseTimes, observation: Observation): void {
     const { date, receivedAt, wallClock, age } = observation;
-    if (!date) return;
+    if (!date || this.changeCount >= REFUTING_CHANGE_COUNT) return;
     // Until its dates have advanced, only the device's clock tells a cache from a slow clock.
     const low = this.support < CONFIRMING_SUPPORT && age === undefined ? Math.max(this.low, wallClock - receivedAt) : this.low;
     if (isOldDate(observation, low) || (this.isCached && age === undefined)) {

@@ -1,7 +1,7 @@
 import type { Clock } from './clock.ts';
 import { getEarliestNext, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
 import { Credibility } from './credible-times.ts';
-import { DateClock } from './date-clock.ts';
+import { compareVersions, DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
 import { Lateness } from './lateness.ts';
 import type { Observation } from './observation.ts';
@@ -79,8 +79,7 @@ export class Evidence {
   observe(known: Sample | undefined, fetched: Sample, observation: Observation): Verdict {
     const { sentAt, receivedAt, age } = observation;
     const { maxLag } = this.contract;
-    const isOlderVersion = known !== undefined && !this.contract.isUnversioned && fetched.version < known.version;
-    if (this.dateClock.observe(observation, isOlderVersion) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
+    if (this.dateClock.observe(observation, compareVersions(this.contract, known, fetched)) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.history.judge(this.contract, known, fetched, response);
     if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt - maxLag > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
@@ -265,7 +264,8 @@ export class Evidence {
     const shift = interval - Math.round(interval / period) * period;
     const low = Math.max(0, this.minDelay + shift);
     const high = Math.min(jitter, this.maxDelay + shift, jitter + sinceAsOf);
-    [this.minDelay, this.maxDelay] = timing === 'declared' && 2 * jitter < period && low <= high ? [low, high] : [0, jitter];
+    // The intervals around an early version say nothing about the slots.
+    [this.minDelay, this.maxDelay] = timing === 'declared' && 2 * jitter < period && this.earliness === 0 && low <= high ? [low, high] : [0, jitter];
   }
 
   /** Converts the provider's times. */
