@@ -99,6 +99,9 @@ func TestInvalidValueOfAPeerDoesNotReplaceTheStoredOne(t *testing.T) {
 	waitForStatus(t, subscription, StatusLive)
 	price.Store(1)
 	waitForStatus(t, subscription, StatusError)
+	if state := subscribeFeed(t, mesh, feed).State(); state.Status != StatusError || !state.HasValue {
+		t.Errorf("a subscription that starts at the invalid version has %+v, expected the last valid value", state)
+	}
 	mesh.Close()
 	subscription = subscribeFeed(t, startMesh(t, Options{ReceiveOnly: true, StateDirectory: directory}), feed)
 	meshtest.WaitUntil(t, "the last valid value is restored", func() bool { return subscription.State().HasValue })

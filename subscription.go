@@ -85,6 +85,11 @@ func (s *Subscription[T]) State() State[T] {
 		if s.record, s.decodeErr = current.Record, err; err == nil {
 			value.Epoch = current.Epoch
 			s.value = &value
+		} else if stored := current.Stored; s.value == nil && stored.Record != nil && stored.Record != current.Record {
+			if value, err = s.feed.decodeValue(stored.Record, stored.Origin); err == nil {
+				value.Epoch = stored.Epoch
+				s.value = &value
+			}
 		}
 		// The application's functions may have taken a long time.
 		if latest := s.inner.GetState(); latest.Record == current.Record {

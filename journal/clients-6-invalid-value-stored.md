@@ -16,3 +16,6 @@ value first, and stores it only if one accepts it.
 
 **Rejected options and wrong guesses.** Storing the previous valid value beside the new one doubles each write, and can restore a version
 below one that was shown.
+
+The first fix only kept the row. The tester's case still failed, because the core withholds an old restored value until the mesh has answered,
+and that answer was the invalid version. A subscription whose first record is invalid now starts with the stored one.

@@ -1,8 +1,8 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -22,7 +22,7 @@ func TestRedirectIsCountedAndALastingOneIsPaidOnce(t *testing.T) {
 			if count.Add(1); request.URL.Path == "/price" {
 				http.Redirect(writer, request, test.target, test.status)
 			} else {
-				strings.NewReader("1").WriteTo(writer)
+				fmt.Fprint(writer, 1)
 			}
 		}))
 		source, err := provider.ParseSource([]byte(`{"key":"k","scope":"private","url":"` + url + `/price"}`))

@@ -20,6 +20,8 @@ type State struct {
 	Record *core.Record
 	Epoch  uint64
 	Origin core.Origin
+	// Stored is the value in the store, if it has a Record. It precedes Record if every subscriber has rejected that.
+	Stored core.Value
 	Status core.Status
 	// LiveUntil is when a live value turns stale if nothing more arrives.
 	LiveUntil time.Time
@@ -47,6 +49,7 @@ type watch struct {
 	status  core.Status
 	pending *core.Value
 	shown   core.Value
+	stored  core.Value
 	// liveUntil is the end of the lease of shown.
 	liveUntil          core.Time
 	fetchErr, storeErr error
@@ -82,7 +85,7 @@ func (n *Node) refreshWatches() core.Time {
 		} else if w.liveUntil > n.now {
 			deadline = min(deadline, w.liveUntil)
 		}
-		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Stored: w.stored, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
 		w.foreignFloor.hideRestored(&state, w.pending != nil)
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
@@ -154,6 +157,9 @@ func (n *Node) writePendingValues() {
 				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != written.sleepCount {
 					w.liveUntil = 0
 				}
+				if written.isValid {
+					w.stored = w.shown
+				}
 				if w.pending == written.value {
 					w.pending = nil
 				}
@@ -198,6 +204,9 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
 			w.credentialsID, w.owner = n.selectCredentialsID(&feed), selectOwner(id, &feed)
 			w.foreignFloor = separateForeignValue(w.owner, &restored)
+			if w.owner == nil {
+				w.stored = decodeStoredValue(restored)
+			}
 			n.watches[id] = w
 			options := feed.BuildSubscribeOptions(restored.record)
 			options.RestoredEpoch, options.RestoredAge, options.CredentialsID = restored.epoch, restored.age, w.credentialsID
@@ -233,7 +242,7 @@ func (s *Subscription) GetState() State {
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
 	if s.ctx.Err() != nil {
-		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Status: core.StatusIsolated, Err: ErrClosed}
+		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Status: core.StatusIsolated, Err: ErrClosed}
 	}
 	return state
 }
