@@ -17,15 +17,22 @@ The first answer won. Any holder answered a retry, any root answered a first att
 | --- | --- |
 | a holder stays silent until it has caught up | a sole survivor cannot know that nobody is left to catch up from, and one that is wrongly sure still wins the race |
 | a quorum of two answers | two former holders agree on the withdrawn content, and a sole survivor has no quorum |
-| the root asks its replicas on each call | one more round trip for every call, and new replicas know as little as a new root |
-| every holder answers, and the caller waits for a root's confirmation (chosen) | no cost in a settled mesh; a sole survivor answers after a wait |
+| only the root asks its replicas on each call | new replicas know as little as a new root |
+| every holder answers, and the caller waits for a root's confirmation (chosen) | a sole survivor answers after a wait |
 
 ## Fix
 
 A replacement is saved without a holder only while another router is the root. So a root is **caught up** (`catch_up.go`) once it has been the root for 7 s, the time in which every holder reports to it,
 both replicas have reported to it, it has the listed records of that version, and nothing suggests that it was cut off: no pause, no silent replica, and a share of at least three quarters.
 
-The caller (`get_candidate.go`) collects answers, and returns when such a root has answered, or else after 7 s with the record that the provider served last. Its attempts name the content that it has, so holders send only other content.
+We first let such a root confirm alone, and 2 of 376 further seeds of the property test refuted that. In one, a replacement was saved during a pause of 2.2 s, which the root did not notice.
+In the other, a root came back from a cut with links only to distant routers, and took those for its replicas. So the confirmation passes through both replicas (`confirmation.go`).
+Each stops it if it has other content, or knows a closer router that the root does not.
+
+Three more of 776 seeds had a caller that was still finding its links 7 s after a cut, and took itself for the sole survivor. A caller that has lately been cut off now waits until 7 s after it has a link again,
+or 27.5 s in all, unless the tracker is unreachable or counts no other member.
+
+The caller (`get_candidate.go`) collects answers, and returns once its content is confirmed, or else after 7 s with the record that the provider served last. Its attempts name the content that it has, so holders send only other content.
 A holder of large content sends the announcement ahead, and the caller never returns a record that it knows to be replaced. A confirmation counts only for calls that began before its attempt left.
 The root also sends the replacement to a former holder that lists the withdrawn record.
 
@@ -36,10 +43,10 @@ for 4,800 calls, against 4,500 before the fix. Now only a silent or a first repl
 
 ## Tests
 
-`TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent` (pause, cut and restart, of each holder, signed and not), `TestSoleSurvivingHolderAnswersWithinTheTimeLimit` and `TestGetFromASettledRootTakesOneRoundTrip`.
+`TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent` (pause, cut and restart, of each holder, signed and not), `TestSoleSurvivingHolderAnswersWithinTheTimeLimit` and `TestGetInASettledMeshDoesNotWait`.
 
 ## Cost
 
-A `Get` takes up to 7 s within 7 s of a change of the feed's root or of a replica's crash, during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
+Every `Get` takes two more hops. It takes up to 7 s within 7 s of a change of the feed's root or of a replica's crash, during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
 In that run the slowest 1% of calls went from 0.7 to 7 s, and the mean upload, with all changes to storage, from 653 to 717 kbit/s.
 Small content now always comes from the root. A peer on the route still sends large content, and the root only confirms it.

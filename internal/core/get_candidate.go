@@ -7,11 +7,12 @@ import (
 )
 
 // getCandidate is what the answers to one Get have shown so far. Any holder may have missed a replacement,
-// so the call returns once a caught-up root has answered, or else at settleAt with the latest record of all answers.
+// so the call returns once a root and its replicas have confirmed its content, or else at settleAt with the latest record of all answers.
 type getCandidate struct {
 	// latest is the record or announcement that the provider served last, and content is a record with that content. Either may be nil.
 	latest, content *Record
-	isConfirmed     bool
+	// confirmedDigest is that of the last confirmation, or zero.
+	confirmedDigest uint64
 	settleAt        Time
 }
 
@@ -33,9 +34,30 @@ func (c *getCandidate) addRecord(answer *Record) {
 	}
 }
 
-// isJoining reports whether the peer has not reached the mesh, and has no reason yet to think that it cannot.
-func (p *Peer) isJoining() bool {
-	return (p.join.joinedAt == 0 || !p.share.wasJoined) && !p.join.tracker.IsUnreachable() && p.join.joinFailureCount == 0
+func (p *Peer) hasWorkingLink() bool {
+	return slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isUsable() && !l.IsSilent() })
+}
+
+// noteCutOff records that the peer has lately had a link, and none answers now.
+func (p *Peer) noteCutOff() {
+	if p.hasWorkingLink() {
+		p.linkedAt = p.now
+	} else if p.now-p.linkedAt < tableRepairTime {
+		p.cutOffAt = p.now
+	}
+}
+
+// expectsLinks reports whether the peer is about to reach more holders, because it has not joined yet or was cut off a moment ago.
+// It is false for a peer that is offline, and for one that the tracker reports to be the sole survivor.
+func (p *Peer) expectsLinks() bool {
+	j := &p.join
+	if j.tracker.IsUnreachable() {
+		return false
+	}
+	if j.joinedAt == 0 || !p.share.wasJoined {
+		return j.joinFailureCount == 0 || p.now-p.cutOffAt < settleTime
+	}
+	return p.now-p.cutOffAt < settleTime && (j.tracker.GetMemberCount() != 1 || p.hasWorkingLink())
 }
 
 func (p *Peer) addOwnCandidate(get *pendingGet) {
@@ -47,14 +69,13 @@ func (p *Peer) addOwnCandidate(get *pendingGet) {
 	}
 	if own != nil {
 		get.addRecord(own)
-		get.isConfirmed = get.isConfirmed || p.isCaughtUp(f, get.version)
 	}
 }
 
 // completeGet reports whether get has ended. It never returns a record that it knows to be replaced.
 func (p *Peer) completeGet(get *pendingGet) bool {
 	hasTimedOut := p.now-get.startedAt >= GetTimeout
-	if !hasTimedOut && (get.content == nil || (!get.isConfirmed && p.now < get.settleAt)) {
+	if !hasTimedOut && (get.content == nil || (get.confirmedDigest != get.getDigest() && p.now < get.settleAt)) {
 		return false
 	}
 	var found *Record
@@ -80,6 +101,18 @@ func (p *Peer) handleGot(m *routed) {
 	if !isValid || index < 0 {
 		return
 	}
+	if q.confirmation != nil {
+		p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
+			// A confirmation says nothing about a replacement between its attempt and a later call.
+			if !isWaiting(get) || get.id > q.lastCall {
+				return false
+			}
+			get.confirmedDigest = q.confirmation.digest
+			p.addOwnCandidate(get)
+			return p.completeGet(get)
+		})
+		return
+	}
 	answer, err := p.options.VerifyRecord(m.feed, p.gets[index].descriptor, m.record)
 	if err != nil || answer.Version != q.version {
 		return
@@ -95,8 +128,6 @@ func (p *Peer) handleGot(m *routed) {
 		}
 		get.addRecord(answer)
 		p.addOwnCandidate(get)
-		// A confirmation says nothing about a replacement between the attempt and a later call.
-		get.isConfirmed = get.isConfirmed || (q.isConfirmed && get.id <= q.lastCall)
 		return p.completeGet(get)
 	})
 }

@@ -27,6 +27,8 @@ func TestConcurrentGetsVerifyEachAnswerOnce(t *testing.T) {
 	n.subscribeAll(descriptor)
 	requester := n.addTab(Options{IsReceiveOnly: true})
 	n.run((callCount + 10) * descriptor.Contract.Period)
+	// A retry would bring a second answer.
+	n.loss = 0
 	verifyRecord, verifiedCount := requester.peer.options.VerifyRecord, 0
 	requester.peer.options.VerifyRecord = func(id FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
 		verifiedCount++

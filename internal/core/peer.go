@@ -71,6 +71,7 @@ type Peer struct {
 	knownHolders       []knownHolder // The most recently heard last.
 	getStalledUntil    Time          // See noteRetry.
 	getOverdraftAt     Time          // See takeGetToken.
+	linkedAt, cutOffAt Time          // See noteCutOff.
 	lastRequestID      RequestID
 	relayBuffer        []byte
 	store              *store.Store
@@ -293,6 +294,7 @@ func (p *Peer) runTick() {
 	p.bypassStaleParents()
 	p.expireFetches()
 	p.holdUnstoredItems()
+	p.noteCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()
 }

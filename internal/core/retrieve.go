@@ -82,8 +82,8 @@ type getQuery struct {
 	firstCall, lastCall RequestID
 	// knownDigest is the store.ID.GetDigest of the content that the requester has or is being sent, or zero.
 	knownDigest uint64
-	// isConfirmed marks an answer of a root that is caught up.
-	isConfirmed bool
+	// confirmation is set on the way from a root through its replicas to the requester.
+	confirmation *confirmation
 	// isFinal marks an attempt that is sent to a known holder, which does not pass it on.
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
@@ -98,7 +98,7 @@ func (q getQuery) encode() []byte {
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.isConfirmed)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
 	w.PutUvarint(q.knownDigest)
@@ -107,17 +107,24 @@ func (q getQuery) encode() []byte {
 	for _, id := range q.reached {
 		w.PutUvarint(uint64(id))
 	}
+	if q.confirmation != nil {
+		q.confirmation.encode(&w)
+	}
 	return w.Bytes
 }
 
 func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
-	r.GetFlags(&q.isFinal, &q.isFlooded, &q.isConfirmed)
+	var hasConfirmation bool
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation)
 	q.firstCall, q.lastCall, q.knownDigest = RequestID(r.GetUvarint()), RequestID(r.GetUvarint()), r.GetUvarint()
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
 		q.reached = append(q.reached, uint16(r.GetUvarint()))
+	}
+	if hasConfirmation {
+		q.confirmation = decodeConfirmation(&r)
 	}
 	return q, !r.HasFailed && q.requester != 0
 }
@@ -165,9 +172,10 @@ func (p *Peer) retryGets() {
 	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
 		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
+	expectsLinks := p.expectsLinks()
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
-		if p.isJoining() {
-			get.settleAt = max(get.settleAt, p.now+minSettleTime)
+		if expectsLinks {
+			get.settleAt = max(get.settleAt, min(p.now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
 		if p.now >= get.lookupAt {
 			get.lookupAt = p.now + getPollInterval
@@ -198,7 +206,7 @@ func (p *Peer) retryGets() {
 // isGetCutOff reports whether a Get waits while no link answers. The peer keeps those links, in case the
 // fault is its own, but the time limit of a Get does not let it wait for them before it asks the tracker for others.
 func (p *Peer) isGetCutOff() bool {
-	return len(p.gets) > 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool { return l.isUsable() && !l.IsSilent() })
+	return len(p.gets) > 0 && !p.hasWorkingLink()
 }
 
 // scheduleRetry follows an attempt, which serves every pending Get of its version.
@@ -283,7 +291,9 @@ func (p *Peer) sweepNeighbors(m *routed, q getQuery) {
 }
 
 // awaitsOnlyConfirmation reports whether q's requester has a record, and this peer has no reason to think that its routes miss a holder.
-func (p *Peer) awaitsOnlyConfirmation(q getQuery) bool { return q.knownDigest != 0 && !p.hasLostLinks() }
+func (p *Peer) awaitsOnlyConfirmation(q getQuery) bool {
+	return q.knownDigest != 0 && !p.hasLostLinks()
+}
 
 func (p *Peer) hasLostLinks() bool {
 	return p.hasManySilentLinks() || p.now-p.table.lostAt[damagedLossCount-1] < tableRepairTime
@@ -347,27 +357,23 @@ func (p *Peer) isOffloadingRoot(f *feed, version uint64) bool {
 	return found != nil && len(found.Encoded) > maxBodyBytes
 }
 
-// answerGet sends the requester what it lacks of this peer's record. It reports whether the peer has one, and whether it is the latest.
-func (p *Peer) answerGet(m *routed, q getQuery) (isFound, isConfirmed bool) {
-	f := p.feeds.getPublic(m.feed)
-	found := f.findVersion(q.version)
-	if found == nil {
-		return false, false
+// answerGet sends the requester this peer's record unless it has that content, and reports whether the peer has one.
+func (p *Peer) answerGet(m *routed, q getQuery) bool {
+	found := p.feeds.getPublic(m.feed).findVersion(q.version)
+	if found == nil || q.requester == p.id {
+		return found != nil // retryGets takes the peer's own record.
 	}
-	if q.isConfirmed = p.isCaughtUp(f, q.version); q.requester == p.id {
-		return true, q.isConfirmed // retryGets takes the peer's own record.
+	if p.noteRetry(q); q.knownDigest == store.GetID(found).GetDigest() {
+		return true
 	}
-	p.noteRetry(q)
-	isKnown := q.knownDigest == store.GetID(found).GetDigest()
-	sendsContent := !isKnown && p.admitAnswer(q, found)
-	// The announcement keeps the requester from returning another record while this one is in transit.
-	if isLarge := len(found.Encoded) > maxBodyBytes; (q.isConfirmed && !sendsContent) || (isLarge && !isKnown && q.knownDigest != 0) {
+	if len(found.Encoded) > maxBodyBytes && q.knownDigest != 0 {
+		// The announcement keeps the requester from returning its other record while this one is in transit.
 		p.sendAnswer(m, q, found.Announcement, true)
 	}
-	if sendsContent {
+	if p.admitAnswer(q, found) {
 		p.sendAnswer(m, q, found.Encoded, estimateTransferTime(found) < getRetryInterval/2)
 	}
-	return true, q.isConfirmed
+	return true
 }
 
 // admitAnswer reports whether to send found, which is not the case while an earlier answer to the same call may be on its way.
@@ -403,7 +409,7 @@ func (p *Peer) sendAnswer(m *routed, q getQuery, encoded []byte, isSmall bool) {
 // Every attempt travels on, because only the root can confirm an answer.
 func (p *Peer) interceptGet(m *routed) bool {
 	q, isValid := decodeGetQuery(m)
-	if !isValid {
+	if !isValid || q.confirmation != nil {
 		return true
 	}
 	if m.isScattered && m.origin.Peer == q.requester {
@@ -427,7 +433,7 @@ func (p *Peer) interceptGet(m *routed) bool {
 			q.knownDigest = store.GetID(f.findVersion(q.version)).GetDigest()
 			m.payload = q.encode()
 		}
-	} else if isFound, _ := p.answerGet(m, q); !isFound {
+	} else if !p.answerGet(m, q) {
 		p.askKnownHolders(*m, q)
 	}
 	return false
@@ -438,7 +444,13 @@ func (p *Peer) handleGet(m *routed) {
 	if !isValid {
 		return
 	}
-	isFound, isAnswered := p.answerGet(m, q)
+	if q.confirmation != nil {
+		p.reviewConfirmation(m, q)
+		return
+	}
+	isFound := p.answerGet(m, q)
+	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
+	isAnswered := isFound && p.startConfirmation(m, q)
 	if m.mode != routeToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
