@@ -1,4 +1,4 @@
-// Usage: ./isolate.sh node --import tsx record-stored-values.ts DIST_DIRECTORY DATABASE_NAME OUTPUT_FILE
+// Usage: ./isolate.sh node --import tsx record-stored-values.ts DIST_DIRECTORY DATABASE_NAME OUTPUT_FILE [ENDPOINT_GROUP]
 //
 // Runs a release's build in Chromium, once in mesh mode and once in direct mode, and exports the database that it wrote.
 import { writeFileSync } from 'node:fs';
@@ -10,10 +10,10 @@ import { startNpmTracker } from './harness/npm-tracker.ts';
 import { Tab } from './harness/peers.ts';
 import { exportDatabase, FIXTURE_SOURCE_NAMES, startFixtureProvider } from './harness/stored-values.ts';
 
-const [distDirectory, databaseName = '', outputPath = ''] = process.argv.slice(2);
+const [distDirectory, databaseName = '', outputPath = '', endpointGroup] = process.argv.slice(2);
 
 test(`record ${databaseName}`, async (context) => {
-  const [siteUrl, tracker, provider] = await Promise.all([serveSite(context, distDirectory), startNpmTracker(context), startFixtureProvider(context)]);
+  const [siteUrl, tracker, provider] = await Promise.all([serveSite(context, distDirectory), startNpmTracker(context), startFixtureProvider(context, endpointGroup)]);
   const tab = new Tab('tab', await createPage(await launchChromium(context)));
   for (const mode of ['mesh', 'direct'] as const) {
     await tab.page.goto(`${siteUrl}/?${provider.buildQuery(tracker.url, mode, mode)}`);

@@ -23,8 +23,11 @@ export interface FixtureProvider {
 export const FIXTURE_VERSION = 500;
 export const FIXTURE_SOURCE_NAMES = ['price', 'private', 'block'] as const;
 
-/** Starts a provider of a price and of Ethereum blocks. A version has one content and one time, which is in the past. */
-export async function startFixtureProvider(scope: Scope): Promise<FixtureProvider> {
+/**
+ * Starts a provider of a price and of Ethereum blocks. A version has one content and one time, which is in the past.
+ * After 0.1.0 a stored key depends on the URL, so `endpointGroup` must replace this provider's random port.
+ */
+export async function startFixtureProvider(scope: Scope, endpointGroup?: string): Promise<FixtureProvider> {
   const { url } = await startHttpServer(scope, (request, response) => {
     const { version } = provider;
     const [number, timestamp] = [version, 1_700_000_000 + version].map((value) => `0x${value.toString(16)}`);
@@ -35,7 +38,7 @@ export async function startFixtureProvider(scope: Scope): Promise<FixtureProvide
   const provider: FixtureProvider = {
     version: FIXTURE_VERSION,
     buildQuery(trackerUrl, keyPrefix, mode) {
-      const common = { scope: 'public', trust: 'trustPeers', timing: { mode: 'sampled', periodMs: 1000 } } as const;
+      const common = { scope: 'public', trust: 'trustPeers', endpointGroup, timing: { mode: 'sampled', periodMs: 1000 } } as const;
       const price = { ...common, kind: 'http', url: `${url}/price`, response: { version: 'version', content: 'price' } } as const;
       const sources: SourceDocument[] = [
         { ...price, key: `${keyPrefix}/price` },
