@@ -5,6 +5,6 @@
 // number of restarts, until one of these happens:
 //
 //   - a later version has been known for the retention, measured on monotonic clocks only;
-//   - a later revision of the same version and epoch replaces it, in storage by the same atomic write;
+//   - a record of the same version and epoch that was served later replaces it, in storage by the same atomic write;
 //   - it is the oldest version of a feed over MaxVersionCount, or its feed is idle and another needs the room: see capacity.go.
 package store

@@ -99,7 +99,7 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 			v.replaced = []Key{entry.key}
 		}
 		if !h.insert(v) {
-			later := h.Get(id)
+			later := h.GetAnyRevision(id)
 			later.replaced = append(later.replaced, entry.key)
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	MaxBytes        = 96 << 20
 )
 
+const maxOutrankedCount = 8
+
 // writeState is the progress of a version toward storage.
 type writeState uint8
 
@@ -42,6 +44,8 @@ type Version struct {
 	supersededAt wire.Time
 	// sequence is the value of Store.sequence after the record was added.
 	sequence uint64
+	// outranked has the last ids of other contents that Record was served after. Ids alone do not show that.
+	outranked []ID
 	// replaced lists the other keys under which storage may still contain this version.
 	replaced []Key
 }
@@ -90,9 +94,9 @@ func (h *History) GetAnyRevision(id ID) *Version {
 	return nil
 }
 
-// Get returns the version with id or a later revision of it, or nil. The result is valid until the store changes.
+// Get returns the version that covers id or is known to replace it, or nil. The result is valid until the store changes.
 func (h *History) Get(id ID) *Version {
-	if v := h.GetAnyRevision(id); v != nil && GetID(v.Record).Compare(id) >= 0 {
+	if v := h.GetAnyRevision(id); v != nil && (GetID(v.Record).Covers(id) || slices.Contains(v.outranked, id)) {
 		return v
 	}
 	return nil
@@ -113,7 +117,7 @@ func (h *History) Find(version uint64) (found *record.Record) {
 	return found
 }
 
-// Add holds a verified record with content. It reports false if the history already has it, or a later revision.
+// Add holds a verified record with content. It reports false if the history already has it, or a record that replaces it.
 func (h *History) Add(added *record.Record, storedAt wire.Time) bool {
 	v := Version{Record: added, StoredAt: storedAt}
 	if !h.store.hasStorage {
@@ -122,11 +126,26 @@ func (h *History) Add(added *record.Record, storedAt wire.Time) bool {
 	return h.insert(v)
 }
 
+// isReplacedBy reports whether added, which has the version of v, takes its place.
+func (v *Version) isReplacedBy(added *record.Record) bool {
+	if added.Hash == v.Record.Hash {
+		return added.Revision > v.Record.Revision
+	}
+	return added.IsServedAfter(v.Record) && !slices.Contains(v.outranked, GetID(added))
+}
+
+func (v *Version) addOutranked(id ID) {
+	if !GetID(v.Record).Covers(id) && !slices.Contains(v.outranked, id) {
+		v.outranked = append(v.outranked[max(len(v.outranked)-maxOutrankedCount+1, 0):], id)
+	}
+}
+
 func (h *History) insert(v Version) bool {
 	s := h.store
 	id := GetID(v.Record)
 	index, isFound := h.search(id)
-	if isFound && id.Compare(GetID(h.versions[index].Record)) <= 0 {
+	if isFound && !h.versions[index].isReplacedBy(v.Record) {
+		h.versions[index].addOutranked(id)
 		return false
 	}
 	s.sequence++
@@ -142,6 +161,8 @@ func (h *History) insert(v Version) bool {
 			v.state = statePending
 		}
 		v.IsSaved = old.IsSaved && old.Record.Hash == v.Record.Hash
+		v.outranked, v.isLastServed = old.outranked, old.isLastServed
+		v.addOutranked(GetID(old.Record))
 		h.versions[index] = v
 		h.addSize(-len(old.Record.Encoded))
 	}

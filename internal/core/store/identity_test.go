@@ -114,3 +114,31 @@ func TestEntriesOfAnEarlierReleaseAreRestoredAndExpire(t *testing.T) {
 		p.flush()
 	}
 }
+
+func TestContentThatWasServedLastIsKeptInAnyOrderOfArrival(t *testing.T) {
+	newFork := func(revision uint64, publishedAt int64, content string) *record.Record {
+		return decodeWithContent(record.Record{Version: 1, Revision: revision, PublishedAt: publishedAt, Signer: []byte{1}}, content)
+	}
+	// The second pair has a withdrawn content that a lagging replica served to a later request.
+	for _, pair := range [][2]*record.Record{{newFork(10, 0, "a"), newFork(20, 0, "b")}, {newFork(30, 5, "a"), newFork(20, 6, "b")}} {
+		expected, other := pair[1], pair[0]
+		if other.IsServedAfter(expected) {
+			expected, other = other, expected
+		}
+		for _, arrivals := range [][2]*record.Record{{expected, other}, {other, expected}} {
+			p := newTestPeer()
+			h := p.getHistory(1)
+			if h.Add(arrivals[0], p.now); h.Get(GetID(arrivals[1])) != nil {
+				t.Errorf("a history with %q claims to have or to replace %q before it has seen it", arrivals[0].Content, arrivals[1].Content)
+			}
+			p.flush()
+			if h.Add(arrivals[1], p.now); h.Get(GetID(other)).Record != expected || h.Get(GetID(expected)).Record != expected {
+				t.Errorf("%q is not kept after %q and %q arrived", expected.Content, arrivals[0].Content, arrivals[1].Content)
+			}
+			p.flush()
+			if p.restart(time.Hour); len(p.disk) != 1 || p.getHistory(1).Find(1).Hash != expected.Hash {
+				t.Errorf("storage has %d entries, expected only %q", len(p.disk), expected.Content)
+			}
+		}
+	}
+}

@@ -158,7 +158,7 @@ func TestDurableVersionsSurviveCrashesAndFailedWrites(t *testing.T) {
 				return isSuperseded && elapsed >= at+testRetention
 			})
 			for _, v := range acknowledged {
-				if p.getHistory(v.feed).Get(v.id.toID()) == nil {
+				if held := p.getHistory(v.feed).GetAnyRevision(v.id.toID()); held == nil || held.Record.Revision < v.id.Revision {
 					t.Fatalf("seed %d, step %d: the acknowledged version %+v is lost", seed, step, v)
 				}
 			}
