@@ -175,6 +175,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
 		}
 	case result.Outcome == OutcomeContent && len(result.Items) == len(q.batch.items):
+		result.isOutdated = hasOlderVersions(q.batch, result)
 		for index, item := range q.batch.items {
 			outcome := p.observeItem(q, index, result, &o, answer)
 			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.now) {
@@ -231,7 +232,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if part.Outcome != OutcomeContent {
 		return p.failItem(group, item, &part, answer)
 	}
-	part.Age, part.HasAge, part.MaxAge, part.Date = result.Age, result.HasAge, result.MaxAge, result.Date
+	part.Age, part.HasAge, part.MaxAge, part.Date, part.isOutdated = result.Age, result.HasAge, result.MaxAge, result.Date, result.isOutdated
 	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
 	previous := view.election.round
 	current, isValid := p.judgeResult(&request{feed: view, sentAt: q.sentAt}, &part, &o)

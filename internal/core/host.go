@@ -166,6 +166,8 @@ type FetchResult struct {
 	IsDelayed bool
 	// ValidationTime is how long the application has taken to check the content since it arrived.
 	ValidationTime time.Duration
+	// isOutdated is hasOlderVersions of the batch that the result is or belongs to.
+	isOutdated bool
 
 	// Items answers FetchRequest.Items, in the same order, with an Outcome of OutcomeContent for the request.
 	// Each is OutcomeContent with its content, or OutcomeRejected or OutcomeFailed with an ItemError.

@@ -48,6 +48,8 @@ type Observation struct {
 	BlockTime time.Duration
 	// IsDelayed means that the source asks for versions long after their publish times, which then show no lag.
 	IsDelayed bool
+	// IsOutdated means that other items of the response show it to be from a lagging replica.
+	IsOutdated bool
 	// ValidationTime is how long before ReceivedAt the response arrived, because the application had to check it.
 	ValidationTime time.Duration
 }
@@ -123,7 +125,12 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 		return verdict
 	}
 	missedAt := e.CheckedAt
-	e.CheckedAt = response.GeneratedAfter
+	switch isOutdated := o.IsOutdated && fetched.AsOf == 0 && !o.HasAge && !contract.HasMaxLag && known != nil && missedAt != 0; {
+	case !isOutdated:
+		e.CheckedAt = response.GeneratedAfter
+	case verdict == record.VerdictSame:
+		return verdict
+	}
 	known, fetched = e.reviewTimes(contract, known, fetched, o)
 	e.carryBounds(contract, known, fetched, verdict, &hit)
 	if fetched.AsOf == 0 {
