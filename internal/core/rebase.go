@@ -1,10 +1,17 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/record"
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
 
 // Invariant: a feed does not continue below what its holders have stored. A round starts at epoch 0 and on its first fetcher's
 // wall clock, and a holder can return at any time with the records of an earlier one. The root therefore renumbers a fresh
 // record that a stored one outranks, and the fetchers continue from that as from any later record in the tree.
+
+// clockTolerance covers the errors of link offsets in a feed's clock.
+const clockTolerance = time.Second
 
 // rebaseState is a root's judgment of fresh records against its latest stored one.
 type rebaseState struct {
@@ -18,8 +25,11 @@ type rebaseState struct {
 // It returns nil if that is not needed, or if published may be from a lagging replica.
 func (p *Peer) rebaseOnStorage(f *feed, published *Record, n *notice) *Record {
 	held, content := f.holding.getLatest(), f.findContent(published)
-	if f.root == nil || f.descriptor.IsSigned() || content == nil || held.Compare(published) <= 0 {
+	if f.root == nil || f.descriptor.IsSigned() || content == nil || held == nil {
 		return nil
+	}
+	if held.Compare(published) <= 0 {
+		return p.signRebased(f, f.advanceClock(published, n), content)
 	}
 	// The tree brings its own record to the fetchers, but not a later revision of a content that they have.
 	if held.Compare(f.record) <= 0 && (held.Epoch != published.Epoch || held.Version != published.Version) {
@@ -33,11 +43,32 @@ func (p *Peer) rebaseOnStorage(f *feed, published *Record, n *notice) *Record {
 		s.held, s.history = held.GetPosition(), record.History{}
 	}
 	response := record.Response{GeneratedAfter: n.checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
-	rebased := s.history.Rebase(&f.descriptor.Contract, held, published, &response)
+	return p.signRebased(f, s.history.Rebase(&f.descriptor.Contract, held, published, &response), content)
+}
+
+// advanceClock returns an unsigned copy of published with a revision after all stored ones, or nil unless the fetchers' clock is behind
+// them. The copy has the next epoch, because a record that differs only in its revision is no news to the fetchers.
+func (f *feed) advanceClock(published *Record, n *notice) *Record {
+	last := f.holding.history.GetLastServed()
+	if last == nil || published.Revision == 0 || published.Compare(f.record) < 0 || n.checkedAt < last.StoredAt || last.Record.Revision >= record.MaxClockReading {
+		return nil
+	}
+	if published.Revision+uint64(max(n.recordAge+clockTolerance, 0).Milliseconds()) >= last.Record.Revision {
+		return nil
+	}
+	n.recordAge = 0
+	return &Record{
+		Epoch: published.Epoch + 1, Version: published.Version, Revision: last.Record.Revision + 1, Hash: published.Hash,
+		PublishedAt: published.PublishedAt, AsOf: published.AsOf, NextAt: published.NextAt,
+	}
+}
+
+// signRebased returns rebased with the content of original, or nil if rebased is.
+func (p *Peer) signRebased(f *feed, rebased, original *Record) *Record {
 	if rebased == nil {
 		return nil
 	}
-	rebased.HasContent, rebased.Content = true, content.Content
+	rebased.HasContent, rebased.Content = true, original.Content
 	p.signRecord(f, rebased)
 	return p.verifyRecord(f, rebased.Encode(), p.id)
 }

@@ -292,3 +292,38 @@ func TestReorgToAnEarlierPublishTimeIsFollowed(t *testing.T) {
 		s.requireStoredContent(101, canonical)
 	})
 }
+
+func TestLaggingFirstResponseDoesNotReplaceAStoredFork(t *testing.T) {
+	runWithAndWithoutBatches(t, "reorgs", func(t *testing.T, batchLimit int) {
+		n := newTestNetwork(t, 6)
+		s := newOrderedSource(n, Contract{HasReorgs: true}, batchLimit)
+		s.publishedAt = testEpoch
+		stored := s.storeOnAllTabs(Record{Version: 100, Revision: uint64(testEpoch + 3000), PublishedAt: testEpoch + 2000})
+		s.subscribe(n.tabs)
+		n.run(10 * time.Second)
+		s.publish(105)
+		n.run(20 * time.Second)
+		s.requireStoredContent(100, string(stored.Content))
+	})
+}
+
+// The stored version is from a fetcher whose clock was an hour ahead. The new round starts above it, and its numbering then restarts.
+func TestNewRoundContinuesTheClockOfTheStoredRecords(t *testing.T) {
+	for _, publishedAt := range []int64{0, testEpoch} {
+		runWithAndWithoutBatches(t, fmt.Sprint("published at ", publishedAt), func(t *testing.T, batchLimit int) {
+			n := newTestNetwork(t, 6)
+			s := newOrderedSource(n, Contract{}, batchLimit)
+			s.publishedAt = publishedAt
+			s.storeOnAllTabs(Record{Version: 15, Revision: uint64(testEpoch + 3_600_000), PublishedAt: publishedAt})
+			s.publish(5000)
+			s.subscribe(n.tabs)
+			n.run(10 * time.Second)
+			var content string
+			for version := range uint64(15) {
+				content = s.publish(version + 1)
+				n.run(4 * time.Second)
+			}
+			s.requireStoredContent(15, content)
+		})
+	}
+}

@@ -118,6 +118,10 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 	current = e.record
 	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
 		if current = fetched; !f.descriptor.IsSigned() {
+			if o.verdict == record.VerdictAmended && !fetched.IsServedAfter(e.record) {
+				// The holders would take it for a lagging replica's.
+				fetched.Epoch++
+			}
 			p.signRecord(f, fetched)
 			current = p.verifyRecord(f, fetched.Encode(), p.id)
 		}

@@ -11,9 +11,9 @@ const (
 	agreementMilliseconds = 100
 	// slewDivisor limits the rate at which a feed's clock follows a wall clock that disagrees with it.
 	slewDivisor = 512
-	// maxReading keeps a forged revision from overflowing the clock.
-	maxReading   = 1 << 62
-	maxRecordAge = 30 * 24 * time.Hour
+	// MaxClockReading keeps a forged revision from overflowing the clock.
+	MaxClockReading = 1 << 62
+	maxRecordAge    = 30 * 24 * time.Hour
 )
 
 // feedClock dates the requests of one feed, in Unix milliseconds. It starts at the first fetcher's wall clock and
@@ -39,7 +39,7 @@ func (c *feedClock) followWallClock(response *Response, elapsed time.Duration) {
 
 // raiseReading makes the clock read at least reading at the given time.
 func (c *feedClock) raiseReading(reading uint64, at wire.Time) {
-	if offset := int64(reading) - at.Milliseconds(); reading != 0 && reading < maxReading && (offset > c.offset || !c.isSet) {
+	if offset := int64(reading) - at.Milliseconds(); reading != 0 && reading < MaxClockReading && (offset > c.offset || !c.isSet) {
 		c.offset, c.isSet = offset, true
 	}
 }
@@ -48,7 +48,7 @@ func (c *feedClock) raiseReading(reading uint64, at wire.Time) {
 func (h *History) GetRecordAge(contract *Contract, known *Record, checkedAt wire.Time) time.Duration {
 	fetchTime := getFetchTime(contract, known)
 	age := int64(h.clock.getReading(checkedAt)) - int64(fetchTime)
-	if !h.clock.isSet || fetchTime == 0 || fetchTime >= maxReading || age <= 1 {
+	if !h.clock.isSet || fetchTime == 0 || fetchTime >= MaxClockReading || age <= 1 {
 		return 0
 	}
 	return time.Duration(min(age, maxRecordAge.Milliseconds())) * time.Millisecond

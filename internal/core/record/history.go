@@ -84,7 +84,7 @@ type dispute struct {
 type History struct {
 	// seenAt is when the known version was first received, or zero.
 	seenAt wire.Time
-	// generatedBefore is the latest time at which a response with the known content can have been generated, or zero.
+	// generatedBefore is the latest time at which the first response with the known content can have been generated, or the earliest for a later one. It is zero before any.
 	generatedBefore wire.Time
 	clock           feedClock
 	// rate is the recent peak growth of the version per second, or zero if unknown.
@@ -142,7 +142,8 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 		*h = History{seenAt: response.ReceivedAt, clock: h.clock}
 	}
 	if verdict == VerdictSame {
-		h.generatedBefore = max(h.generatedBefore, response.GeneratedBefore)
+		// Other content that merely overlaps a confirmation still follows the known content's first response.
+		h.generatedBefore = max(h.generatedBefore, response.GeneratedAfter)
 		return verdict
 	}
 	h.generatedBefore = response.GeneratedBefore
@@ -352,7 +353,7 @@ func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict,
 		fetched.Version, fetched.Revision = known.Version, known.Revision
 	case contract.IsUnversioned:
 		fetched.Version = max(fetchTime, known.Version+1)
-	case verdict == VerdictAmended || known.Revision < maxReading:
+	case verdict == VerdictAmended || known.Revision < MaxClockReading:
 		fetched.Revision = max(fetchTime, known.Revision+1)
 	default:
 		fetched.Revision = fetchTime
@@ -398,7 +399,7 @@ func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 		h.generatedBefore = stamp + min(r.GetDuration(), 0)
 	}
 	if h.clock.isSet {
-		h.clock.offset = int64(min(r.GetUvarint(), maxReading)) - stamp.Milliseconds()
+		h.clock.offset = int64(min(r.GetUvarint(), MaxClockReading)) - stamp.Milliseconds()
 	}
 	if hasVersion {
 		h.seenAt = stamp + min(r.GetDuration(), 0)

@@ -22,7 +22,7 @@ func (h *History) Adopt(contract *Contract, adopted *Record, checkedAt, now wire
 	}
 }
 
-// GetGeneratedBefore returns the latest time at which a response with the known content can have been generated, or zero.
+// GetGeneratedBefore returns a time by which the provider had served the known content, or zero.
 func (h *History) GetGeneratedBefore() wire.Time { return h.generatedBefore }
 
 // IsUnordered reports whether nothing that the provider sent shows next to be later than previous, so that only the times of their requests can.

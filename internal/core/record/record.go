@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -256,12 +257,27 @@ func (r *Record) Compare(other *Record) int {
 }
 
 // IsServedAfter reports whether r replaces other, a record with the same Version. Either may be nil.
-// The revisions decide where both have one, because each side of a partition counts its own epochs.
+// The provider's times decide, because a fetcher that lacks other cannot recognize a lagging replica. One that has overruled
+// them raises both epoch and revision. Without times the revisions decide, because each side of a partition counts its own epochs.
 func (r *Record) IsServedAfter(other *Record) bool {
-	if r != nil && other != nil && r.Hash != other.Hash && r.Revision != other.Revision && min(r.Revision, other.Revision) != 0 {
-		return r.Revision > other.Revision
+	if r == nil || other == nil || r.Hash == other.Hash {
+		return r.Compare(other) > 0
 	}
-	return r.Compare(other) > 0
+	byTime := cmp.Or(compareNonzero(r.PublishedAt, other.PublishedAt), compareNonzero(r.AsOf, other.AsOf))
+	byEpoch := cmp.Compare(r.Epoch, other.Epoch)
+	byRequest := cmp.Or(compareNonzero(r.Revision, other.Revision), byEpoch)
+	if byEpoch != 0 && byEpoch == byRequest {
+		return byEpoch > 0
+	}
+	return cmp.Or(byTime, byRequest, r.Compare(other)) > 0
+}
+
+// compareNonzero returns zero if either value is.
+func compareNonzero[T int64 | uint64](a, b T) int {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return cmp.Compare(a, b)
 }
 
 // IsPublishedAfter reports whether both records have a publish time, and that of r is later.

@@ -107,6 +107,9 @@ func (h *History) HasUnwritten() bool {
 	return slices.ContainsFunc(h.versions, func(v Version) bool { return !v.IsDurable() })
 }
 
+// GetLastServed returns the version with the highest revision, or nil. The result is valid until the store changes.
+func (h *History) GetLastServed() *Version { return h.GetAnyRevision(h.lastServed) }
+
 // Find returns the record with the number version that the provider served last, or nil.
 func (h *History) Find(version uint64) (found *record.Record) {
 	for index := range h.versions {

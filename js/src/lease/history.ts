@@ -80,7 +80,7 @@ function computeDigest({ content, version }: Sample): bigint {
 export class History {
   /** When the known version was first received. */
   private seenAt = 0;
-  /** The latest time at which a response with the known content can have been generated. */
+  /** The latest time at which the first response with the known content can have been generated, or the earliest for a later one. */
   private generatedBefore = 0;
   /** The recent peak growth of the version per second, or zero if unknown. */
   private rate = 0;
@@ -100,7 +100,8 @@ export class History {
     else if (verdict === 'new_epoch') [this.seenAt, this.rate, this.digests] = [response.receivedAt, 0, []];
     else this.seenAt ||= response.receivedAt;
     if (verdict === 'same') {
-      this.generatedBefore = Math.max(this.generatedBefore, response.generatedBefore);
+      // Other content that merely overlaps a confirmation still follows the known content's first response.
+      this.generatedBefore = Math.max(this.generatedBefore, response.generatedAfter);
       return verdict;
     }
     this.generatedBefore = response.generatedBefore;
