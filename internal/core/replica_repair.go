@@ -53,7 +53,7 @@ func (p *Peer) listOverdue(h *holding, isMatch func(v *store.Version) bool) (ids
 // repairReplica sends r the versions that it lacks, or else a query if one is due. A spare gets only what lacks a holder.
 func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare bool) {
 	if len(r.missing) > 0 {
-		p.sendMissing(f, r)
+		p.sendMissing(f, r, isSpare)
 		return
 	}
 	if p.now < r.queryAt || p.isCongested() {
@@ -68,14 +68,19 @@ func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare b
 		return
 	}
 	// A query that overtook a copy would cause another.
-	if p.transport.HasTransfer(&r.link.Link) && p.now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
+	if p.transport.HasTransfer(&r.link.Link, 0) && p.now < max(r.queryAt, r.selectedAt)+maxQueryDelay {
 		return
 	}
 	if len(ids) > 0 {
 		r.oldestQueried = ids[0]
 	}
 	r.queryDelay = min(max(2*r.queryDelay, minQueryDelay), maxQueryDelay)
-	r.queryAt, r.isQueried = p.now+r.queryDelay, true
+	r.queryAt = p.now + r.queryDelay
+	p.sendQuery(f, r, ids, needsInventory)
+}
+
+func (p *Peer) sendQuery(f *feed, r *replica, ids []store.ID, needsInventory bool) {
+	r.isQueried = true
 	w := newWriter()
 	w.PutUint64(uint64(f.id))
 	w.PutFlags(needsInventory, f.holding.history.IsIdle(p.now))
@@ -83,13 +88,25 @@ func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare b
 	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
 }
 
-// sendMissing sends r.missing, newest first, while the background queue has room.
-func (p *Peer) sendMissing(f *feed, r *replica) {
+// sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that.
+func (p *Peer) sendMissing(f *feed, r *replica, isSpare bool) {
 	h := f.holding
-	for len(r.missing) > 0 && p.transport.HasBackgroundRoom() {
-		last := len(r.missing) - 1
-		if v := h.history.Get(r.missing[last]); v != nil && !r.hasAcknowledged(v) {
-			p.sendStore(f, r, v, transport.ClassBackground)
+	for len(r.missing) > 0 {
+		last, class := len(r.missing)-1, transport.ClassBackground
+		v := h.history.Get(r.missing[last])
+		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && p.now-v.StoredAt < savedReportWindow
+		isUrgent := isNew && !isSpare && !p.transport.HasTransfer(&r.link.Link, 0)
+		switch {
+		case isUrgent && !p.isOverdue(v):
+			class = transport.ClassControl
+		case isUrgent:
+			// The updates have filled the uplink. A watcher can skip a version, and a holder cannot.
+			class = transport.ClassInteractive
+		case !p.transport.HasBackgroundRoom():
+			return
+		}
+		if v != nil && !r.hasAcknowledged(v) {
+			p.sendStore(f, r, v, class)
 			r.queryAt = max(r.queryAt, p.now+minQueryDelay+estimateTransferTime(v.Record))
 			h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
 		}
@@ -108,7 +125,8 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 	}
 	var stored, missing []store.ID
 	f := p.feeds.getPublic(id)
-	if f == nil || f.holding == nil {
+	isDelivered := f != nil && f.record != nil && slices.ContainsFunc(queried, store.GetID(f.record).Covers)
+	if !isDelivered && (f == nil || f.holding == nil) {
 		if p.mayRequestCopies(f, isIdle) {
 			p.sendStoreAck(l, id, nil, queried)
 		}
@@ -117,6 +135,9 @@ func (p *Peer) handleStoreQuery(l *link, r *wire.Reader) {
 	h := p.activateHolding(f)
 	if h.source = l; needsInventory {
 		h.requestInventory(p.now)
+	}
+	if isDelivered {
+		p.storeRecord(f, f.record, p.now)
 	}
 	for _, queriedID := range queried {
 		if v := h.history.Get(queriedID); v == nil {

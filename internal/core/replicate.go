@@ -23,6 +23,8 @@ const (
 	maxEarlyAckCount = 8
 	// saveTimeout is how long the root waits for a version of one packet before it takes a spare.
 	saveTimeout = time.Second
+	// maxCopyDelay bounds the backlog of a slow link, in which every large copy would time out when it is partly sent.
+	maxCopyDelay = 5 * time.Second
 	// minTransferRate, in bytes per second, lengthens the timeouts of larger versions. It is a quarter of 1 Mbit/s.
 	minTransferRate = 32_000
 )
@@ -31,7 +33,7 @@ const (
 type replica struct {
 	link       *link
 	selectedAt Time
-	// sent is the last new version whose content it was sent.
+	// sent is the last new version that it was sent or asked about.
 	sent *Record
 	// earlyAcks has the ids that it has acknowledged before the root had them.
 	earlyAcks []store.ID
@@ -152,11 +154,24 @@ func (p *Peer) replicate(f *feed) {
 	}
 }
 
-// sendNewest sends a new version to r once, without asking whether r has it.
+// isSlowToCopy reports whether a copy of v takes so long that it is worth a query's round trip.
+func isSlowToCopy(v *store.Version) bool { return estimateTransferTime(v.Record) >= saveTimeout }
+
+// sendNewest sends a new version to r once, or asks whether r has it.
 func (p *Peer) sendNewest(f *feed, r *replica) {
 	h := f.holding
 	v := h.history.Get(h.newest)
 	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.now-v.StoredAt >= savedReportWindow {
+		return
+	}
+	if isSlowToCopy(v) && !p.isLiteral() && f.node.FindChild(r.link) != nil {
+		// A child stores the content of its update.
+		if p.transport.IsUpdatePending(&r.link.Link, f.id) {
+			h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
+			return
+		}
+		r.sent, r.queryAt = v.Record, max(r.queryAt, p.now+minQueryDelay)
+		p.sendQuery(f, r, []store.ID{store.GetID(v.Record)}, false)
 		return
 	}
 	// In the literal order every watcher waits for the save, which is worth a second copy.
@@ -164,6 +179,10 @@ func (p *Peer) sendNewest(f *feed, r *replica) {
 	// The fetcher has probably sent its own copy to a replica that has acknowledged an earlier version.
 	if sendAt := v.StoredAt + r.link.GetRetryTimeout() + estimateTransferTime(v.Record); isCopied && r.hasAnswered && p.now < sendAt {
 		h.maintainAt = min(h.maintainAt, sendAt)
+		return
+	}
+	if isSlowToCopy(v) && p.transport.HasTransfer(&r.link.Link, maxCopyDelay) {
+		h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)
 		return
 	}
 	if r.sent = v.Record; p.isOverdue(v) {
@@ -287,7 +306,8 @@ func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 		}
 		// Only a query has such an answer, so a replica cannot ask for copies more often than the root allows.
 		if len(missing) > 0 && sender.isQueried {
-			sender.missing, sender.isQueried = missing, false
+			merged := slices.Compact(slices.SortedFunc(slices.Values(append(missing, sender.missing...)), store.ID.Compare))
+			sender.missing, sender.isQueried = merged[max(len(merged)-maxCopyCount, 0):], false
 		}
 	}
 	p.replicate(f)

@@ -102,9 +102,9 @@ func (t *Transport) HasBackgroundRoom() bool {
 	return queuedCount <= maxBulkTransfers/4 && !t.IsCongested()
 }
 
-// HasTransfer reports whether a message that is no update waits to be sent to l as fragments.
-func (t *Transport) HasTransfer(l *Link) bool {
-	return slices.ContainsFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l && b.feed == 0 })
+// HasTransfer reports whether a message that is no update has waited for at least minAge to be sent to l as fragments.
+func (t *Transport) HasTransfer(l *Link, minAge time.Duration) bool {
+	return slices.ContainsFunc(t.bulk, func(b *bulkTransfer) bool { return b.link == l && b.feed == 0 && t.now-b.queuedAt >= minAge })
 }
 
 // pumpBulk sends queued fragments while the windows allow.
