@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
@@ -13,6 +14,7 @@ type getCandidate struct {
 	latest, content *Record
 	// confirmedDigest is that of the last confirmation, or zero.
 	confirmedDigest uint64
+	hasOwnRecord    bool
 	settleAt        Time
 }
 
@@ -47,17 +49,22 @@ func (p *Peer) noteCutOff() {
 	}
 }
 
-// expectsLinks reports whether the peer is about to reach more holders, because it has not joined yet or was cut off a moment ago.
-// It is false for a peer that is offline, and for one that the tracker reports to be the sole survivor.
-func (p *Peer) expectsLinks() bool {
-	j := &p.join
-	if j.tracker.IsUnreachable() {
+// expectsLinks reports whether get waits for holders that the peer is about to reach: it has not joined yet, or it was cut off
+// a moment ago and may have nothing but its own record. A peer that is offline does not wait, nor one that the tracker reports to be alone.
+func (p *Peer) expectsLinks(get *pendingGet) bool {
+	switch j := &p.join; {
+	case j.tracker.IsUnreachable():
 		return false
+	case !p.share.wasJoined:
+		return j.joinFailureCount == 0
+	default:
+		return get.hasOwnRecord && p.now-p.cutOffAt < settleTime && (j.tracker.GetMemberCount() != 1 || p.hasWorkingLink())
 	}
-	if j.joinedAt == 0 || !p.share.wasJoined {
-		return j.joinFailureCount == 0 || p.now-p.cutOffAt < settleTime
-	}
-	return p.now-p.cutOffAt < settleTime && (j.tracker.GetMemberCount() != 1 || p.hasWorkingLink())
+}
+
+// extendSettleTime gives the holders delay to answer, if the time limit of get allows.
+func (p *Peer) extendSettleTime(get *pendingGet, delay time.Duration) {
+	get.settleAt = max(get.settleAt, min(p.now+delay, get.startedAt+getTimeLimit-getRetryInterval/2))
 }
 
 func (p *Peer) addOwnCandidate(get *pendingGet) {
@@ -68,6 +75,7 @@ func (p *Peer) addOwnCandidate(get *pendingGet) {
 		own, _ = p.options.VerifyRecord(get.feed, get.descriptor, own.Encoded)
 	}
 	if own != nil {
+		get.hasOwnRecord = true
 		get.addRecord(own)
 	}
 }
@@ -122,8 +130,8 @@ func (p *Peer) handleGot(m *routed) {
 			return false
 		}
 		if get.latest == nil {
-			// Other holders may answer the same attempt, and get until shortly before the time limit.
-			get.settleAt = max(get.settleAt, min(p.now+getRetryInterval, get.startedAt+getTimeLimit-getRetryInterval/2))
+			// Other holders may answer the same attempt.
+			p.extendSettleTime(get, getRetryInterval)
 			p.getAt = min(p.getAt, max(get.settleAt, p.now))
 		}
 		get.addRecord(answer)

@@ -172,9 +172,8 @@ func (p *Peer) retryGets() {
 	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
 		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
-	expectsLinks := p.expectsLinks()
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
-		if expectsLinks {
+		if p.expectsLinks(get) {
 			get.settleAt = max(get.settleAt, min(p.now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
 		if p.now >= get.lookupAt {
@@ -191,7 +190,7 @@ func (p *Peer) retryGets() {
 			get.attemptCount, get.retryAt = 0, 0
 		case p.now >= get.retryAt && (get.attemptCount == 0 || p.takeGetToken()):
 			if get.attemptCount == 0 {
-				get.settleAt = max(get.settleAt, p.now+minSettleTime)
+				p.extendSettleTime(get, minSettleTime)
 			}
 			p.sendGet(get)
 			p.scheduleRetry(get)
