@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	if l.window.usedCount == 0 {
 		return now
 	}
-	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)))
+	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)), l.getExcessEnd(contract))
 	if limit, longest := computeVersionLimit(share), getLongestInterval(contract); l.recentCount+1 >= limit-(limit+1)/4 && limit > 2 && l.sampleCount > 0 {
 		// The last requests of a version wait until it is overdue, or early ones could stop the feed for 10 minutes.
 		at = max(at, l.foundAt+min(longest, costWindow))
@@ -56,8 +57,9 @@ func (l *Ledger) getCoveredTime(contract *record.Contract, share float64) wire.T
 	case record.TimingHint, record.TimingLongPoll:
 		firstAt = l.foundAt + min(contract.MinInterval, interval)/2
 	}
-	// An unchanged answer after lateAt shows that the feed has stopped. A contract allows for a few missed versions.
-	lastAt, lateAt, hasStopped, lateCount := l.removedAt, l.foundAt+interval-timeTolerance+3*longest, false, 0
+	// An unchanged answer after lateAt shows that the feed has stopped. It allows for a few missed versions, or unusually long intervals.
+	usual := max(cmp.Or(longest, interval), min(l.getMeanInterval()*2/3, costWindow))
+	lastAt, lateAt, hasStopped, lateCount := l.removedAt, l.foundAt+interval-timeTolerance+3*usual, false, 0
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind != AnswerNew {
 			lastAt, hasStopped = max(lastAt, e.at), hasStopped || (e.kind == AnswerSame && e.heldTag == 0 && e.at >= lateAt)
@@ -114,6 +116,8 @@ type quota struct {
 	renewedAt             wire.Time
 	// surplus is the number of requests that the balance pays for.
 	surplus float64
+	// excess is the number of requests that recent versions have cost beyond their income.
+	excess float64
 	// hasRetry means that a request which comes too early can be repeated at once.
 	hasRetry bool
 	// isNewFeed means that at most newFeedVersionCount versions have been found.
@@ -123,6 +127,7 @@ type quota struct {
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
 	limit := max(computeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
+	q.excess = l.window.excess.countRequests()
 	q.isNewFeed = l.sampleCount <= newFeedVersionCount
 	q.hasRetry = share >= 1 && l.getBalance(now)+l.getAllowance(now, contract, share) >= 2*requestCost
 	current, older := l.listExpiries(contract, limit)

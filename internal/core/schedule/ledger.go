@@ -92,6 +92,8 @@ type Ledger struct {
 	foundAt wire.Time
 	// removedAt is the time of the latest entry that was removed. Its cost is still in window.
 	removedAt wire.Time
+	// heartbeatAt is when a long poll last showed the current version, or zero.
+	heartbeatAt wire.Time
 	// recentCount is the number of requests since the current version was found.
 	recentCount int
 	// previousCount is the number of requests that may have returned the previous version.
@@ -139,6 +141,9 @@ func (l *Ledger) MarkSlow(id uint32) {
 		e.isSlow = e.kind == unsettled
 	}
 }
+
+// addHeartbeat takes in that the current version still existed at at, so that unanswered requests may have returned it.
+func (l *Ledger) addHeartbeat(at wire.Time) { l.heartbeatAt = max(l.heartbeatAt, at) }
 
 // Wake lets all the updates that are overdue pay for the next request, once for each version. It is
 // for a peer that has seen other feeds of the provider resume, so that the request is expected to find them.
@@ -206,7 +211,10 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	if answer.Kind != AnswerNew {
 		return
 	}
-	l.previousCount, l.recentCount, l.isWoken, l.hasWokenRequest = 0, 0, false, false
+	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
+	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
+	l.addVersionToExcess(at, answer.Spacing, cost(updateCount)*updateIncome+transfer)
+	l.previousCount, l.recentCount, l.heartbeatAt, l.isWoken, l.hasWokenRequest = 0, 0, 0, false, false
 	for index, other := range l.entries[:l.entryCount] {
 		if other.isSlow {
 			// It may have been answered together with this one.
@@ -223,9 +231,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		return other.id != id && (other.kind != unsettled || other.at < answer.PublishedAfter-timeTolerance-time.Second)
 	})
 	l.recentCount = l.clearHeldTags() + l.listSlowRequests().count
-	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
-	transfer := min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount)
-	l.window.add(at, bucket{income: cost(math.Round(transfer * float64(requestCost)))})
+	l.window.add(at, bucket{income: transfer})
 	for index := range updateCount {
 		// An overtaken version leaves the window 10 minutes after it was published, not after it was counted.
 		publishedAt := l.foundAt + min((at-l.foundAt)/time.Duration(updateCount), answer.Spacing)*time.Duration(index)
@@ -279,7 +285,7 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 		l.mergeEntry(e, now)
 	}
 	l.window.merge(completed, now, l.getInitialBucket())
-	l.previousCount = max(l.previousCount, other.previousCount)
+	l.previousCount, l.heartbeatAt = max(l.previousCount, other.previousCount), max(l.heartbeatAt, min(other.heartbeatAt, now))
 	l.isWoken, l.hasWokenRequest = l.isWoken && !other.hasWokenRequest, l.hasWokenRequest || other.hasWokenRequest
 }
 

@@ -18,7 +18,9 @@ const (
 func (l *Ledger) Encode(w *wire.Writer, stamp wire.Time) {
 	if l.window.encode(w, stamp); l.window.usedCount > 0 {
 		l.encodeEntries(w, stamp)
-		w.PutFlags(l.hasWokenRequest)
+		if w.PutFlags(l.hasWokenRequest, l.heartbeatAt != 0); l.heartbeatAt != 0 {
+			w.PutDuration(stamp - l.heartbeatAt)
+		}
 	}
 }
 
@@ -46,7 +48,10 @@ func (l *Ledger) Decode(r *wire.Reader, stamp wire.Time) {
 	*l = Ledger{}
 	if l.window.decode(r, stamp); l.window.usedCount > 0 {
 		l.decodeEntries(r, stamp)
-		r.GetFlags(&l.hasWokenRequest)
+		var hasHeartbeat bool
+		if r.GetFlags(&l.hasWokenRequest, &hasHeartbeat); hasHeartbeat {
+			l.heartbeatAt = getPastTime(r, stamp)
+		}
 	}
 }
 

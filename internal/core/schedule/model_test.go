@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -47,6 +49,19 @@ type world struct {
 	// isAlwaysWoken makes other feeds seem to recover after every request. failedFraction of the requests fail outside the outage.
 	isAlwaysWoken  bool
 	failedFraction float64
+	// drawInterval replaces interval if it is set. elapsed counts from testStart.
+	drawInterval func(random *rand.Rand, elapsed time.Duration) time.Duration
+	// getVersionNumber replaces consecutive version numbers if it is set.
+	getVersionNumber func(index int, slotAt wire.Time) uint64
+	// holdTime is how long the provider holds a long poll without news.
+	holdTime time.Duration
+}
+
+func (w *world) drawNextInterval(random *rand.Rand, at wire.Time) time.Duration {
+	if w.drawInterval != nil {
+		return w.drawInterval(random, at-testStart)
+	}
+	return w.interval.draw(random)
 }
 
 type version struct{ slotAt, visibleAt wire.Time }
@@ -75,7 +90,7 @@ type component struct {
 func (w *world) run(seed uint64) *trace {
 	random := rand.New(rand.NewPCG(seed, 1))
 	t := &trace{}
-	for at := testStart - 3*w.interval.until + (span{0, w.interval.until}).draw(random); at < testStart+w.duration+2*w.interval.until+w.quiet.until; at += w.interval.draw(random) {
+	for at := testStart - 3*w.interval.until + (span{0, w.interval.until}).draw(random); at < testStart+w.duration+2*w.interval.until+w.quiet.until; at += w.drawNextInterval(random, at) {
 		if visibleAt := at + w.delay.draw(random); at < testStart || (random.Float64() >= w.missedFraction && !w.quiet.contains(at-testStart)) {
 			t.versions = append(t.versions, version{at, visibleAt})
 		}
@@ -113,6 +128,13 @@ func (w *world) runComponent(c *component, t *trace, random *rand.Rand, until ti
 		c.ledger.AddRequest(id, sentAt, share)
 		c.now = max(sentAt, at) + 200*time.Millisecond
 		request := paidRequest{at: at, index: -1}
+		if index := t.findVersion(at); w.holdTime > 0 && c.current != nil && c.current.Version == w.numberVersion(t, index) {
+			heldTime := w.holdTime
+			if index+1 < len(t.versions) {
+				heldTime = min(heldTime, t.versions[index+1].visibleAt-at)
+			}
+			at, sentAt, c.now = at+heldTime, sentAt+heldTime, c.now+heldTime
+		}
 		readAt := at
 		if w.cacheLifetime > 0 {
 			readAt = at.Truncate(w.cacheLifetime)
@@ -155,11 +177,18 @@ func (c *component) handOver(clockError time.Duration) {
 	}
 }
 
+func (w *world) numberVersion(t *trace, index int) uint64 {
+	if w.getVersionNumber != nil {
+		return w.getVersionNumber(index, t.versions[index].slotAt)
+	}
+	return uint64(index + 1)
+}
+
 func toProviderTime(at wire.Time) int64 { return (at + providerOffset).Milliseconds() }
 
 func (w *world) observe(previous *record.Record, t *trace, index int, sentAt, readAt wire.Time, share float64) Observation {
 	v, contract := t.versions[index], &w.contract
-	fetched := &record.Record{Version: uint64(index + 1), PublishedAt: toProviderTime(v.visibleAt)}
+	fetched := &record.Record{Version: w.numberVersion(t, index), PublishedAt: toProviderTime(v.visibleAt)}
 	o := Observation{
 		Previous: previous, Current: fetched, ServedAt: sentAt, LeaseAt: sentAt,
 		FreshGap: testFreshGap, Budget: testBudget, Share: share, Terms: w.terms,
@@ -209,11 +238,11 @@ func (t *trace) getCost(s span) float64 {
 	return float64(requestCount) / float64(max(updateCount, 1))
 }
 
-// countMaxPerVersion returns the most requests that returned one version in 10 minutes.
-func (t *trace) countMaxPerVersion(includesUnreported bool) (maxCount int) {
+// countMaxPerVersion returns the most requests that returned one version in 10 minutes, whether or not their fetchers survived.
+func (t *trace) countMaxPerVersion() (maxCount int) {
 	times := map[int][]wire.Time{}
 	for _, r := range t.requests {
-		if r.index >= 0 && (r.isReported || includesUnreported) {
+		if r.index >= 0 {
 			times[r.index] = append(slices.DeleteFunc(times[r.index], func(at wire.Time) bool { return r.at-at >= costWindow }), r.at)
 			maxCount = max(maxCount, len(times[r.index]))
 		}
@@ -239,4 +268,32 @@ func (t *trace) listDelays(s span) (delays []time.Duration) {
 	}
 	slices.Sort(delays)
 	return delays
+}
+
+// findWorstWindow returns the start of the 10 minutes within s in which the requests of all traces exceed 1.5 per update most, and that excess.
+func findWorstWindow(s span, traces ...*trace) (worstFrom time.Duration, maxExcess float64) {
+	type step struct {
+		from   time.Duration
+		change float64
+	}
+	var steps []step
+	addEvent := func(at wire.Time, weight float64) {
+		steps = append(steps, step{max(at-testStart-costWindow+1, s.from), weight}, step{max(at-testStart+1, s.from), -weight})
+	}
+	for _, t := range traces {
+		for _, r := range t.requests {
+			addEvent(r.at, 1)
+		}
+		for _, v := range t.versions {
+			addEvent(v.visibleAt, -1.5)
+		}
+	}
+	slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.from, b.from) })
+	excess, maxExcess := 0.0, math.Inf(-1)
+	for index, current := range steps[:len(steps)-1] {
+		if excess += current.change; excess > maxExcess && steps[index+1].from > current.from && current.from+costWindow <= s.until {
+			worstFrom, maxExcess = current.from, excess
+		}
+	}
+	return worstFrom, maxExcess
 }

@@ -63,20 +63,24 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger,
 	}
 	requestCount, updates, meanInterval := float64(ledger.recentCount), float64(updateCount), ledger.getMeanInterval()
 	surplus := ledger.getQuota(o.ServedAt, contract, o.Share).surplus + 1
+	unpaidCount := max(ledger.window.excess.countRequests()-pacedExcess, 0)
 	if excess := estimateCost(contract, meanInterval, c.learnedPeriod, o.FreshGap) - o.Budget; excess > 0 {
 		limit := o.Terms.MaxTransferRate * meanInterval.Seconds()
 		pooled.Demanded = updates * min(excess, limit)
 		transfer = min(pooled.Demanded*o.Terms.GrantFactor, updates*limit)
 	} else {
 		pooled.Offered = o.Budget*updates - requestCount
-		if surplus < minOfferingSurplus {
+		if surplus < minOfferingSurplus || unpaidCount > 0 {
 			pooled.Offered = min(pooled.Offered, 0)
 		}
 		transfer = -o.Terms.TakenFraction * pooled.Offered
 	}
+	correction := excessGain * unpaidCount
 	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.
-	if p.sampleCount > 0 && delay < p.getBaseGap(contract, o)/2 {
-		correction := min(max(requestCount*math.Sqrt(getDeficitFactor(surplus))-o.Budget*updates-transfer, -maxCorrection), maxCorrection)
+	if delay < p.getBaseGap(contract, o)/2 {
+		correction += requestCount*math.Sqrt(getDeficitFactor(surplus)) - o.Budget*updates - transfer
+	}
+	if correction = min(max(correction, -maxCorrection), maxCorrection); p.sampleCount > 0 && correction != 0 {
 		damping := min(minDamping+int(p.sampleCount), maxDamping)
 		if contract.MaxInterval != 0 {
 			// The declared intervals give a first gap that is worth many samples.

@@ -85,9 +85,10 @@ type Plan struct {
 	// hasVersion is false before the first accepted response. wasWoken allows one Wake per version.
 	hasVersion, wasWoken bool
 
-	cadence cadence
-	phase   phase
-	pace    pace
+	cadence   cadence
+	phase     phase
+	pace      pace
+	numbering numbering
 }
 
 // GetDueTime returns when the next request should reach the provider. It is zero for a new feed.
@@ -102,6 +103,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	p.failureCount, p.retryAt, p.wasWoken = 0, 0, p.wasWoken && p.failureCount == 0
 	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
 		p.checkedAt, p.dueAt = o.ServedAt, o.ServedAt+HeartbeatInterval
+		ledger.addHeartbeat(o.ServedAt)
 		return pooled
 	}
 	answer := Answer{Kind: AnswerSame}
@@ -118,6 +120,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 			answer.Tag = ComputeVersionTag(o.Current.Version)
 		}
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
+		p.observeVersionStep(contract, o, answer.UpdateCount)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {
 			// Other content for the same slot says nothing about when the next version is due.
@@ -129,6 +132,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	case o.Verdict == record.VerdictSame:
 		// The response ends a dispute, so the next one needs its own confirmations. Only a held response raises the count above 1.
 		p.confirmationCount = min(p.confirmationCount, 1)
+		p.observeOverdueAnswer(o)
 		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
 	}
 	p.observeCache(contract, o)
@@ -160,26 +164,6 @@ func (p *Plan) observeCache(contract *record.Contract, o *Observation) {
 // isSample reports whether o counts as an update although it has no newer content. Behind caches many samples are older than the last.
 func isSample(contract *record.Contract, o *Observation) bool {
 	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && o.HasAge))
-}
-
-// CountUpdates returns the number of updates that o has found if it has a new version, and precedes Observe.
-// It includes the versions that were overtaken, where the contract shows that version numbers count them.
-func (p *Plan) CountUpdates(contract *record.Contract, o *Observation) int {
-	if contract.Timing == record.TimingSampled && p.hasVersion && o.ServedAt < p.checkedAt+contract.Period/2 {
-		return 0
-	}
-	if o.Verdict != record.VerdictNew || !p.hasVersion || o.Previous == nil || contract.IsUnversioned || contract.Timing == record.TimingSampled {
-		return 1
-	}
-	shortest, extraCount := contract.MinInterval, uint64(1)
-	if contract.Timing == record.TimingDeclared {
-		shortest, extraCount = contract.Period, 2
-	}
-	step, isTime := o.Current.Version-o.Previous.Version, o.Current.Version == uint64(o.Current.PublishedAt/1000)
-	if shortest == 0 || isTime || step > uint64(max(o.ServedAt-p.checkedAt, 0)/shortest)+extraCount {
-		return 1
-	}
-	return int(max(step, 1))
 }
 
 // getPublishBound returns the earliest time at which o.Current can have been published.
@@ -319,7 +303,7 @@ func (p *Plan) chooseEarlyTime(contract *record.Contract, o *Observation, q quot
 		return max(min(start+max(gap, (end-start)/time.Duration(max(requestCount, 1))), end), o.ServedAt+minRetryDelay)
 	}
 	// The time until a predicted version is divided evenly.
-	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= pollSurplus {
+	if partCount := min((end-start+gap-1)/gap, time.Duration(requestCount)); partCount > 1 && q.surplus >= pollSurplus && (isDeclared || q.excess < maxDividedExcess) {
 		return start + (end-start)/partCount
 	}
 	return end
@@ -346,7 +330,7 @@ func (p *Plan) Encode(w *wire.Writer, stamp wire.Time) {
 		presence[index] = *t != 0 && *t != wire.Never
 	}
 	w.PutFlags(presence[:]...)
-	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching)
+	w.PutFlags(p.hasVersion, p.wasWoken, p.phase.isKnown, p.phase.isConfirmed, p.phase.isSearching, p.numbering.wasOverdue)
 	for index, t := range times {
 		if presence[index] {
 			w.PutDuration(*t - stamp)
@@ -366,7 +350,7 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	times, durations, counts := p.listFields()
 	var presence [len(times)]bool
 	r.GetFlags(&presence[0], &presence[1], &presence[2], &presence[3], &presence[4], &presence[5])
-	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching)
+	r.GetFlags(&p.hasVersion, &p.wasWoken, &p.phase.isKnown, &p.phase.isConfirmed, &p.phase.isSearching, &p.numbering.wasOverdue)
 	for index, t := range times {
 		if presence[index] {
 			*t = cmp.Or(stamp+r.GetDuration(), 1)
@@ -380,9 +364,9 @@ func (p *Plan) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 }
 
-func (p *Plan) listFields() (times [6]*wire.Time, durations [9]*time.Duration, counts [7]*uint8) {
+func (p *Plan) listFields() (times [6]*wire.Time, durations [9]*time.Duration, counts [9]*uint8) {
 	c := &p.cadence
 	return [...]*wire.Time{&p.dueAt, &p.checkedAt, &p.overdueAt, &p.failedAt, &p.retryAt, &p.phase.expectedAt},
 		[...]*time.Duration{&c.minDelay, &c.maxDelay, &c.earliness, &c.lastInterval, &c.learnedPeriod, &p.phase.probe, &p.phase.shift, &p.pace.gap, &p.cacheDelay},
-		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount}
+		[...]*uint8{&p.failureCount, &p.confirmationCount, &p.lateCount, &c.steadyCount, &p.phase.hitCount, &p.phase.calendarTestCount, &p.pace.sampleCount, &p.numbering.missingStepCount, &p.numbering.unseenAmount}
 }

@@ -116,7 +116,7 @@ func TestWaitIsInProportionToTheGap(t *testing.T) {
 			for name, w := range map[string]world{"quiet": base.with(func(w *world) { w.quiet = gap }), "lag": base.with(func(w *world) { w.lag = gap })} {
 				for seed := range uint64(10) {
 					result := w.run(seed)
-					if delay, count := getRecoveryDelay(result, gap), result.countMaxPerVersion(true); delay > test.maxDelay || count > MaxRequestsPerVersion {
+					if delay, count := getRecoveryDelay(result, gap), result.countMaxPerVersion(); delay > test.maxDelay || count > MaxRequestsPerVersion {
 						t.Errorf("%s for %v, period %v, seed %d: delay %v and %d requests for one version, expected at most %v and 8", name, test.length, w.contract.Period, seed, delay, count, test.maxDelay)
 					}
 				}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // drawWorld returns a provider that keeps its contract, and fetchers with random clock errors.
@@ -62,25 +63,82 @@ func addFaults(w *world, random *rand.Rand) {
 	}
 }
 
-func TestCostLimitsHoldUnderFaults(t *testing.T) {
+// runFaultyWorlds calls check for each of the random worlds with faults for which isSelected is true.
+func runFaultyWorlds(isSelected func(w *world) bool, check func(seed uint64, w *world, result *trace)) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		w := drawWorld(random)
 		addFaults(&w, random)
 		if seed >= 1500 {
-			// Failures, like an outage, hide that a feed has stopped.
-			w.isAlwaysWoken, w.failedFraction, w.quiet = true, 0.6*random.Float64(), span{}
+			w.isAlwaysWoken, w.failedFraction = true, 0.6*random.Float64()
 		}
-		result := w.run(seed)
-		// Requests without an answer are counted by the contract, so those of a feed that breaks it can exceed the limit.
-		isContractKept := w.quiet == span{} && w.missedFraction == 0
-		if count := result.countMaxPerVersion(isContractKept); count > MaxRequestsPerVersion {
+		if isSelected(&w) {
+			check(seed, &w, w.run(seed))
+		}
+	}
+}
+
+func (w *world) hasPause() bool { return w.quiet != span{} }
+
+// losesRequestsWhileStopped reports whether fetchers crash while the feed may break its contract.
+func (w *world) losesRequestsWhileStopped() bool {
+	return w.crashFraction > 0 && (w.hasPause() || w.missedFraction > 0)
+}
+
+// hasUnpaidRequests reports whether versions fail to appear, or requests fail or are lost at random.
+func (w *world) hasUnpaidRequests() bool {
+	return w.hasPause() || w.missedFraction > 0 || w.crashFraction > 0 || w.failedFraction > 0
+}
+
+func checkVersionLimit(t *testing.T, isSelected func(w *world) bool) {
+	runFaultyWorlds(isSelected, func(seed uint64, w *world, result *trace) {
+		if count := result.countMaxPerVersion(); count > MaxRequestsPerVersion {
 			t.Errorf("seed %d: %d requests for one version in %+v", seed, count, w)
 		}
-		if w.quiet.from < w.outage.until && w.outage.from < w.quiet.until {
-			// No answer can show that a feed has stopped during an outage.
-			continue
+	})
+}
+
+// checkEveryWindow requires at most 1.5 requests per update in any 10 minutes, besides the allowance of a new or quiet feed.
+func checkEveryWindow(t *testing.T, isSelected func(w *world) bool) {
+	runFaultyWorlds(isSelected, func(seed uint64, w *world, result *trace) {
+		if from, excess := findWorstWindow(span{0, w.duration}, result); excess > MaxRequestsPerVersion {
+			t.Errorf("seed %d: %v requests beyond 1.5 per update from %v in %+v", seed, excess, from, w)
 		}
+	})
+}
+
+func TestNoVersionIsFetchedOverEightTimes(t *testing.T) {
+	t.Parallel()
+	checkVersionLimit(t, func(w *world) bool { return !w.losesRequestsWhileStopped() })
+}
+
+func TestNoVersionIsFetchedOverEightTimesWhenFetchersCrashAndTheFeedStops(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K15", "requests for one version", func(t *testing.T) {
+		checkVersionLimit(t, (*world).losesRequestsWhileStopped)
+	})
+}
+
+func TestEveryWindowKeepsTheAverageInSplitsAndOutages(t *testing.T) {
+	t.Parallel()
+	checkEveryWindow(t, func(w *world) bool { return !w.hasUnpaidRequests() })
+}
+
+func TestEveryWindowKeepsTheAverageWithPausesAndLostRequests(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K17", "requests beyond 1.5 per update", func(t *testing.T) {
+		checkEveryWindow(t, (*world).hasUnpaidRequests)
+	})
+}
+
+// This bound is weaker than the promise. It keeps the worlds that break the promise from getting worse.
+func TestWindowThatEndsAtARequestIsBoundedUnderFaults(t *testing.T) {
+	t.Parallel()
+	// No answer can show that a feed has stopped during an outage or while requests fail.
+	isStopVisible := func(w *world) bool {
+		return (w.quiet.from >= w.outage.until || w.outage.from >= w.quiet.until) && (w.failedFraction == 0 || !w.hasPause())
+	}
+	runFaultyWorlds(isStopVisible, func(seed uint64, w *world, result *trace) {
 		for _, r := range result.requests {
 			until := r.at - testStart + 1
 			// Lost answers also hide that a feed has stopped.
@@ -94,7 +152,7 @@ func TestCostLimitsHoldUnderFaults(t *testing.T) {
 				break
 			}
 		}
-	}
+	})
 }
 
 func TestSteadyFeedsAreCheapAndPrompt(t *testing.T) {

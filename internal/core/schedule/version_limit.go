@@ -65,6 +65,9 @@ func (l *Ledger) listExpiries(contract *record.Contract, limit int) (current, ol
 // An unsettled one counts until the contract says that its version is replaced, unless an answer shows otherwise.
 func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldTag VersionTag) (current, older expiries) {
 	longest, confirmedAt := getLongestInterval(contract), l.foundAt-entryLifetime
+	if l.heartbeatAt != 0 && heldTag == 0 {
+		confirmedAt = l.heartbeatAt
+	}
 	for _, e := range l.entries[:l.entryCount] {
 		if (e.kind == AnswerNew || e.kind == AnswerSame) && e.heldTag == heldTag {
 			confirmedAt = max(confirmedAt, e.at)

@@ -37,6 +37,7 @@ type window struct {
 	usedCount int
 	// isStartRemoved means that the feed's first bucket has left the window.
 	isStartRemoved bool
+	excess         excess
 }
 
 // advance makes the newest bucket the one that contains now, unless now precedes it.
@@ -100,6 +101,7 @@ func (w *window) merge(other window, now wire.Time, initial cost) {
 		copy(other.buckets[:], other.buckets[1:])
 		other.buckets[bucketCount-1], other.usedCount = bucket{}, max(other.usedCount-1, 1)
 	}
+	w.excess.merge(other.excess)
 	var ownSum, otherSum, mergedSum cost
 	for index := range max(w.usedCount, other.usedCount) {
 		b, ownBalance := &w.buckets[index], w.getBucketBalance(index, initial)
@@ -118,6 +120,7 @@ func (w *window) encode(writer *wire.Writer, stamp wire.Time) {
 	if w.usedCount > 0 {
 		writer.PutDuration(stamp - w.newestAt)
 		writer.PutFlags(w.isStartRemoved)
+		w.excess.encode(writer)
 	}
 	for _, b := range w.buckets[:w.usedCount] {
 		writer.PutVarint(int64(b.income))
@@ -129,6 +132,7 @@ func (w *window) decode(r *wire.Reader, stamp wire.Time) {
 	if w.usedCount = r.GetCount(bucketCount); w.usedCount > 0 {
 		w.newestAt = getPastTime(r, stamp)
 		r.GetFlags(&w.isStartRemoved)
+		w.excess.decode(r)
 	}
 	for index := range w.usedCount {
 		w.buckets[index] = bucket{income: limitCost(r.GetVarint()), spending: cost(r.GetCount(maxBucketCost))}

@@ -1,0 +1,111 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// Beyond pacedExcess each request of excess corrects the gap of a polled feed as much as excessGain of a request over its budget.
+	pacedExcess, excessGain = 2, 0.1
+	// maxDividedExcess is the excess from which a feed with a learned period is not polled between its versions.
+	maxDividedExcess = 3
+	// toleratedExcess is left to the plan, whose requests per version vary around its budget.
+	toleratedExcess = 4 * requestCost
+	// toleratedSearchExcess replaces it for a timed feed that misses no version. The search for its phase ends only if requests are repeated promptly.
+	toleratedSearchExcess = MaxRequestsPerVersion * requestCost
+	// excessPerLifetime is the further excess that makes requests one lifetime apart.
+	excessPerLifetime = 2 * requestCost
+	// excessRepayment is withheld from each version beyond toleratedExcess, which repays that within 10 minutes at one update per 12 s.
+	excessRepayment cost = 12
+	maxExcess            = 12 * requestCost
+	maxExcessGap         = costWindow / 2
+)
+
+// excess bounds what answers without news can spend of earlier updates' income. A later window
+// lacks those updates, so the balance of the last 10 minutes cannot decide that.
+type excess struct {
+	// amount is the most by which answered requests have exceeded their income, from any time until the current version was found.
+	amount cost
+	// longestLifetime is the greatest age at which a recent version was seen unchanged, and lifetime follows the second greatest,
+	// which one pause does not raise. Neither includes the wait for the request that found the next version.
+	lifetime, longestLifetime time.Duration
+}
+
+// addVersion takes in a version whose income minus its requests is balance, and whose predecessor was last seen unchanged at unchangedAge.
+func (e *excess) addVersion(balance cost, unchangedAge time.Duration) {
+	if e.amount > toleratedExcess {
+		balance -= excessRepayment
+	}
+	e.amount = min(max(e.amount-balance, 0), maxExcess)
+	e.lifetime = max(e.lifetime*15/16, (e.lifetime+min(unchangedAge, e.longestLifetime))/2)
+	e.longestLifetime = max(e.longestLifetime*7/8, min(unchangedAge, costWindow))
+	if e.amount == 0 {
+		*e = excess{}
+	}
+}
+
+// getRequestGap returns the least time from an answer with the current version to the next request. It grows with the amount until most requests find a version.
+func (e *excess) getRequestGap(contract *record.Contract) time.Duration {
+	tolerated := toleratedExcess
+	if (contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint) && e.longestLifetime <= getLongestInterval(contract) {
+		tolerated = toleratedSearchExcess
+	}
+	return min(e.lifetime*time.Duration(max(e.amount-tolerated, 0))/time.Duration(excessPerLifetime), maxExcessGap)
+}
+
+func (e *excess) countRequests() float64 { return float64(e.amount) / float64(requestCost) }
+
+func (e *excess) merge(other excess) {
+	*e = excess{max(e.amount, other.amount), max(e.lifetime, other.lifetime), max(e.longestLifetime, other.longestLifetime)}
+}
+
+func (e *excess) encode(w *wire.Writer) {
+	if w.PutUvarint(uint64(e.amount)); e.amount > 0 {
+		w.PutDuration(e.lifetime)
+		w.PutDuration(e.longestLifetime)
+	}
+}
+
+func (e *excess) decode(r *wire.Reader) {
+	if e.amount = cost(r.GetCount(int(maxExcess))); e.amount > 0 {
+		e.lifetime, e.longestLifetime = min(max(r.GetDuration(), 0), costWindow), min(max(r.GetDuration(), 0), costWindow)
+	}
+}
+
+// addVersionToExcess precedes the removal of the entries of the version that is replaced at at.
+// income is what its successor has earned, and spacing the least time between versions.
+func (l *Ledger) addVersionToExcess(at wire.Time, spacing time.Duration, income cost) {
+	balance, unchangedAge := income-requestCost, time.Duration(0)
+	for _, e := range l.entries[:l.entryCount] {
+		switch {
+		case at-e.at >= entryLifetime:
+		case e.kind == AnswerSame && e.heldTag == 0:
+			balance, unchangedAge = balance-requestCost, max(unchangedAge, e.at-l.foundAt)
+		case e.kind == AnswerSame || e.kind == AnswerOlder:
+			// A lagging replica answers at any age, so a longer gap would only raise its own measure.
+			balance, unchangedAge = balance-requestCost, max(unchangedAge, min(e.at-l.foundAt, spacing))
+		}
+	}
+	// The allowance of a new feed pays for the first search for its phase.
+	if l.sampleCount > newFeedVersionCount || unchangedAge > spacing {
+		l.window.excess.addVersion(balance, unchangedAge)
+	}
+}
+
+// getExcessEnd returns the time from which the excess allows a request.
+func (l *Ledger) getExcessEnd(contract *record.Contract) wire.Time {
+	gap := l.window.excess.getRequestGap(contract)
+	if gap == 0 || l.isWoken || l.needsConfirmation() {
+		return -wire.Never
+	}
+	answeredAt := l.foundAt
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isAnswerOfCurrentVersion() {
+			answeredAt = max(answeredAt, e.at)
+		}
+	}
+	return answeredAt + gap
+}
