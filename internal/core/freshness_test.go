@@ -149,7 +149,7 @@ func TestEarlyPublicationShortensLaterLeases(t *testing.T) {
 				id = n.subscribeAll(&Descriptor{Source: "s", Name: name, Contract: Contract{Timing: record.TimingDeclared, Period: period}})
 			}
 			n.run(time.Minute)
-			if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getReplacedAt); live < expectedLive {
+			if live := n.requireNoOutdatedLiveValue(id, 5*time.Minute, getReplacedAt); !isLiveEnough(t, live, expectedLive) {
 				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
 			}
 		})

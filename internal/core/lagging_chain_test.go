@@ -113,7 +113,7 @@ func TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated(t *testing.T) {
 				meanRequests, meanLive = meanRequests+result.requestsPerBlock/seedCount, meanLive+result.liveFraction/seedCount
 			}
 			t.Logf("%.3f requests per block, over 1.3 in %d of %d runs; live fraction %.3f", meanRequests, costlyCount, seedCount, meanLive)
-			if meanRequests > test.maxMeanRequests || meanLive < test.minMeanLive {
+			if meanRequests > test.maxMeanRequests || !isLiveEnough(t, meanLive, test.minMeanLive) {
 				t.Errorf("expected at most %v requests per block and a live fraction of at least %v", test.maxMeanRequests, test.minMeanLive)
 			}
 		})

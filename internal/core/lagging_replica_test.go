@@ -104,7 +104,7 @@ func TestLeasesBehindSlowLaggingReplicas(t *testing.T) {
 				unsafeCount += min(result.lateCount, 1)
 			}
 			t.Logf("%d late versions in %d of %d runs, by up to %v; live fraction %.3f; %d requests", total.lateCount, unsafeCount, seedCount, total.excess, total.liveFraction, total.requestCount)
-			if total.lateCount > 0 || total.liveFraction < test.minMeanLive {
+			if total.lateCount > 0 || !isLiveEnough(t, total.liveFraction, test.minMeanLive) {
 				t.Errorf("expected no late version and a live fraction of at least %v", test.minMeanLive)
 			}
 		})

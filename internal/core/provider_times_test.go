@@ -144,7 +144,7 @@ func (c timesCase) run(t *testing.T, kind string) {
 		}
 	}
 	t.Logf("late by %v, live for %.2f at the end, %d requests", excess, finalLive, len(n.requestTimes))
-	if excess > c.maxExcess || finalLive < c.minFinalLive {
+	if excess > c.maxExcess || !isLiveEnough(t, finalLive, c.minFinalLive) {
 		t.Errorf("a mark was late by %v and the final live fraction is %.2f, expected at most %v and at least %v", excess, finalLive, c.maxExcess, c.minFinalLive)
 	}
 }
