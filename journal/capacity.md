@@ -17,7 +17,8 @@ Three limits that do not affect each other.
 
 Refusal alone would let one burst of feeds stop all saving for 11 minutes, and the storage tester's 1,000 order books did that in plain use. So the store has three levels.
 Histories over 6 MiB and copies of idle feeds stop at 84 MiB, first versions at 90 MiB or 11,264 feeds, and the rest is for feeds that have offered a second version.
-A restored feed's age is only a lower bound, and a directory of the previous release can be full, so restored feeds give way down to 84 MiB and 8,192 feeds.
+A restored feed's age is only a lower bound, and a directory of the previous release can be full, so restored feeds whose records are old by the wall clock give way too, down to 84 MiB and 8,192 feeds.
+At first every restored feed did, which lost saved versions ([replica-5](replica-5-restored-eviction.md)).
 
 Inventories and queries say whether their history is idle. An idle one displaces nothing, so two full holders do not copy in circles.
 
@@ -34,4 +35,3 @@ Inventories and queries say whether their history is idle. An idle one displaces
 ## What remains
 
 A visitor that sends two versions of each invented feed can fill a holder. New versions are then not saved there until 11 minutes after it stops; they are delivered, and nothing saved is lost.
-If such a holder restarts, it drops its oldest feeds beyond the limits of idle ones as soon as new ones need the room.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -30,12 +31,29 @@ type usage struct {
 	newestAt, usedAt wire.Time
 	// hasNewVersion means that a version was added that was not restored.
 	hasNewVersion bool
+	// fetchedAt is the latest Unix millisecond at which a version can have been fetched, by its own times.
+	fetchedAt uint64
 	// refused is the first version that the empty history has refused, or zero.
 	refused ID
 }
 
 func (u *usage) noteVersion(v *Version) {
 	u.newestAt, u.usedAt, u.hasNewVersion = max(u.newestAt, v.StoredAt), max(u.usedAt, v.StoredAt), u.hasNewVersion || !v.IsRestored
+	// A publish time says nothing about when the version was fetched.
+	fetchedAt := max(uint64(v.Record.AsOf), v.Record.Revision)
+	if fetchedAt < minTimedRevision {
+		fetchedAt = math.MaxUint64
+	}
+	u.fetchedAt = max(u.fetchedAt, fetchedAt)
+}
+
+// minTimedRevision is below the Unix milliseconds of any request. Earlier releases counted revisions from zero.
+const minTimedRevision = 1 << 40
+
+// SetWallClock takes the time in Unix milliseconds. A restored history is outdated if its records were all fetched over the retention before it.
+// The last versions of every earlier run are restored as new, so a storage whose runs are all short would otherwise never have room again.
+func (s *Store) SetWallClock(wallClock int64) {
+	s.outdatedBefore = uint64(max(wallClock-(s.retention+record.WallClockTolerance).Milliseconds(), 0))
 }
 
 // MarkUsed makes h the last idle history to give way, because its feed is watched.
@@ -97,7 +115,7 @@ func (s *Store) admitSize(h *History, size int, age time.Duration, hasChanged bo
 }
 
 // makeRoom empties histories other than h, the least recently used first, until size more bytes are within maxBytes and an empty h
-// is within MaxIdleFeedCount, or none can give way. Idle ones can. The age of restored ones is unknown, so those beyond the limits of idle ones can too.
+// is within MaxIdleFeedCount, or none can give way. Idle ones can. So can outdated ones, but a wall clock may be wrong, so only while the restored ones exceed the limits of idle ones.
 func (s *Store) makeRoom(h *History, size, maxBytes int, now wire.Time) {
 	for {
 		lacksBytes, lacksEntry := s.size+size > maxBytes, len(h.versions) == 0 && s.feedCount >= MaxIdleFeedCount
@@ -112,7 +130,9 @@ func (s *Store) makeRoom(h *History, size, maxBytes int, now wire.Time) {
 			case other.IsIdle(now):
 				idle = selectLeastUsed(idle, other)
 			case !other.hasNewVersion:
-				restored, restoredBytes, restoredCount = selectLeastUsed(restored, other), restoredBytes+other.size, restoredCount+1
+				if restoredBytes, restoredCount = restoredBytes+other.size, restoredCount+1; other.fetchedAt < s.outdatedBefore {
+					restored = selectLeastUsed(restored, other)
+				}
 			}
 		}
 		if idle == nil && ((lacksBytes && restoredBytes > sharedBytes) || (lacksEntry && restoredCount > MaxIdleFeedCount)) {
