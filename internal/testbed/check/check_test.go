@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func toTime(seconds float64) time.Duration {
@@ -93,7 +94,8 @@ func TestViolations(t *testing.T) {
 		"unpublished version":            {[]Event{newEvent(3, KindDisplay, 1, 2)}, Violations{HashMismatch: 1}},
 		"misbehaving tab":                {[]Event{publish, newEvent(2, KindMisbehave, 1, 0), newEvent(9, KindDisplay, 1, 5)}, Violations{}},
 		"regression":                     {[]Event{publish, newEvent(3, KindDisplay, 1, 2), staleDisplay(4, 1)}, Violations{VersionRegression: 1}},
-		"lower version in a new epoch":   {[]Event{publish, newEvent(3, KindDisplay, 1, 2), inEpoch(1, staleDisplay(4, 1))}, Violations{}},
+		"lower version in a new epoch":   {[]Event{publish, newEvent(3, KindDisplay, 1, 2), inEpoch(1, staleDisplay(4, 1))}, Violations{VersionRegression: 1}},
+		"new epoch after a forgery":      {[]Event{newEvent(3, KindDisplay, 1, 9), inEpoch(1, staleDisplay(4, 1))}, Violations{HashMismatch: 1}},
 		"higher version in an old epoch": {[]Event{publish, inEpoch(1, staleDisplay(3, 1)), newEvent(4, KindDisplay, 1, 2)}, Violations{VersionRegression: 1}},
 		"old epoch after reload":         {[]Event{inEpoch(1, staleDisplay(3, 1)), newEvent(4, KindClose, 1, 0), reload, staleDisplay(5, 2)}, Violations{VersionRegression: 1}},
 		"regression after resubscribe": {
@@ -171,6 +173,42 @@ func TestProbeOfAStoppedTabFailsOnlyAfterItsTimeLimit(t *testing.T) {
 			}
 		}
 	}
+}
+
+// operator-8.
+func TestTraceHasTheVerdictOfOverdueProbes(t *testing.T) {
+	saved := editEvent(newEvent(2, KindSaved, 7, 1), func(e *Event) { e.Holders = []int{7, 8, 9} })
+	for _, kind := range []Kind{KindClose, KindPause, KindMeasureEnd} {
+		events := []Event{saved, newEvent(3, KindProbe, 1, 1)}
+		if kind != KindMeasureEnd {
+			events = append(events, newEvent(20, kind, 1, 0))
+		}
+		_, trace := runEvents(60, events...)
+		var hostTrace strings.Builder
+		writer := NewTraceWriter(&hostTrace)
+		writer.IncludesHeld = true
+		for _, event := range slices.Concat([]Event{newEvent(0, KindPublish, 0, 1)}, events, []Event{newEvent(60, KindMeasureEnd, 0, 0)}) {
+			writer.Write(&event)
+		}
+		_ = writer.Flush()
+		for _, text := range []string{trace, hostTrace.String()} {
+			if report, err := checkTexts(text); err != nil || report.Violations.SavedUnretrievable != 1 {
+				t.Errorf("%s: got %+v with error %v, expected 1 saved_unretrievable from\n%s", traceEventNames[kind], report.Violations, err, text)
+			}
+		}
+	}
+}
+
+func TestFailedRequestsCountTowardTheLimitPerVersion(t *testing.T) {
+	knownbug.ExpectFailure(t, "T2", "max_fetches_per_version is 0", func(t *testing.T) {
+		var events []Event
+		for index := range 9 {
+			events = append(events, editEvent(newEvent(float64(index+1), KindRequest, 1, 1), func(e *Event) { e.HTTPStatus = 499 }))
+		}
+		if report, _ := runEvents(60, events...); report.MaxFetchesPerVersion != 9 {
+			t.Errorf("max_fetches_per_version is %d, expected 9", report.MaxFetchesPerVersion)
+		}
+	})
 }
 
 func TestReloadedHolderCountsOnceItIsConnected(t *testing.T) {

@@ -157,11 +157,11 @@ func (o *Observer) observeDurability(now int64, event *Event) {
 		}
 	case KindClose, KindMisbehave:
 		l := d.getLife(event.Tab)
-		o.abandonProbes(now, event.Tab, l)
+		event.OverdueProbes = o.abandonProbes(now, event.Tab, l)
 		l.endedAt = min(l.endedAt, now)
 	case KindPause:
 		l := d.getLife(event.Tab)
-		o.abandonProbes(now, event.Tab, l)
+		event.OverdueProbes = o.abandonProbes(now, event.Tab, l)
 		l.pauses = append(l.pauses, interval{now, never})
 	case KindResume:
 		for index, pauses := 0, d.getLife(event.Tab).pauses; index < len(pauses); index++ {
@@ -238,14 +238,19 @@ func (o *Observer) observeRetrieve(now int64, event *Event) {
 	o.countProbe(now, event.Tab, p, event.IsOK, event.Probe)
 }
 
-// abandonProbes ends the probes of a tab that stops. Those over their time limit have failed.
-func (o *Observer) abandonProbes(now int64, tab int, l *life) {
+// abandonProbes ends the probes of a tab that stops. Those over their time limit have failed, and are returned for a trace.
+func (o *Observer) abandonProbes(now int64, tab int, l *life) (overdue []Event) {
 	for _, p := range l.probes {
 		if conditions := o.findProbeConditions(now, tab, p); now-p.startedAt > conditions.TimeLimitMicroseconds {
 			o.countProbe(now, tab, p, false, conditions)
+			overdue = append(overdue, Event{
+				Time: time.Duration(now) * time.Microsecond, Kind: KindRetrieve, Tab: tab, Feed: p.feed, Version: p.version,
+				Elapsed: time.Duration(now-p.startedAt) * time.Microsecond, Probe: conditions,
+			})
 		}
 	}
 	l.probes = nil
+	return overdue
 }
 
 // findProbeConditions considers the time from the probe's start until now or its

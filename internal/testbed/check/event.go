@@ -48,11 +48,11 @@ const (
 	KindMeasureEnd
 	// KindHeld is core.EventHeld: Tab, Feed, Version.
 	KindHeld
+	// KindProbe is the start of a probe: Tab, Feed, Version.
+	KindProbe
 
 	// KindFetched is core.EventFetched: Tab, Feed, Version.
 	KindFetched
-	// KindProbe is the start of a probe: Tab, Feed, Version.
-	KindProbe
 	// KindPartition is the start or the end of a partition.
 	KindPartition
 	// KindSide moves Tab to Side. A tab opens on side 0.
@@ -63,7 +63,7 @@ const (
 
 var traceEventNames = [...]string{
 	"publish", "request", "open", "close", "pause", "resume", "misbehave", "subscribe",
-	"unsubscribe", "display", "status", "saved", "retrieve", "measure_start", "measure_end", "held",
+	"unsubscribe", "display", "status", "saved", "retrieve", "measure_start", "measure_end", "held", "probe",
 }
 
 // IsGlobal reports whether Observer.ObserveGlobal needs events of kind k.
@@ -105,6 +105,8 @@ type Event struct {
 	Side           int
 	Holders        []int
 	Probe          *ProbeConditions
+	// OverdueProbes has a failed KindRetrieve for each probe over its time limit that this event has ended. The Observer sets it.
+	OverdueProbes []Event
 }
 
 // ProbeConditions is what decides whether a failed or slow probe is a violation.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -132,7 +133,7 @@ func (o *Observer) ObserveGlobal(event *Event) {
 		d := &o.durability
 		d.probeCount, d.failedProbeCount, d.skippedProbeCount, d.probeTime = 0, 0, 0, histogram{}
 	case KindMeasureEnd:
-		o.endRun(now)
+		event.OverdueProbes = o.endRun(now)
 	default:
 		o.observeDurability(now, event)
 	}
@@ -151,14 +152,16 @@ func (o *Observer) observePublish(now int64, event *Event) {
 	}
 }
 
-func (o *Observer) endRun(now int64) {
+// endRun returns Event.OverdueProbes.
+func (o *Observer) endRun(now int64) (overdue []Event) {
 	o.start, o.end = min(o.start, now), now
 	for _, tab := range o.tabs {
 		o.sequentialShard.CloseTab(tab, time.Duration(now)*time.Microsecond)
 	}
-	for tab, l := range o.durability.lives {
-		o.abandonProbes(now, tab, l)
+	for _, tab := range slices.Sorted(maps.Keys(o.durability.lives)) {
+		overdue = append(overdue, o.abandonProbes(now, tab, o.durability.lives[tab])...)
 	}
+	return overdue
 }
 
 // AddEventCount adds count affected tabs or requests to event_counts.<eventType>.

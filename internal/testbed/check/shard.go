@@ -161,6 +161,8 @@ func (s *Shard) observeDisplay(tab *Tab, w *watch, now int64, event *Event) {
 	index, isPublished := f.findVersion(event.Version)
 	isPublished = isPublished && f.versions[index].publishedAt <= now
 	isRegression := cmp.Or(cmp.Compare(event.Epoch, w.highestEpoch), cmp.Compare(event.Version, w.highestVersion)) < 0
+	// A trace's provider withdraws no version, so a new epoch excuses only leaving one that it never published.
+	isRegression = isRegression || event.Version < w.highestVersion && f.getVersion(w.highestVersion) != nil
 	if !tab.isMisbehaving {
 		sample := Sample{TimeMicroseconds: now, Tab: tab.id, Feed: event.Feed, Version: event.Version}
 		switch log := &s.violations[hashMismatch]; {

@@ -44,7 +44,7 @@ var requiredKeys = [len(traceEventNames)]int{
 	KindSubscribe: keyTab | keyFeed, KindUnsubscribe: keyTab | keyFeed,
 	KindDisplay: keyTab | keyFeed | keyVersion | keyHash | keyStale, KindStatus: keyTab | keyFeed | keyStale,
 	KindSaved: keyFeed | keyVersion | keyHolders, KindRetrieve: keyTab | keyFeed | keyVersion | keyOK,
-	KindHeld: keyTab | keyFeed | keyVersion,
+	KindHeld: keyTab | keyFeed | keyVersion, KindProbe: keyTab | keyFeed | keyVersion,
 }
 
 // traceLine is one line of a trace. A tab or a feed is named by a number or a string.

@@ -13,7 +13,7 @@ import (
 // TraceWriter writes events as JSON Lines. It appends the keys itself because
 // encoding/json is several times slower than the simulation that produces them.
 type TraceWriter struct {
-	// IncludesHeld adds the KindHeld events, for a trace whose KindSaved events no Observer has completed.
+	// IncludesHeld adds the KindHeld and KindProbe events, for a trace whose events no Observer has completed.
 	IncludesHeld bool
 
 	output *bufio.Writer
@@ -28,8 +28,11 @@ func NewTraceWriter(output io.Writer) *TraceWriter {
 // Write appends event, after the Observer has completed it. It skips the kinds
 // that the trace format does not have. Flush reports any error.
 func (w *TraceWriter) Write(event *Event) {
-	if event.Kind > KindHeld || (event.Kind == KindHeld && !w.IncludesHeld) {
+	if event.Kind > KindProbe || (event.Kind >= KindHeld && !w.IncludesHeld) {
 		return
+	}
+	for index := range event.OverdueProbes {
+		w.Write(&event.OverdueProbes[index])
 	}
 	w.line = strconv.AppendInt(append(w.line[:0], `{"time_us":`...), event.Time.Microseconds(), 10)
 	w.addName("event", traceEventNames[event.Kind])
