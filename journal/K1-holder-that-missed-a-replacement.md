@@ -30,7 +30,7 @@ In the other, a root came back from a cut with links only to distant routers, an
 Each stops it if it has other content, or knows a closer router that the root does not.
 
 Three more of 776 seeds had a caller that was still finding its links 7 s after a cut, and took itself for the sole survivor. A caller that has a record of its own and has lately been cut off now waits until 7 s after it has a link again,
-or 27.5 s in all, unless the tracker is unreachable or counts no other member. We first let every such caller wait, which made a leaf late that had lost both routers in a rolling restart.
+or 27.5 s in all, if another router has sent it a signal through the tracker. We first let every such caller wait, which made a leaf late that had lost both routers in a rolling restart.
 
 The caller (`get_candidate.go`) collects answers, and returns once its content is confirmed, or else after 7 s with the record that the provider served last. Its attempts name the content that it has, so holders send only other content.
 A holder of large content sends the announcement ahead, and the caller never returns a record that it knows to be replaced. A confirmation counts only for calls that began before its attempt left.

@@ -50,7 +50,7 @@ func (p *Peer) noteCutOff() {
 }
 
 // expectsLinks reports whether get waits for holders that the peer is about to reach: it has not joined yet, or it was cut off
-// a moment ago and may have nothing but its own record. A peer that is offline does not wait, nor one that the tracker reports to be alone.
+// a moment ago and may have nothing but its own record. A peer that is offline does not wait, nor one that no other router answers through the tracker.
 func (p *Peer) expectsLinks(get *pendingGet) bool {
 	switch j := &p.join; {
 	case j.tracker.IsUnreachable():
@@ -58,7 +58,7 @@ func (p *Peer) expectsLinks(get *pendingGet) bool {
 	case !p.share.wasJoined:
 		return j.joinFailureCount == 0
 	default:
-		return get.hasOwnRecord && p.now-p.cutOffAt < settleTime && (j.tracker.GetMemberCount() != 1 || p.hasWorkingLink())
+		return get.hasOwnRecord && p.now-p.cutOffAt < settleTime && j.routerSeenAt > min(p.linkedAt, p.cutOffAt-tickInterval)
 	}
 }
 

@@ -47,8 +47,10 @@ type joinState struct {
 	isDeferring bool
 	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
 	newcomerOfferAt [2]Time
-	isCutOff        bool
-	isFallback      bool
+	// routerSeenAt is when a router with a share last sent a signal through the tracker.
+	routerSeenAt Time
+	isCutOff     bool
+	isFallback   bool
 }
 
 func (p *Peer) runJoin() {

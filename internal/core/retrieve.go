@@ -216,6 +216,10 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 			continue
 		}
 		get.attemptCount, get.retryAt = sent.attemptCount, p.now+getRetryInterval
+		if get.content != nil && int(get.attemptCount) > sweepAttempt {
+			// The call only waits for a root to settle.
+			get.retryAt += getRetryInterval
+		}
 		if get.retryAt >= get.startedAt+getTimeLimit {
 			get.retryAt = p.now + slowGetRetryInterval
 		}

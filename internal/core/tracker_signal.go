@@ -52,6 +52,9 @@ func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []b
 }
 
 func (p *Peer) observeComponent(header signalHeader) {
+	if header.isFromRouter && header.component.Share > 0 {
+		p.join.routerSeenAt = p.now
+	}
 	if header.hasSeenOutage {
 		// A founder that opened after the outage cannot know by itself that an older mesh may return.
 		p.share.account.NoteDisruption(p.now)
