@@ -197,7 +197,10 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 // mergeReaderLedger takes in the ledger that may follow a read, if it is for the round's version.
 func (p *Peer) mergeReaderLedger(f *feed, m *routed, r *wire.Reader) {
 	e := f.election
-	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.id || record.DecodePosition(r).Compare(e.record.GetPosition()) != 0 {
+	if len(r.Bytes) == 0 || e.record == nil || m.origin.Peer == p.id {
+		return
+	}
+	if position := record.DecodePosition(r); position.Compare(e.record.GetPosition()) != 0 && !isRenumbered(&f.descriptor.Contract, e.record, position) {
 		return
 	}
 	var ledger schedule.Ledger
@@ -402,8 +405,8 @@ func (p *Peer) mergeReply(f *feed, reply *roundReply) {
 		}
 		return
 	}
-	if order >= 0 {
-		if order > 0 {
+	if isSameLedger := hasSameLedger(&f.descriptor.Contract, e.record, reply.round.record); order >= 0 || isSameLedger {
+		if order > 0 && !isSameLedger {
 			// The entries of this peer's ledger are about an older version.
 			e.ledger, reply.ledger = reply.ledger, schedule.Ledger{}
 		}

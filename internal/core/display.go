@@ -270,6 +270,9 @@ func (p *Peer) explainStatus(f *feed, status Status) Status {
 	case f.cooldown.failedAt > f.notice.checkedAt:
 		// No other tab has had an answer since this one's request failed.
 		status = f.cooldown.status
+	case p.now < p.caps.throttledUntil[getThrottleKey(f)] && p.now >= f.notice.dueAt:
+		// Another feed's Retry-After keeps this peer from making the request that is due.
+		status = StatusProviderThrottled
 	case p.share.isJoined && p.share.isSmallSide && !p.isBuyingAlone(f):
 		status = StatusIsolated
 	}

@@ -59,9 +59,9 @@ func getVerdict(contract *Contract, previous, current *Record, o *observation) r
 	switch order := current.Compare(previous); {
 	case !o.verdict.IsAccepted():
 		return o.verdict
-	case current == nil || order < 0:
+	case current == nil || (order < 0 && !hasSameLedger(contract, previous, current)):
 		return record.VerdictLagging
-	case order == 0:
+	case hasSameLedger(contract, previous, current):
 		return record.VerdictSame
 	case previous != nil && current.Epoch != previous.Epoch:
 		return record.VerdictNewEpoch
@@ -94,6 +94,9 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 		ServedAt: o.readAt, LeaseAt: o.evidence.LeaseAt, SlotDelay: o.input.slotDelay, Age: o.input.age, MaxAge: o.input.maxAge, HasAge: o.input.hasAge,
 		FreshGap: min(max(o.input.freshGap, minFreshGap), FreshnessBound), Budget: p.getRequestBudget(), Share: p.getElectionShare(f), Terms: o.input.terms,
 	}
+	if observed.Verdict == record.VerdictNew && p.isRestoredVersion(f, current) {
+		observed.Verdict = record.VerdictSame
+	}
 	if observed.Verdict == record.VerdictNew && previous.responseTime != 0 && o.responseTime > getHedgeDelay(previous.responseTime) {
 		// A provider that has stalled may have read the version long after the request arrived.
 		observed.ServedAt = o.servedAt
@@ -117,9 +120,10 @@ func (p *Peer) planAfterResponse(f *feed, previous *round, current *Record, o *o
 
 // planAfterFailure returns the plan that follows previous and a failure that is the feed's. It changes no state.
 func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedule.Plan {
-	next := previous.plan
+	next, failures := previous.plan, previous.failures
+	failures.Add(o.failure)
 	next.ObserveFailure(&f.election.ledger, schedule.Failure{
-		At: o.servedAt, RetryAfter: o.retryAfter, IsRejected: o.outcome == OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
+		At: o.servedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
 		Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
 	})
 	return next

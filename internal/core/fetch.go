@@ -122,6 +122,7 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 	p.announceRequest(f)
 	// The announcement must leave before the request does.
 	p.transport.Flush()
+	p.storeLedger(f)
 	fetch := FetchRequest{ID: q.id, Feed: f.id, HasKnownVersion: hasKnownVersion}
 	if hasKnownVersion {
 		fetch.KnownVersion = f.record.Version
@@ -193,6 +194,8 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 	if current.Compare(f.record) > 0 && current.HasContent {
 		p.host.ReportEvent(Event{Kind: EventFetched, Feed: f.id, Version: current.Version})
 	}
-	p.publishResult(f, &o, current, q.isOvertaken)
+	if p.publishResult(f, &o, current, q.isOvertaken); !o.isHeartbeat {
+		p.storeLedger(f)
+	}
 	p.updateStatus(f)
 }

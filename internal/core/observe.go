@@ -199,6 +199,7 @@ func (p *Peer) observeResponse(q *request, result *FetchResult) (o observation, 
 	}
 	o.isHeartbeat = result.IsHeartbeat
 	o.input = p.buildPlanInput(f, result, current, o.readAt)
+	p.adoptRestoredLedger(f, current)
 	_, pooled := p.planAfterResponse(f, &f.election.round, current, &o)
 	p.addToPool(f, pooled)
 	return o, current

@@ -62,6 +62,7 @@ type Peer struct {
 	gossip             gossipState
 	share              shareState
 	fetcher            fetcherState
+	storedLedgers      storedLedgers
 	uplinkLoad         float64
 	uplinkLoadAt       Time
 	steps              election.StepEstimator

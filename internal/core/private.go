@@ -13,6 +13,7 @@ import (
 // dropFormerPublicVersions precedes a private subscription. Versions that are all restored are from a run in which
 // the source was public. Any that has arrived since shows that other peers still use it so, and count on this holder.
 func (p *Peer) dropFormerPublicVersions(id FeedID) {
+	p.removeStoredLedger(id)
 	if public := p.feeds.getPublic(id); public != nil && !public.isCarried() && public.holding != nil &&
 		!slices.ContainsFunc(public.holding.history.Versions(), func(v store.Version) bool { return !v.IsRestored }) {
 		p.dropHolding(public)

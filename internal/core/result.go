@@ -182,7 +182,7 @@ func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Re
 		o.id = uint32(f.id)
 		e.plan, e.failure = p.planAfterFailure(f, &e.round, &o), o.getFailureStatus()
 	}
-	e.plan.ObserveRetryAfter(done.servedAt, done.retryAfter)
+	e.plan.ObserveRetryAfter(done.servedAt, e.failures.LimitRetryAfter(done.retryAfter))
 	p.startRound(f, e.round)
 }
 
@@ -303,7 +303,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 			p.hearMember(f, m)
 			p.releaseRequest(f, m.origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
-			if order == 0 {
+			if hasSameLedger(&f.descriptor.Contract, e.record, current) {
 				p.mergeLedger(f, &received.ledger)
 			}
 		}
@@ -325,8 +325,12 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	if isAnnounced || own == nil || e.shortlist.IsRanked(m.origin.Peer) {
 		p.hearMember(f, m)
 	}
+	hasOtherCount := order > 0 && hasSameLedger(&f.descriptor.Contract, e.record, current)
 	p.completeRound(f, m.origin.Peer, received)
-	p.mergeLedger(f, &received.ledger)
+	if p.mergeLedger(f, &received.ledger); hasOtherCount && own != nil {
+		// The fetcher took the content for new, so it and the holders may lack this side's requests.
+		p.askHolders(f, claimRead, 0)
+	}
 	if own == nil {
 		e.shortlist.RemoveUnlisted(received.members, p.now-2*maxTransitSteps*step, p.now)
 	}

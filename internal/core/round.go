@@ -151,7 +151,7 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
-	if allowedAt := p.getAllowedTime(f); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
+	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f)); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
 	}

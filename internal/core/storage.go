@@ -1,8 +1,12 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/store"
+import (
+	"slices"
 
-// Storage keeps the versions that a peer holds for the mesh across restarts. Keys and values are opaque.
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
+
+// Storage keeps the versions that a peer holds for the mesh, and its counts of requests, across restarts. Keys and values are opaque.
 // It is never given anything of a private feed.
 type Storage interface {
 	// WriteHeld applies batch atomically, without blocking. The driver calls HandleWriteResult once the batch
@@ -28,7 +32,7 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.store.Restore(p.now, entries, func(id FeedID, descriptor []byte) *store.History {
+	p.store.Restore(p.now, slices.DeleteFunc(slices.Clone(entries), p.restoreLedger), func(id FeedID, descriptor []byte) *store.History {
 		f := p.openFeed(id, descriptor, true)
 		if f == nil {
 			return nil
@@ -55,6 +59,7 @@ func (p *Peer) reportRestored(f *feed) {
 
 // startDueWrite runs after a call's packets have left, so that storage never delays them.
 func (p *Peer) startDueWrite() {
+	p.removeExpiredLedgers()
 	if batch := p.store.StartWrite(p.now); batch != nil {
 		p.options.Storage.WriteHeld(batch)
 	}

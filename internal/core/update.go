@@ -290,6 +290,7 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	f.acceptedAt = p.now
 	p.updateDisplay(f, origin)
 	p.noteProviderStatus(f)
+	p.storeRequestCount(f)
 	p.scheduleRepair(f, previousDueAt)
 	p.considerVolunteering(f, n.callLevel)
 	p.adoptPendingResult(f)

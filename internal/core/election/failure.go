@@ -2,6 +2,7 @@ package election
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -12,6 +13,10 @@ const (
 	// feedFailureWeight takes two devices, or three if the provider has served none of them.
 	feedFailureWeight = 3
 	maxFailureCount   = 4
+	// After two devices have failed the next tries within firstProbeDelay, and after three within secondProbeDelay.
+	firstProbeDelay, secondProbeDelay = 6 * time.Second, time.Minute
+	// maxUnprobedDelay is too short for that to pay, because a probe that fails starts it again.
+	maxUnprobedDelay = 30 * time.Second
 )
 
 // Failure is one failed request.
@@ -52,6 +57,18 @@ func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
 		}
 	}
 	return failure.IsProviderWide || weight >= feedFailureWeight || l.count == maxFailureCount
+}
+
+// LimitRetryAfter returns how much of one device's Retry-After applies to all. A provider that limits each
+// address serves the other devices, so only maxFailureCount of them show that it limits the whole account.
+func (l *FailureLog) LimitRetryAfter(retryAfter time.Duration) time.Duration {
+	switch {
+	case l.count == maxFailureCount || retryAfter <= maxUnprobedDelay:
+		return retryAfter
+	case l.count == maxFailureCount-1:
+		return min(retryAfter, secondProbeDelay)
+	}
+	return min(retryAfter, firstProbeDelay)
 }
 
 // Encode writes f.

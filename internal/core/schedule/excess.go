@@ -27,7 +27,7 @@ const (
 // excess bounds what answers without news can spend of earlier updates' income. A later window
 // lacks those updates, so the balance of the last 10 minutes cannot decide that.
 type excess struct {
-	// amount is the most by which answered requests have exceeded their income, from any time until the current version was found.
+	// amount is the most by which requests that did not fail have exceeded their income, from any time until the current version was found.
 	amount cost
 	// longestLifetime is the greatest age at which a recent version was seen unchanged, and lifetime follows the second greatest,
 	// which one pause does not raise. Neither includes the wait for the request that found the next version.
@@ -82,6 +82,8 @@ func (l *Ledger) addVersionToExcess(at wire.Time, spacing time.Duration, income 
 	for _, e := range l.entries[:l.entryCount] {
 		switch {
 		case at-e.at >= entryLifetime:
+		case e.kind == unsettled && e.at > l.foundAt:
+			balance -= requestCost
 		case e.kind == AnswerSame && e.heldTag == 0:
 			balance, unchangedAge = balance-requestCost, max(unchangedAge, e.at-l.foundAt)
 		case e.kind == AnswerSame || e.kind == AnswerOlder:

@@ -28,8 +28,10 @@ const (
 	// initialMeanInterval is the first of the samples of Ledger.meanInterval.
 	initialMeanInterval = 20 * time.Second
 	maxIntervalSamples  = 32
-	maxRecentCount      = 100
-	maxUpdateCount      = 1 << 12
+	// maxIntervalFactor times the mean bounds a sample, so that a pause does not slow the requests after it.
+	maxIntervalFactor = 8
+	maxRecentCount    = 100
+	maxUpdateCount    = 1 << 12
 	// standInStep separates the ids of the entries that stand for one version's unknown requests.
 	standInStep = 1 << 28
 )
@@ -242,7 +244,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	}
 	if l.sampleCount > 0 && updateCount > 0 {
 		l.sampleCount = min(l.sampleCount+updateCount, max(maxIntervalSamples, updateCount))
-		l.meanInterval += (max(at-l.foundAt, 0) - time.Duration(updateCount)*l.meanInterval) / time.Duration(l.sampleCount)
+		l.meanInterval += (min(max(at-l.foundAt, 0), maxIntervalFactor*time.Duration(updateCount)*l.getMeanInterval()) - time.Duration(updateCount)*l.meanInterval) / time.Duration(l.sampleCount)
 	}
 	l.foundAt, l.sampleCount = at, min(max(l.sampleCount, 1), maxIntervalSamples)
 }

@@ -136,11 +136,15 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		p.observeUnchanged(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
 	}
 	p.observeCache(contract, o)
+	// A peer that has restarted has the feed's ledger, but none of its evidence.
+	isFirstVersion := !p.hasVersion
 	if o.Verdict.IsAccepted() {
 		p.checkedAt, p.hasVersion = o.ServedAt, true
 	}
 	ledger.Settle(id, o.ServedAt, answer)
-	p.dueAt = p.chooseDueTime(contract, o, ledger.getQuota(o.ServedAt, contract, o.Share))
+	q := ledger.getQuota(o.ServedAt, contract, o.Share)
+	q.isNewFeed = q.isNewFeed || (isFirstVersion && !ledger.HasExcess())
+	p.dueAt = p.chooseDueTime(contract, o, q)
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
 	if o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone) {

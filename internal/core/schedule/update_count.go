@@ -37,7 +37,9 @@ func (p *Plan) CountUpdates(contract *record.Contract, o *Observation) int {
 	}
 	count, elapsed := 1+time.Duration(p.numbering.unseenAmount/unseenUnit), max(o.ServedAt-p.checkedAt, 0)
 	if longest := getLongestInterval(contract); contract.Timing == record.TimingDeclared {
-		if count = max((elapsed+contract.Period/2)/contract.Period, 1); step <= uint64(count*3/4) {
+		// The publish times are exact, but may be wrong.
+		count = (elapsed + contract.Period/2) / contract.Period
+		if count = max(count, min(countSlots(contract, o), count+1), 1); step <= uint64(count*3/4) {
 			// Many slots had no version, so the contract requires none.
 			return 1
 		}
@@ -63,10 +65,12 @@ func (p *Plan) getVersionStep(contract *record.Contract, o *Observation) uint64 
 	return step
 }
 
-// hasFewerNumbersThanSlots reports whether the publish times show that step has left out an empty slot.
-func hasFewerNumbersThanSlots(contract *record.Contract, o *Observation, step uint64) bool {
-	return contract.Timing == record.TimingDeclared && o.Previous.PublishedAt != 0 &&
-		step < uint64(max(toDuration(o.Current.PublishedAt-o.Previous.PublishedAt)+contract.Period/2, 0)/contract.Period)
+// countSlots returns the number of periods between the publish times of o.Previous and o.Current, or zero if that is unknown.
+func countSlots(contract *record.Contract, o *Observation) time.Duration {
+	if contract.Timing != record.TimingDeclared || o.Previous.PublishedAt == 0 {
+		return 0
+	}
+	return max(toDuration(o.Current.PublishedAt-o.Previous.PublishedAt)+contract.Period/2, 0) / contract.Period
 }
 
 // observeOverdueAnswer takes in an unchanged answer. A probe for the phase is not overdue.
@@ -81,7 +85,7 @@ func (p *Plan) observeVersionStep(contract *record.Contract, o *Observation, upd
 	n := &p.numbering
 	amount := int64(n.unseenAmount) - int64(max(updateCount-1, 0))*unseenUnit
 	switch step := p.getVersionStep(contract, o); {
-	case step > 1 && n.wasOverdue && !hasFewerNumbersThanSlots(contract, o, step):
+	case step > 1 && n.wasOverdue && step >= uint64(countSlots(contract, o)):
 		// The feed breaks its contract, and its numbers may hide that.
 		*n, amount = numbering{missingStepCount: consecutiveStepCount}, 0
 	case step == 1:

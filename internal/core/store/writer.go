@@ -36,6 +36,7 @@ type writer struct {
 	run        uint64
 	dirty      []*History // The histories that may have pending versions.
 	deletes    []Key
+	otherPuts  []Entry // See PutEntry.
 
 	batch   *Batch    // The write in progress, or nil.
 	writing []Written // The versions in batch.
@@ -64,7 +65,7 @@ func (s *Store) GetWriteTime() wire.Time {
 	switch {
 	case s.batch != nil:
 		return wire.Never
-	case len(s.dirty) > 0:
+	case len(s.dirty) > 0 || len(s.otherPuts) > 0:
 		return s.readyAt
 	case len(s.deletes) > 0:
 		return s.readyAt + deleteInterval
@@ -84,6 +85,9 @@ func (s *Store) StartWrite(now wire.Time) *Batch {
 		h := s.dirty[0]
 		s.dirty, h.isDirty = s.dirty[1:], false
 		size += h.addPending(batch, maxBatchBytes-size)
+	}
+	if s.retryDelay == 0 || len(batch.Puts) > 0 || len(batch.Deletes) == 0 {
+		batch.Puts, s.otherPuts = append(batch.Puts, s.otherPuts...), nil
 	}
 	if len(batch.Deletes)+len(batch.Puts) > 0 {
 		s.batch = batch

@@ -1,0 +1,53 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThrottledDevicesDoNotStopAFeedForTheirRetryAfter(t *testing.T) {
+	t.Parallel()
+	for throttledCount, maxDelay := range map[int]time.Duration{2: 15 * time.Second, 3: 75 * time.Second} {
+		n := newTestNetwork(t, 8)
+		descriptor := newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(2 * time.Minute)
+		// The provider throttles the next devices that it hears from.
+		isThrottled := map[*testTab]bool{}
+		for _, tab := range n.tabs {
+			tab.peer.getConnection(tab.peer.feeds.get(descriptor.ComputeID("test"))).hasSucceeded = true
+			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				if isThrottled[tab] {
+					t.Errorf("tab %d made a request within its own Retry-After", tab.index)
+				} else if len(isThrottled) == throttledCount {
+					return result, 0
+				}
+				isThrottled[tab] = true
+				return FetchResult{Outcome: OutcomeThrottled, RetryAfter: 5 * time.Minute}, 0
+			}
+		}
+		n.run(maxDelay)
+		n.requireLive(n.tabs, descriptor)
+	}
+}
+
+func TestFeedsThatWaitForAnotherFeedsRetryAfterShowThrottled(t *testing.T) {
+	t.Parallel()
+	for tabCount := 1; tabCount <= 3; tabCount++ {
+		n := newTestNetwork(t, tabCount)
+		var ids []FeedID
+		for _, name := range []string{"a", "b", "c"} {
+			ids = append(ids, n.subscribeAll(newTestDescriptor(name)))
+		}
+		n.run(20 * time.Second)
+		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeThrottled, RetryAfter: time.Minute} }
+		n.run(20 * time.Second)
+		for _, tab := range n.tabs {
+			for _, id := range ids {
+				if status := tab.values[id].Status; status != StatusProviderThrottled {
+					t.Errorf("tab %d of %d shows %v, expected provider_throttled", tab.index, tabCount, status)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package core
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// The mesh keeps a feed's ledger while one member or holder runs. For the case that none does, each fetcher also writes it
+// to storage, and each watcher writes the count of an overdue version. A later run uses that until the feed has a round with a record.
+
+const (
+	// resumedRequestCount is the count of a version from which a restart keeps the due time. Below it a prompt request makes the feed live.
+	resumedRequestCount = schedule.MaxRequestsPerVersion / 2
+	ledgerChecksumBytes = 8
+)
+
+// storedLedger is a feed's entry in storage.
+type storedLedger struct {
+	expiresAt Time
+	// versionKey identifies the ledger's version, which had requestCount requests.
+	versionKey   uint64
+	requestCount int
+	dueAt        Time
+	// restored is nil unless an earlier run or another tab wrote the entry, and this peer has not taken it over.
+	restored *schedule.Ledger
+}
+
+type storedLedgers struct {
+	byFeed  map[FeedID]*storedLedger
+	sweepAt Time
+}
+
+func (s *storedLedgers) put(id FeedID, stored *storedLedger) {
+	if s.byFeed == nil {
+		s.byFeed = map[FeedID]*storedLedger{}
+	}
+	s.byFeed[id] = stored
+}
+
+// computeVersionKey is equal for the records that count toward one limit of 8. It is zero if there is no such version.
+func computeVersionKey(contract *Contract, current *Record) uint64 {
+	switch {
+	case current == nil || contract.Timing == record.TimingSampled:
+		return 0
+	case contract.IsUnversioned || contract.HasReorgs:
+		return binary.BigEndian.Uint64(current.Hash[:]) | 1
+	}
+	return current.Version + 1
+}
+
+// buildLedgerKey returns a key that no version has.
+func buildLedgerKey(id FeedID) store.Key {
+	key := store.Key(bytes.Repeat([]byte{0xff}, len(store.Key{})))
+	binary.BigEndian.PutUint64(key[:], uint64(id))
+	return key
+}
+
+// computeLedgerChecksum includes the protocol version, on which the encoding of a ledger depends.
+func computeLedgerChecksum(key store.Key, body []byte) []byte {
+	sum := sha256.Sum256(slices.Concat([]byte{ProtocolVersion}, key[:], body))
+	return sum[:ledgerChecksumBytes]
+}
+
+func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedger) {
+	stored.expiresAt, stored.requestCount = p.now+electionLifetime, ledger.CountAnswers(p.now)
+	p.storedLedgers.put(f.id, stored)
+	var w wire.Writer
+	w.PutVarint(p.getWallClock())
+	w.PutUint64(stored.versionKey)
+	w.PutDuration(max(stored.dueAt-p.now, 0))
+	ledger.Encode(&w, p.now)
+	key := buildLedgerKey(f.id)
+	p.store.PutEntry(store.Entry{Key: key, Value: slices.Concat(computeLedgerChecksum(key, w.Bytes), w.Bytes)})
+}
+
+func (p *Peer) canStoreLedger(f *feed) bool {
+	return p.options.Storage != nil && !p.options.IsReceiveOnly && !f.isPrivate && !f.isGroup() && !f.descriptor.IsBatched()
+}
+
+// storeLedger follows the start and the end of this peer's own request.
+func (p *Peer) storeLedger(f *feed) {
+	if !p.canStoreLedger(f) {
+		return
+	}
+	e := f.election
+	if stored := p.getRestoredLedger(f); stored != nil {
+		stored.restored.Merge(&e.ledger, p.now)
+		p.writeLedger(f, stored.restored, stored)
+		return
+	}
+	p.writeLedger(f, &e.ledger, &storedLedger{versionKey: computeVersionKey(&f.descriptor.Contract, e.record), dueAt: e.getDueTime()})
+}
+
+// storeRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
+func (p *Peer) storeRequestCount(f *feed) {
+	contract, count := &f.descriptor.Contract, int(f.notice.requestCount)
+	if count < 2 || !f.isWatched || !p.canStoreLedger(f) || (count < resumedRequestCount && !schedule.IsOverdue(contract, f.notice.checkedAt-f.displayedAt)) {
+		return
+	}
+	key, stored := computeVersionKey(contract, f.record), p.storedLedgers.byFeed[f.id]
+	// A count that stays the same has new requests in place of expired ones. They postpone the due time.
+	if key == 0 || (stored != nil && stored.versionKey == key && stored.requestCount >= count && f.notice.dueAt <= stored.dueAt+FreshnessBound*2) {
+		return
+	}
+	ledger := schedule.EstimateLedger(count, min(f.displayedAt, f.notice.checkedAt), f.notice.checkedAt)
+	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.now) >= count {
+		ledger = e.ledger
+	}
+	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt})
+}
+
+// restoreLedger takes in entry if it is a ledger, and reports whether it is.
+func (p *Peer) restoreLedger(entry store.Entry) bool {
+	id := FeedID(binary.BigEndian.Uint64(entry.Key[:]))
+	if entry.Key != buildLedgerKey(id) {
+		return false
+	}
+	r := wire.Reader{Bytes: entry.Value}
+	checksum := r.GetRaw(ledgerChecksumBytes)
+	isIntact := bytes.Equal(checksum, computeLedgerChecksum(entry.Key, r.Bytes))
+	// Only the wall clock spans two runs. If it has gone back, no time counts.
+	age := time.Duration(min(max(p.getWallClock()-r.GetVarint(), 0), electionLifetime.Milliseconds())) * time.Millisecond
+	stored := &storedLedger{expiresAt: p.now - age + electionLifetime, versionKey: r.GetUint64(), dueAt: p.now - age + r.GetDuration(), restored: &schedule.Ledger{}}
+	stored.restored.Decode(&r, p.now-age)
+	stored.requestCount = stored.restored.CountAnswers(p.now)
+	if !isIntact || r.HasFailed {
+		stored = &storedLedger{}
+	}
+	if known := p.storedLedgers.byFeed[id]; known == nil || stored.expiresAt > known.expiresAt+time.Second {
+		p.storedLedgers.put(id, stored)
+	}
+	return true
+}
+
+func (p *Peer) removeStoredLedger(id FeedID) {
+	if p.storedLedgers.byFeed[id] != nil {
+		delete(p.storedLedgers.byFeed, id)
+		p.store.DeleteEntry(buildLedgerKey(id))
+	}
+}
+
+// removeExpiredLedgers deletes the entries that no longer count any request.
+func (p *Peer) removeExpiredLedgers() {
+	s := &p.storedLedgers
+	if p.now < s.sweepAt {
+		return
+	}
+	s.sweepAt = p.now + time.Minute
+	for id, stored := range s.byFeed {
+		if p.now >= stored.expiresAt {
+			p.removeStoredLedger(id)
+		}
+	}
+}
+
+// getRestoredLedger returns nil unless an earlier run has counted requests for f and the mesh has not supplied a version.
+func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
+	if f.election.record != nil || f.isPrivate {
+		return nil
+	}
+	if stored := p.storedLedgers.byFeed[f.id]; stored != nil && stored.restored != nil && p.now < stored.expiresAt {
+		return stored
+	}
+	return nil
+}
+
+// getRestoredAllowedTime returns the time from which the requests of earlier runs allow one for f.
+func (p *Peer) getRestoredAllowedTime(f *feed) Time {
+	stored := p.getRestoredLedger(f)
+	if stored == nil {
+		return p.now
+	}
+	allowedAt := stored.restored.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f))
+	if stored.requestCount >= resumedRequestCount || stored.restored.HasExcess() {
+		// Each run would start the search for the phase again.
+		allowedAt = max(allowedAt, stored.dueAt, stored.restored.GetReplacedTime(&f.descriptor.Contract))
+	}
+	return min(allowedAt, stored.expiresAt)
+}
+
+// isNearRestoredLimit reports whether members that start together could exceed the limit of a version of an earlier run.
+func (p *Peer) isNearRestoredLimit(f *feed) bool {
+	stored := p.getRestoredLedger(f)
+	return stored != nil && stored.requestCount >= resumedRequestCount
+}
+
+// isRestoredVersion reports whether an earlier run has found current, which is the first record of f's round.
+func (p *Peer) isRestoredVersion(f *feed, current *Record) bool {
+	stored := p.getRestoredLedger(f)
+	return stored != nil && stored.versionKey != 0 && stored.versionKey == computeVersionKey(&f.descriptor.Contract, current)
+}
+
+// adoptRestoredLedger precedes the planning after this peer's own response, with the record current.
+func (p *Peer) adoptRestoredLedger(f *feed, current *Record) {
+	e, stored := f.election, p.getRestoredLedger(f)
+	if stored == nil || current == nil {
+		return
+	}
+	stored.restored.Merge(&e.ledger, p.now)
+	e.ledger = *stored.restored
+	if stored.requestCount >= resumedRequestCount && p.isRestoredVersion(f, current) {
+		e.plan.Resume(&f.descriptor.Contract, &e.ledger)
+	}
+}
