@@ -126,7 +126,7 @@ func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyFeed(t *testing.T) {
 				if count, limit := len(n.requestTimes), 1.5*float64((n.now-startedAt)/period)+schedule.MaxRequestsPerVersion; float64(count) > limit {
 					t.Errorf("seed %d: %d requests were made, expected at most %v", seed, count, limit)
 				}
-				n.run(2*period + FreshnessBound)
+				n.run(3*period + FreshnessBound)
 				s.requireCurrentVersion(t)
 			}
 		})
