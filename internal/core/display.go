@@ -156,6 +156,8 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case order < 0 && f.floor != nil && f.floor.isSigned && !p.isDisplayedInFuture(f):
 		// Any relay can replay the provider's earlier records.
 		return false
+	case previous != nil && p.isWithdrawnFork(f):
+		return false
 	case previous != nil && f.floor == nil && (p.mayPrecedeDisplayed(f) || f.hasOverlappingRecord()):
 		return false
 	case previous == nil || (order > 0 && next.Version >= previous.Version && (f.floor == nil || !p.isPublishedBeforeDisplayed(f))):
@@ -183,6 +185,17 @@ func (p *Peer) isPublishedBeforeDisplayed(f *feed) bool {
 	return f.record.PublishedAt != 0 && f.record.PublishedAt < f.displayed.PublishedAt && !p.isDisplayedInFuture(f)
 }
 
+// isWithdrawnFork reports whether the provider's times show that the displayed content has replaced that of f.record, although no version orders them.
+func (p *Peer) isWithdrawnFork(f *feed) bool {
+	contract, next, previous := &f.descriptor.Contract, cmp.Or(f.proof, f.record), f.displayed
+	isSameVersion := contract.IsUnversioned || next.Version == previous.Version
+	if !isSameVersion || next.Hash == previous.Hash || next.IsPublishedAfter(previous) || (!contract.IsUnversioned && next.IsServedAfter(previous)) {
+		return false
+	}
+	hasEarlierAsOf := next.AsOf != 0 && next.AsOf < previous.AsOf && previous.AsOf <= p.getWallClock()+record.WallClockTolerance.Milliseconds()
+	return hasEarlierAsOf || (contract.HasReorgs && !contract.IsUnversioned && p.isPublishedBeforeDisplayed(f))
+}
+
 func (p *Peer) isDisplayedInFuture(f *feed) bool {
 	return f.displayed.PublishedAt > p.getWallClock()+record.WallClockTolerance.Milliseconds()
 }
@@ -192,8 +205,8 @@ func (p *Peer) isDisplayedInFuture(f *feed) bool {
 // The margins exceed the error of a lease from a lagging replica. They are finite, so that no wrong publish time is permanent.
 func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
 	if f.descriptor.Contract.HasReorgs && f.record.Version == f.displayed.Version {
-		// A reorg can lead to an earlier publish time.
-		return p.isPublishedBeforeDisplayed(f) && !f.record.IsServedAfter(f.displayed)
+		// A reorg can lead to an earlier publish time, so isWithdrawnFork decides.
+		return false
 	}
 	if f.record.Epoch == f.displayed.Epoch {
 		// A slow response is judged without the record that another member has fetched meanwhile.

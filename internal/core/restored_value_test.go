@@ -184,3 +184,41 @@ func TestOldDiskFromBeforeARestartedNumberingIsNotShown(t *testing.T) {
 		})
 	}
 }
+
+// A fetcher that has just restarted knows no record, so it dates a lagging replica's fork after the replacement.
+func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		for _, field := range []string{"publishedAt", "asOf"} {
+			t.Run(fmt.Sprint(field, "/restored ", isRestored), func(t *testing.T) {
+				t.Parallel()
+				n := newTestNetwork(t, 3)
+				s, tab := newOrderedSource(n, Contract{HasReorgs: true}, 0), n.addTab(Options{IsReceiveOnly: true})
+				n.run(5 * time.Second)
+				buildFork := func(content string, revision uint64, age time.Duration) []byte {
+					fork := &Record{Version: 100, Revision: revision, HasContent: true, Content: []byte(content), Hash: sha256.Sum256([]byte(content))}
+					*map[string]*int64{"publishedAt": &fork.PublishedAt, "asOf": &fork.AsOf}[field] = testEpoch + (n.now - age).Milliseconds()
+					tab.peer.signRecord(&feed{id: s.id}, fork)
+					return fork.Encode()
+				}
+				deliver := func(encoded []byte) {
+					tab.call(func(now Time) {
+						p, f := tab.peer, tab.peer.feeds.get(s.id)
+						p.HandleTimer(now)
+						p.acceptUpdate(f, p.verifyRecord(f, encoded, p.id), notice{checkedAt: p.now, leaseAt: p.now, dueAt: p.now + 2*time.Second}, nil, OriginPeer, p.now)
+					})
+				}
+				if replacement := buildFork("replacement", 1, 0); isRestored {
+					tab.subscribe(s.descriptor, SubscribeOptions{Restored: replacement})
+				} else {
+					tab.subscribe(s.descriptor, SubscribeOptions{})
+					deliver(replacement)
+				}
+				n.run(time.Second)
+				deliver(buildFork("withdrawn", 2, 3*time.Second))
+				if value := tab.values[s.id]; string(value.Record.Content) != "replacement" {
+					t.Errorf("the tab shows %q, expected the replacement", value.Record.Content)
+				}
+			})
+		}
+	}
+}
