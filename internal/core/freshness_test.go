@@ -117,7 +117,7 @@ func TestCachesAndLaggingReplicasDoNotExtendLeases(t *testing.T) {
 				// A miss is dated back by its Age and 1 s, so a lease ends before the next version has left the cache.
 				expectedLive = 0.6
 			}
-			if live := n.requireNoOutdatedLiveValue(id, 10*time.Minute, getPeriodEnd(descriptor)); live < expectedLive {
+			if live := n.requireNoOutdatedLiveValue(id, 10*time.Minute, getPeriodEnd(descriptor)); !isLiveEnough(t, live, expectedLive) {
 				t.Errorf("the feed was live for %.0f%% of the time, expected at least %.0f%%", 100*live, 100*expectedLive)
 			}
 		})

@@ -5,6 +5,7 @@ import "testing"
 // liveFloorsByTest lists the tests whose live-time target is expected to fail, because meeting it took over 1.5 requests
 // per evident update. Each value is the fraction that the test still requires. See journal/excess.md.
 var liveFloorsByTest = map[string]float64{
+	"TestCachesAndLaggingReplicasDoNotExtendLeases/node_one_version_behind":                                                   0.6,
 	"TestEarlyPublicationShortensLaterLeases/as_of_true":                                                                      0.6,
 	"TestPublishTimeThatIsAheadFreezesNoFeed/always,_batched":                                                                 0.35,
 	"TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated/{behindFraction:0_clockError:0_isPrivate:false_hasStuckNode:true}": 0.33,

@@ -20,10 +20,13 @@ type stoppableSource struct {
 	period       time.Duration
 	stoppedAt    Time
 	requestTimes map[uint64][]Time
+	// firstVersion was published at startedAt.
+	firstVersion uint64
+	startedAt    Time
 }
 
 func newStoppableSource(n *testNetwork, contract Contract, period time.Duration) *stoppableSource {
-	s := &stoppableSource{n, &Descriptor{Source: "stoppable", Name: "a", Contract: contract}, period, never, map[uint64][]Time{}}
+	s := &stoppableSource{n, &Descriptor{Source: "stoppable", Name: "a", Contract: contract}, period, never, map[uint64][]Time{}, 1, 0}
 	n.respond = func(*Descriptor) FetchResult {
 		version := s.getVersion()
 		s.requestTimes[version] = append(s.requestTimes[version], n.now)
@@ -33,7 +36,11 @@ func newStoppableSource(n *testNetwork, contract Contract, period time.Duration)
 }
 
 func (s *stoppableSource) getVersion() uint64 {
-	return uint64(min(s.network.now, s.stoppedAt)/s.period) + 1
+	return s.firstVersion + uint64((min(s.network.now, s.stoppedAt)-s.startedAt)/s.period)
+}
+
+func (s *stoppableSource) setPeriod(period time.Duration) {
+	s.firstVersion, s.startedAt, s.period = s.getVersion(), s.network.now.Truncate(s.period), period
 }
 
 func (s *stoppableSource) checkVersionLimit(t *testing.T) {
@@ -73,7 +80,7 @@ func (n *testNetwork) restartAll(disks []*testDisk, descriptor *Descriptor) {
 	}
 	for _, disk := range disks {
 		disk.start(n, Options{})
-		disk.tab.subscribe(descriptor, SubscribeOptions{})
+		disk.tab.subscribe(descriptor, buildSubscribeOptions(descriptor))
 		n.run(200 * time.Millisecond)
 	}
 }

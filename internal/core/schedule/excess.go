@@ -76,8 +76,8 @@ func (e *excess) decode(r *wire.Reader) {
 }
 
 // addVersionToExcess precedes the removal of the entries of the version that is replaced at at.
-// income is what its successor has earned, and spacing the least time between versions.
-func (l *Ledger) addVersionToExcess(at wire.Time, spacing time.Duration, income cost) {
+// answer has found its successor, and earned income.
+func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, income cost) {
 	balance, unchangedAge := income-requestCost, time.Duration(0)
 	for _, e := range l.entries[:l.entryCount] {
 		switch {
@@ -88,11 +88,15 @@ func (l *Ledger) addVersionToExcess(at wire.Time, spacing time.Duration, income 
 			balance, unchangedAge = balance-requestCost, max(unchangedAge, e.at-l.foundAt)
 		case e.kind == AnswerSame || e.kind == AnswerOlder:
 			// A lagging replica answers at any age, so a longer gap would only raise its own measure.
-			balance, unchangedAge = balance-requestCost, max(unchangedAge, min(e.at-l.foundAt, spacing))
+			balance, unchangedAge = balance-requestCost, max(unchangedAge, min(e.at-l.foundAt, answer.Spacing))
 		}
 	}
+	if answer.PreviousLifetime > 0 {
+		// A later answer was from a lagging replica.
+		unchangedAge = min(unchangedAge, answer.PreviousLifetime)
+	}
 	// The allowance of a new feed pays for the first search for its phase.
-	if l.sampleCount > newFeedVersionCount || unchangedAge > spacing {
+	if l.sampleCount > newFeedVersionCount || unchangedAge > answer.Spacing {
 		l.window.excess.addVersion(balance, unchangedAge)
 	}
 }

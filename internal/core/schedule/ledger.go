@@ -67,6 +67,8 @@ type Answer struct {
 	UpdateCount int
 	// Spacing is the least time between those versions.
 	Spacing time.Duration
+	// PreviousLifetime is how long the previous version was current by the publish times, or zero if that is unknown.
+	PreviousLifetime time.Duration
 	// PublishedAfter is the earliest time at which the version can have been published.
 	PublishedAfter wire.Time
 	// Transfer is the number of requests that the provider's other feeds give to this one, or take if negative.
@@ -215,7 +217,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	}
 	updateCount := min(max(answer.UpdateCount, 0), maxUpdateCount)
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
-	l.addVersionToExcess(at, answer.Spacing, cost(updateCount)*updateIncome+transfer)
+	l.addVersionToExcess(at, &answer, cost(updateCount)*updateIncome+transfer)
 	l.previousCount, l.recentCount, l.heartbeatAt, l.isWoken, l.hasWokenRequest = 0, 0, 0, false, false
 	for index, other := range l.entries[:l.entryCount] {
 		if other.isSlow {

@@ -120,6 +120,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 			answer.Tag = ComputeVersionTag(o.Current.Version)
 		}
 		answer.Transfer, pooled = p.pace.addUpdates(contract, &p.cadence, ledger, o, answer.UpdateCount, o.ServedAt-p.dueAt)
+		answer.PreviousLifetime = p.getPreviousLifetime(contract, o)
 		p.observeVersionStep(contract, o, answer.UpdateCount)
 		p.confirmationCount, p.lateCount, p.wasWoken = 0, 0, false
 		if o.Verdict == record.VerdictAmended && p.phase.isKnown && o.Current.PublishedAt != 0 && o.Current.PublishedAt == o.Previous.PublishedAt {

@@ -65,6 +65,14 @@ func (p *Plan) getVersionStep(contract *record.Contract, o *Observation) uint64 
 	return step
 }
 
+// getPreviousLifetime returns the time from o.Previous to o.Current if they are consecutive and have publish times, and otherwise zero.
+func (p *Plan) getPreviousLifetime(contract *record.Contract, o *Observation) time.Duration {
+	if p.getVersionStep(contract, o) != 1 || o.Previous.PublishedAt == 0 {
+		return 0
+	}
+	return max(toDuration(o.Current.PublishedAt-o.Previous.PublishedAt), 0)
+}
+
 // countSlots returns the number of periods between the publish times of o.Previous and o.Current, or zero if that is unknown.
 func countSlots(contract *record.Contract, o *Observation) time.Duration {
 	if contract.Timing != record.TimingDeclared || o.Previous.PublishedAt == 0 {
@@ -90,8 +98,8 @@ func (p *Plan) observeVersionStep(contract *record.Contract, o *Observation, upd
 		*n, amount = numbering{missingStepCount: consecutiveStepCount}, 0
 	case step == 1:
 		n.missingStepCount -= min(n.missingStepCount, 1)
-		if o.Previous.PublishedAt != 0 && o.Current.PublishedAt > o.Previous.PublishedAt {
-			lifetime := max(toDuration(o.Current.PublishedAt-o.Previous.PublishedAt), contract.MinInterval)
+		if lifetime := p.getPreviousLifetime(contract, o); lifetime > 0 {
+			lifetime = max(lifetime, contract.MinInterval)
 			amount += int64(max(o.ServedAt-p.checkedAt-lifetime, 0) * unseenUnit / lifetime)
 		}
 	}

@@ -1,0 +1,117 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+const versionLimitFailure = "was requested over 8 times"
+
+func TestBatchedFeedThatSlowsDownKeepsTheAverageInTheNextWindow(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ledger-15 (batched)", "requests were made in 10 minutes", func(t *testing.T) {
+		checkCostAfterSlowdown(t, fastDeclaredContract, 12*time.Second, true)
+	})
+}
+
+func TestLonePeerKeepsTheCountOfABatchedFeedAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ledger-4 (batched)", versionLimitFailure, func(t *testing.T) {
+		n, disks := newTestNetwork(t, 0), newTestDisks(1)
+		s := newStoppableSource(n, countedContracts["declared"], time.Hour)
+		s.makeBatched()
+		for range 12 {
+			n.restartAll(disks, s.descriptor)
+			n.run(8 * time.Second)
+		}
+		s.checkVersionLimit(t)
+	})
+}
+
+func TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K14", versionLimitFailure, func(t *testing.T) {
+		n := newTestNetwork(t, 20)
+		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
+		n.subscribeAll(s.descriptor)
+		n.run(time.Minute)
+		n.isCut = func(from, to *testTab) bool { return from.index%2 != to.index%2 }
+		s.stoppedAt = n.now + 40*time.Second
+		n.run(90 * time.Second)
+		for _, tab := range n.tabs {
+			if tab.index%2 == 1 {
+				tab.isStopped = true
+			}
+		}
+		n.run(9 * time.Minute)
+		s.checkVersionLimit(t)
+	})
+}
+
+func TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K15", versionLimitFailure, func(t *testing.T) {
+		n := newTestNetwork(t, 40)
+		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
+		n.subscribeAll(s.descriptor)
+		n.run(time.Minute)
+		s.stoppedAt = n.now
+		respond := n.respond
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			for _, tab := range n.listRunning() {
+				tab.isStopped = len(tab.peer.fetcher.requests) > 0
+			}
+			return respond(descriptor)
+		}
+		n.run(2 * time.Minute)
+		s.checkVersionLimit(t)
+	})
+}
+
+func TestFeedThatNeverChangesKeepsTheAverageWithoutAnAllowance(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K17", "requests for one update", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		n.subscribeAll(newStoppableSource(n, countedContracts["blind"], time.Hour).descriptor)
+		if count := n.countRequests(10 * time.Minute); count > 1 {
+			t.Errorf("%d requests for one update, expected at most 1.5", count)
+		}
+	})
+}
+
+func TestFirstRequestsOfAnOutageAreFiveSecondsApart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K18", "after a Retry-After of 10s", func(t *testing.T) {
+		n := newTestNetwork(t, 8)
+		n.subscribeAll(newTestDescriptor("eth"))
+		n.run(20 * time.Second)
+		n.respond = func(*Descriptor) FetchResult {
+			return FetchResult{Outcome: OutcomeThrottled, RetryAfter: 10 * time.Second}
+		}
+		n.requestTimes = nil
+		n.run(40 * time.Second)
+		for index, at := range n.requestTimes[1:] {
+			if gap := at - n.requestTimes[index]; gap < 5*time.Second {
+				t.Errorf("a request came %v after a Retry-After of 10s, expected at least 5s", gap)
+			}
+		}
+	})
+}
+
+func TestFeedThatResumesIsFoundWithinTheFreshnessBound(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K25", "no request followed", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
+		n.subscribeAll(s.descriptor)
+		n.run(time.Minute)
+		s.stoppedAt = n.now
+		n.run(200 * time.Second)
+		s.stoppedAt = never
+		if n.countRequests(FreshnessBound) == 0 {
+			t.Errorf("no request followed the end of the pause within %v", FreshnessBound)
+		}
+	})
+}
