@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -97,7 +98,7 @@ func (p *Peer) buildPlanObservation(f *feed, previous *round, current *Record, o
 	if observed.Verdict == record.VerdictNew && p.isRestoredVersion(f, current) {
 		observed.Verdict = record.VerdictSame
 	}
-	if observed.Verdict == record.VerdictNew && previous.responseTime != 0 && o.responseTime > getHedgeDelay(previous.responseTime) {
+	if observed.Verdict == record.VerdictNew && lease.HasStalled(o.responseTime, previous.responseTime) {
 		// A provider that has stalled may have read the version long after the request arrived.
 		observed.ServedAt = o.servedAt
 	}

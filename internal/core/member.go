@@ -5,6 +5,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -15,9 +16,6 @@ const (
 	memberTerm = 4 * time.Minute
 	// minMemberTerm is that of a poor fetcher.
 	minMemberTerm = 10 * time.Second
-	// minHedgeDelay and hedgeFactor, times the usual response time, bound how long one request holds up the other members.
-	minHedgeDelay = 1300 * time.Millisecond
-	hedgeFactor   = 3
 	// firstResponseTime is assumed for a feed that has had no response.
 	firstResponseTime = time.Second
 	// reregistrationDelay keeps a member that failed or was too slow from volunteering for its own vacancy.
@@ -350,10 +348,6 @@ func (f *feed) computeStandInID(version *Record) uint32 {
 	return uint32(version.Version) ^ uint32(f.id)
 }
 
-func getHedgeDelay(responseTime time.Duration) time.Duration {
-	return max(minHedgeDelay, hedgeFactor*responseTime)
-}
-
 // announceRequest tells the members and the holders that a request is open, and for how long they should wait.
 // It repeats that until the request is far slower than usual. The next member then goes ahead.
 func (p *Peer) announceRequest(f *feed) {
@@ -365,7 +359,7 @@ func (p *Peer) announceRequest(f *feed) {
 	elapsed := p.now - q.sentAt
 	wait := max(usual*3/2, elapsed/2, p.getStep()/2)
 	own.progressAt = p.now + wait
-	switch limit := getHedgeDelay(usual); {
+	switch limit := lease.GetStallTime(usual); {
 	case q.isLongPoll && q.heartbeatAt != 0:
 		own.progressAt = never
 		return

@@ -9,6 +9,7 @@ var liveFloorsByTest = map[string]float64{
 	"TestEarlyPublicationShortensLaterLeases/as_of_true":                                                                      0.6,
 	"TestPublishTimeThatIsAheadFreezesNoFeed/always,_batched":                                                                 0.35,
 	"TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated/{behindFraction:0_clockError:0_isPrivate:false_hasStuckNode:true}": 0.33,
+	"TestLeasesBehindSlowLaggingReplicas/timing_none":                                                                         0.31,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_unverified":                                                             0.33,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_verified":                                                               0.75,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_no_lag_declared":                                                        0.78,

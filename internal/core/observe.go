@@ -250,8 +250,7 @@ func (p *Peer) getLead(f *feed) time.Duration {
 func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	c, elapsed := p.getConnection(q.feed), p.now-q.sentAt
 	c.usedAt = p.now
-	usual := q.feed.election.responseTime
-	if hasStalled := usual != 0 && elapsed > getHedgeDelay(usual); q.isWarm && !q.isLongPoll && !hasStalled && result.Outcome <= OutcomeUnchanged {
+	if hasStalled := lease.HasStalled(elapsed, q.feed.election.responseTime); q.isWarm && !q.isLongPoll && !hasStalled && result.Outcome <= OutcomeUnchanged {
 		c.roundTrip = cmp.Or(c.roundTrip, c.sampleRoundTrip(result, elapsed)) + c.roundTrip/64
 	}
 	// Any response bounds the round trip. With too long a one, requests would come before their due time.

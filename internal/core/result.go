@@ -6,6 +6,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -82,7 +83,7 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 	if isNew {
 		sent.contentBytes = len(current.Content)
 	}
-	isUnfit := (isOvertaken && o.responseTime > minHedgeDelay) || o.batch.hasRefusedItem
+	isUnfit := (isOvertaken && o.responseTime > lease.GetStallTime(0)) || o.batch.hasRefusedItem
 	if isUnfit || f.cooldown.failureCount > 1 || sent.deferral > maxCooldown || o.outcome == OutcomeRejected {
 		// The member gives up its place or, if no watcher can take it, ranks last.
 		f.volunteerAt = max(p.now+reregistrationDelay, f.cooldown.until, f.volunteerAt)

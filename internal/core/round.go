@@ -6,7 +6,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
-	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/tree"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -140,7 +139,9 @@ func (p *Peer) getElectionShare(f *feed) float64 {
 }
 
 // getVersionLimit returns the number of requests for one version of f that this peer's component may make.
-func (p *Peer) getVersionLimit(f *feed) int { return int(p.getElectionShare(f) / share.Min) }
+func (p *Peer) getVersionLimit(f *feed) int {
+	return schedule.ComputeVersionLimit(p.getElectionShare(f))
+}
 
 // getTiming returns when the first member may send its request, by the round, the contract, the ledger and the share.
 func (p *Peer) getTiming(f *feed) election.Timing {

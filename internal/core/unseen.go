@@ -34,7 +34,7 @@ func (p *Peer) countRemainingRequests(f *feed) int {
 
 // countRequests returns the number of requests that count toward the limit of f's version.
 func (p *Peer) countRequests(f *feed) int {
-	return schedule.MaxRequestsPerVersion - f.election.ledger.CountRemainingRequests(p.now, &f.descriptor.Contract, 1)
+	return f.election.ledger.CountRequests(p.now, &f.descriptor.Contract)
 }
 
 // needsConfirmation reports whether this member has used its part of the version's limit while it may be cut off.

@@ -26,7 +26,7 @@ type Count struct {
 
 // CountRequests returns the Count.RequestCount of the known version.
 func (i *Item) CountRequests(now wire.Time) uint8 {
-	return uint8(schedule.MaxRequestsPerVersion - i.countRemainingRequests(now, 1))
+	return uint8(i.getLedger().CountRequests(now, &i.Contract))
 }
 
 // Inherit takes in the count that the feed's tree has for displayed. otherLevel is that of the group which made
@@ -84,7 +84,7 @@ func (i *Item) removeEarlierRequests() {
 // assumeEarlierRequests follows the first answer with a version on a side of a split. The other sides may count on this one
 // knowing the requests from before the split. A paused version may have had any number, and a blind one all its early polls.
 func (i *Item) assumeEarlierRequests(a *Answer) {
-	switch limit := uint8(a.Share * schedule.MaxRequestsPerVersion); {
+	switch limit := uint8(schedule.ComputeVersionLimit(a.Share)); {
 	case limit == schedule.MaxRequestsPerVersion:
 	case limit <= schedule.MaxRequestsPerVersion/2 && a.At-i.answeredAt > abandonmentDelay && i.isPausedByDate(a.Date):
 		// This side has not followed the feed, so the return of its share does not bring the count either.
@@ -148,7 +148,7 @@ func (i *Item) getLimitEnd(share float64) wire.Time {
 // getReserveEnd returns the time before which no request may reach the provider, or zero. A version's last
 // requests wait until the contract says that it is replaced, because only a request can show that it is.
 func (i *Item) getReserveEnd(share float64) wire.Time {
-	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, int(share*schedule.MaxRequestsPerVersion)/3)
+	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, schedule.ComputeVersionLimit(share)/3)
 	if longest := i.getLongestInterval(); overdueAt == 0 && longest != 0 {
 		// Only other groups have requested the version.
 		overdueAt = max(i.inherited.At, i.Ledger.GetFoundTime()) + longest

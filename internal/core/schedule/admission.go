@@ -23,14 +23,14 @@ const (
 // GetNextRequestTime returns the first time from now on at which a peer with share may
 // make a request, unless the ledger changes. It returns wire.Never for a share under 1/8.
 func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, share float64) wire.Time {
-	if computeVersionLimit(share) < 1 {
+	if ComputeVersionLimit(share) < 1 {
 		return wire.Never
 	}
 	if l.window.usedCount == 0 {
 		return now
 	}
-	at := max(now, l.getVersionLimitEnd(contract, computeVersionLimit(share)), l.getExcessEnd(contract))
-	if limit, longest := computeVersionLimit(share), getLongestInterval(contract); l.recentCount+1 >= limit-(limit+1)/4 && limit > 2 && l.sampleCount > 0 {
+	at := max(now, l.getVersionLimitEnd(contract, ComputeVersionLimit(share)), l.getExcessEnd(contract))
+	if limit, longest := ComputeVersionLimit(share), getLongestInterval(contract); l.recentCount+1 >= limit-(limit+1)/4 && limit > 2 && l.sampleCount > 0 {
 		// The last requests of a version wait until it is overdue, or early ones could stop the feed for 10 minutes.
 		at = max(at, l.foundAt+min(longest, costWindow))
 	}
@@ -125,7 +125,7 @@ type quota struct {
 }
 
 func (l *Ledger) getQuota(now wire.Time, contract *record.Contract, share float64) quota {
-	limit := max(computeVersionLimit(share), 1)
+	limit := max(ComputeVersionLimit(share), 1)
 	q := quota{limit: limit, remainingCount: limit, renewedAt: now + entryLifetime, surplus: float64(l.getBalance(now)+l.getReserve()) / float64(computeCost(share))}
 	q.excess = l.window.excess.countRequests()
 	q.isNewFeed = l.sampleCount <= newFeedVersionCount

@@ -37,10 +37,10 @@ func (l *Ledger) CopyBalance(group *Ledger) { l.window = group.window }
 
 // GetVersionLimitEnd returns the time from which the limit of one version allows a request, whatever the balance.
 func (l *Ledger) GetVersionLimitEnd(contract *record.Contract, share float64) wire.Time {
-	if computeVersionLimit(share) < 1 {
+	if ComputeVersionLimit(share) < 1 {
 		return wire.Never
 	}
-	return l.getVersionLimitEnd(contract, computeVersionLimit(l.getVersionShare(contract, share)))
+	return l.getVersionLimitEnd(contract, ComputeVersionLimit(l.getVersionShare(contract, share)))
 }
 
 // getVersionShare returns the part of the current version's limit that a side with share may use.

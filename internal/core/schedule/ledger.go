@@ -111,7 +111,7 @@ type Ledger struct {
 
 // computeCost returns the cost of a request. A peer whose share allows none can only hear of another peer's, whose ledger has the cost.
 func computeCost(share float64) cost {
-	if computeVersionLimit(share) < 1 {
+	if ComputeVersionLimit(share) < 1 {
 		return requestCost
 	}
 	return cost(math.Ceil(float64(requestCost) / min(share, 1)))

@@ -16,7 +16,8 @@ const (
 	firstStallDelay, maxStallDelay = 8 * time.Second, 32 * time.Second
 )
 
-func computeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
+// ComputeVersionLimit returns the number of requests for one version that a side with share may make.
+func ComputeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
 
 // expiries holds the times, in order, at which requests stop counting toward the limit of one version.
 type expiries struct {
@@ -100,6 +101,11 @@ func (l *Ledger) listVersionExpiries(contract *record.Contract, limit int, heldT
 		}
 	}
 	return current, older
+}
+
+// CountRequests returns the number of requests that count toward the limit of the current version.
+func (l *Ledger) CountRequests(now wire.Time, contract *record.Contract) int {
+	return MaxRequestsPerVersion - l.CountRemainingRequests(now, contract, 1)
 }
 
 // IsNearVersionLimit reports whether three requests at once would exceed the limit of the current version.
