@@ -226,6 +226,9 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	case f.notice.leaseAt <= s.restoredAt && !f.record.IsPublishedAfter(f.displayed):
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
+	case p.isRestoredAhead(f):
+		// The next update is renumbered.
+		return false
 	case f.record.Version > f.displayed.Version || f.record.Compare(f.displayed) > 0:
 		return true
 	case p.now-s.reviewedAt < floorReviewInterval:

@@ -72,3 +72,29 @@ func (p *Peer) signRebased(f *feed, rebased, original *Record) *Record {
 	p.signRecord(f, rebased)
 	return p.verifyRecord(f, rebased.Encode(), p.id)
 }
+
+// isRestoredAhead reports whether the restored value of an unversioned feed has a version above f.record's, and that is a time which has passed.
+// The fetchers' clock is then behind the one that numbered it.
+func (p *Peer) isRestoredAhead(f *feed) bool {
+	return f.floor != nil && f.descriptor.Contract.IsUnversioned && f.record.Version < f.displayed.Version &&
+		f.displayed.Version <= uint64(max(p.getWallClock()+record.WallClockTolerance.Milliseconds(), 0))
+}
+
+// rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
+// No holder need have that value. The parent pulls the new record, as any in which a child is ahead.
+func (p *Peer) rebaseOnRestored(f *feed) bool {
+	if !p.isRestoredAhead(f) || (f.notice.leaseAt <= f.floor.restoredAt && !f.record.IsPublishedAfter(f.displayed)) || p.isPublishedBeforeDisplayed(f) {
+		return false
+	}
+	latest := f.proof
+	rebased := p.signRebased(f, &Record{
+		Epoch: latest.Epoch, Version: f.displayed.Version + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
+	}, f.record)
+	if rebased == nil {
+		return false
+	}
+	if f.record, f.proof = rebased, rebased; f.parent != nil {
+		p.sendSubscribe(f, f.parent)
+	}
+	return true
+}

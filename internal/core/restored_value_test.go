@@ -222,3 +222,24 @@ func TestLaggingForkWithALaterRequestIsNotDisplayed(t *testing.T) {
 		}
 	}
 }
+
+// The only fetcher's clock is slow, and no holder has the watcher's last version.
+func TestSlowClockOfTheFirstFetcherStartsNoEpoch(t *testing.T) {
+	for _, lag := range []time.Duration{30 * time.Second, time.Hour} {
+		runWithAndWithoutBatches(t, lag.String(), func(t *testing.T, batchLimit int) {
+			n := newTestNetwork(t, 5)
+			s, fetcher := newOrderedSource(n, Contract{IsUnversioned: true}, batchLimit), n.tabs[0]
+			fetcher.peer.options.WallClock = fetcher.peer.options.WallClock.Add(-lag)
+			stored := Record{Version: uint64(testEpoch + n.now.Milliseconds()), Hash: sha256.Sum256([]byte("0")), HasContent: true, Content: []byte("0"), Signer: make([]byte, 32)}
+			s.subscribe(n.tabs[:1])
+			n.run(5 * time.Second)
+			watcher := n.addTab(Options{IsReceiveOnly: true})
+			watcher.subscribe(s.descriptor, SubscribeOptions{Restored: stored.Encode(), ResolveItem: func(string) *Descriptor { return s.descriptor }})
+			s.requireAscendingRanks(make([]int, len(n.tabs)), 20*time.Second)
+			value := watcher.values[s.id]
+			if age := n.now.Milliseconds() - int64(parseRank(value.Record)); value.Epoch != 0 || value.Status != StatusLive || age > 3000 {
+				t.Errorf("the watcher shows content of %d ms ago as %v in epoch %d, expected a current live one in epoch 0", age, value.Status, value.Epoch)
+			}
+		})
+	}
+}

@@ -284,6 +284,9 @@ func (p *Peer) acceptUpdate(f *feed, record *Record, n notice, source *link, ori
 	default:
 		return
 	}
+	if p.rebaseOnRestored(f) {
+		order = 1
+	}
 	if origin == OriginPeer || p.options.Config.Delivery == DeliveryStandingPull {
 		p.forwardUpdate(f, source, order > 0, originAt)
 	}
