@@ -6,9 +6,9 @@
 
 **Cause.** That of operator-9. The refused item backed off for everybody, and the same member won every retry, because the digest that ranks the members changed only with a new version.
 
-**Fix.** A member that fails an item as invalid ranks last, gives up its place and stays out for 1 to 8 minutes. That applies to an item's first five failures in a row, so an item that every member refuses does not keep
-emptying the shortlist. A failed request is now part of the digest, so each later retry draws a new ranking.
+**Fix.** A member that fails an item as invalid ranks last for a minute. That applies to an item's first five failures in a row.
+At first it also left the shortlist, which caused [freshness-10](freshness-10-one-member.md). A failed request is now part of the digest, so each later retry draws a new ranking.
 
 **Tests.** `TestMembersWithStricterChecksDoNotStopABatch` had 0 to 32% live time without the fix, and requires 95%. `TestItemThatEveryMemberRefusesFailsOnlyItsFeed` checks that the others stay live throughout.
 
-**Cost.** An invalid item replaces up to five members of its group.
+**Cost.** A stricter member fails the item again once a minute.

@@ -21,8 +21,6 @@ const (
 	silenceSteps = 4
 	// mergeSettleTime is the time after a split within which duplicate groups and shortlists are resolved.
 	mergeSettleTime = time.Minute
-	// maxRefusalCount bounds the doublings of the time for which a member that has refused an item does not volunteer.
-	maxRefusalCount = 3
 )
 
 // batchRequest is the part of a request that only groups have.
@@ -195,12 +193,13 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 	e.group.table.CountUnseenRequests(answer)
 	e.group.ownLedger.SettleBatch(q.ledgerID, o.servedAt, ownUpdateCount, group.descriptor.Contract.MinInterval)
 	e.group.resultAt, o.batch.digest = p.now, e.group.table.ComputeDigest()|1
-	if p.updateCooldown(q, &o); o.batch.hasRefusedItem {
-		group.volunteerAt = p.now + reregistrationDelay<<group.refusalCount
-		group.refusalCount = min(group.refusalCount+1, maxRefusalCount)
-	}
+	p.updateCooldown(q, &o)
+	volunteerAt := group.volunteerAt
 	// The result is one packet, which the other members wait for.
-	p.publishResult(group, &o, nil, q.isOvertaken)
+	if p.publishResult(group, &o, nil, q.isOvertaken); o.batch.hasRefusedItem {
+		// The member ranks last but stays, because the item may be invalid for every member.
+		group.volunteerAt = volunteerAt
+	}
 	p.publishItems(group, outcomes)
 	if !group.isLocalGroup() {
 		p.moveSurplusItems(group, outcomes)

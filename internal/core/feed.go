@@ -33,8 +33,6 @@ type feed struct {
 	root       *rootState     // Set while no neighbor is closer to the feed.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt Time
-	// refusalCount counts this peer's results with batchObservation.hasRefusedItem.
-	refusalCount uint8
 	// spareUntil follows a refused registration.
 	spareUntil           Time
 	cooldown             cooldown

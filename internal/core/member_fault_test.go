@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/proof"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockoracle"
 )
@@ -92,4 +93,34 @@ func (n *testNetwork) rotateOracle(descriptor *Descriptor, tabs []*testTab) {
 		tab.peer.options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(key)}}}}})
 	}
 	n.serveOracleOfGeneration(1, 0)
+}
+
+func TestOftenInvalidItemLeavesItsGroupSeveralMembers(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(strconv.Itoa(int(seed)), func(t *testing.T) {
+			t.Parallel()
+			n := newBatchNetwork(t, 5)
+			n.subscribeLists(2, false)
+			respond, count := n.respondToItem, seed
+			n.respondToItem = func(parameter string) FetchResult {
+				if count++; parameter != "coin0" && parameter <= "coin2" && count%3 == 0 {
+					return FetchResult{Outcome: OutcomeFailed, ItemError: ItemErrorInvalid}
+				}
+				return respond(parameter)
+			}
+			n.run(time.Minute + time.Duration(seed)*17*time.Second)
+			group := batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel).ComputeID("test")
+			for range 120 {
+				memberCount := 0
+				for _, tab := range n.tabs {
+					if f := tab.peer.feeds.getPublic(group); f != nil && f.isConfirmedMember() {
+						memberCount++
+					}
+				}
+				if liveTime := n.measureLiveTime(n.tabs[0], newBatchedDescriptor("coin0").ComputeID("test"), time.Second); memberCount < 4 || liveTime < time.Second {
+					t.Fatalf("the group has %d members at %v, and a healthy feed was live for %v of 1s; expected at least 4, and all", memberCount, n.now, liveTime)
+				}
+			}
+		})
+	}
 }
