@@ -2,7 +2,9 @@ package node
 
 import (
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -38,6 +40,29 @@ func TestRedirectIsCountedAndALastingOneIsPaidOnce(t *testing.T) {
 		}
 		if paidCount := n.GetStats().PaidRequestCount; count.Load() != test.expectedCount || paidCount != test.expectedCount {
 			t.Errorf("%+v: the provider saw %d requests, and the peer counted %d", test, count.Load(), paidCount)
+		}
+	}
+}
+
+func TestPermanentRedirectAppliesOnlyToItsOwnRequest(t *testing.T) {
+	t.Parallel()
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.URL.Path == "/price" && request.URL.RawQuery+request.Header.Get("User")+string(body) == "aaa" {
+			http.Redirect(writer, request, "/moved?a", http.StatusPermanentRedirect)
+		}
+	}))
+	var targets redirectTargets
+	for _, variant := range []string{"aaa", "baa", "aba", "aab"} {
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/price?"+variant[:1], strings.NewReader(variant[2:]))
+		request.Header.Set("User", variant[1:2])
+		response, err := targets.send(http.Client{}, request, func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if path := response.Request.URL.Path; (path == "/moved") != (variant == "aaa") {
+			t.Errorf("the query, user and body %q were sent to %s", variant, path)
 		}
 	}
 }

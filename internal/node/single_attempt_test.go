@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -28,5 +29,22 @@ func TestRequestIsNotRepeatedOnAClosedConnection(t *testing.T) {
 	}
 	if count := droppedCount.Load(); count != 1 {
 		t.Errorf("the provider read the request %d times, expected once", count)
+	}
+}
+
+func TestRequestMayBeRepeatedOnHTTP2(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
+	request = preventRepeat(request)
+	response, err := server.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	if _, err = selectProxy(request); err != nil || response.ProtoMajor != 2 {
+		t.Errorf("after an attempt on %s, a second one gets the error %v", response.Proto, err)
 	}
 }

@@ -16,6 +16,9 @@ import type { Entry, ValueStore } from './value-store.ts';
 /** A feed that enters `mesh` mode keeps polling until the mesh is live, but no longer than this. */
 const HANDOVER_TIMEOUT_MS = 10_000;
 
+/** A restart for other credentials costs a request, and an application may compute a header in every render. */
+const MIN_RESTART_INTERVAL_MS = 10_000;
+
 export const LOADING_STATE: FeedState<never> = /* @__PURE__ */ Object.freeze({ status: 'loading' });
 
 export interface FeedContext extends PollContext {
@@ -41,6 +44,7 @@ export class FeedController<T> implements EngineSubscriber {
   private notifiedState: FeedState<T> = LOADING_STATE;
   private expiryTimer: ReturnType<typeof setTimeout> | undefined;
   private handoverTimer: ReturnType<typeof setTimeout> | undefined;
+  private restartTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly storage: FeedStorage;
   private readonly display: FeedDisplay<T>;
   private readonly context: FeedContext;
@@ -128,6 +132,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.listeners.clear();
     this.setMode(undefined, true);
     this.isClosed = true;
+    clearTimeout(this.restartTimer);
     this.storage.close();
   }
 
@@ -199,17 +204,23 @@ export class FeedController<T> implements EngineSubscriber {
     this.emitRequest('mesh', durationMs, error);
   }
 
-  /** Restarts the transports if the listener that supplied their credentials has left, and the oldest remaining one has others. */
+  /** Takes the credentials of the oldest listener, or without one those of `defaultFeed`. Other settings than `fetch` restart the transports. */
   private updateCredentials(defaultFeed: FeedDefinition<T>): void {
     const [feed = defaultFeed] = this.listeners.values();
-    const { requestSettings, options } = this.feed;
-    const hasOtherSettings = feed.requestSettings !== requestSettings || Boolean(feed.options.fetch) !== Boolean(options.fetch);
-    if (!hasOtherSettings && feed.options.fetch === options.fetch) return;
-    this.feed = feed;
-    this.stopPolling();
-    // The engine's requests read `fetch` from `this.feed`.
-    if (hasOtherSettings) this.leaveEngine();
-    this.update();
+    if (feed.requestSettings === this.feed.requestSettings && Boolean(feed.options.fetch) === Boolean(this.feed.options.fetch)) {
+      // The engine's requests read `fetch` from `this.feed`.
+      this.feed = feed;
+      if (this.poller) this.poller.feed = feed;
+    } else if (this.restartTimer === undefined) {
+      this.restartTimer = setTimeout(() => {
+        this.restartTimer = undefined;
+        this.updateCredentials(this.feed);
+      }, MIN_RESTART_INTERVAL_MS);
+      this.feed = feed;
+      this.stopPolling();
+      this.leaveEngine();
+      this.update();
+    }
   }
 
   private stopPolling(): void {

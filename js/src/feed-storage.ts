@@ -3,9 +3,11 @@ import { getFloorKey, isBefore, raiseFloor, readFloor } from './floor-store.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { hashStorageKey, STORAGE_TIMEOUT_MS, type Entry, type StoredEntry, type ValueStore } from './value-store.ts';
 
-/** How long a feed whose floor is unknown waits for a database that fails or does not open. */
+/** How long a feed waits for a database that does not open or, if its floor is unknown, that fails. */
 const UNKNOWN_FLOOR_TIMEOUT_MS = 30_000;
 const RETRY_DELAY_MS = 500;
+/** After this many failed reads a feed uses its floor in localStorage, if it has one. */
+const MAX_FAILURE_COUNT = 4;
 
 /** The errors with which a browser denies IndexedDB to a page, which then has stored nothing in it. */
 function isStorageDenied(error: unknown): boolean {
@@ -64,7 +66,7 @@ export class FeedStorage {
   private async readEntry(isFloorKnown: boolean): Promise<StoredEntry | undefined> {
     const { store } = this;
     let reading: Promise<{ entry: StoredEntry | undefined } | undefined> | undefined;
-    for (let waitedMs = 0; !this.isClosed; ) {
+    for (let waitedMs = 0, failureCount = 0; !this.isClosed; ) {
       reading ??= Promise.all(this.readKeys.map((keys) => store.read(...keys))).then(
         (entries) => ({ entry: entries.reduce((a, b) => (!a || (b && isBefore(a, b)) ? b : a)) }),
         (error: unknown) => (store.reportError(error), isStorageDenied(error) ? { entry: undefined } : undefined),
@@ -75,14 +77,16 @@ export class FeedStorage {
         reading = undefined;
         await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
         waitedMs += RETRY_DELAY_MS;
+        failureCount++;
       } catch (error) {
         store.reportError(error);
         waitedMs += STORAGE_TIMEOUT_MS;
         // A read on an open connection waits for another transaction, which ends.
-        if (store.isOpen && !isFloorKnown) continue;
+        if (store.isOpen) continue;
       }
       if (waitedMs >= UNKNOWN_FLOOR_TIMEOUT_MS) store.isUnavailable = true;
-      if (waitedMs >= STORAGE_TIMEOUT_MS && (store.isUnavailable || isFloorKnown)) break;
+      // A browser writes localStorage lazily, so after a crash that floor is outdated. It replaces only a database that fails.
+      if (waitedMs >= STORAGE_TIMEOUT_MS && (store.isUnavailable || (isFloorKnown && failureCount >= MAX_FAILURE_COUNT))) break;
     }
     return undefined;
   }

@@ -1,5 +1,6 @@
-import { useEffect, useMemo, useRef, useState, useSyncExternalStore } from 'react';
+import { useEffect, useMemo, useRef, useSyncExternalStore } from 'react';
 import { isDerived } from './derived-feed.ts';
+import { useCredentials } from './react-credentials.ts';
 import { getDefinition, type CommonSourceOptions } from './sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
@@ -17,22 +18,6 @@ const DISABLED_STORE = { subscribe: () => (): void => undefined, getState: getLo
 const IDLE_STATUS: ReadStatus = { status: 'idle' };
 
 type FetchFunction = CommonSourceOptions['fetch'];
-
-/**
- * Returns `fetch` if it keeps its identity between renders, so that a new function, which may have other credentials, is a new
- * subscription. For a function that each render creates, it returns one function that calls the latest. A repeated render tells the two apart.
- */
-function useStableFetch(feedId: string | undefined, fetch: FetchFunction): FetchFunction {
-  const [seen, setSeen] = useState<{ feedId?: string | undefined; fetch?: FetchFunction; kind?: 'unknown' | 'stable' | 'inline' }>({});
-  const isInline = fetch !== undefined && seen.kind === 'inline' && seen.feedId === feedId;
-  if (seen.kind === 'unknown') setSeen({ feedId, fetch, kind: fetch === seen.fetch ? 'stable' : 'inline' });
-  else if (fetch && fetch !== seen.fetch && !isInline) setSeen({ fetch, kind: 'unknown' });
-
-  const latest = useRef(fetch);
-  useEffect(() => void (latest.current = fetch ?? latest.current));
-  const [callLatest] = useState<FetchFunction>(() => (url: string, init: RequestInit) => (latest.current ?? globalThis.fetch)(url, init));
-  return isInline ? callLatest : fetch;
-}
 
 function replaceFetch<T>(feed: Feed<T>, fetch: FetchFunction): Feed<T> {
   const replaced = isDerived(feed) ? { base: replaceFetch(feed.base, fetch) } : { options: { ...getDefinition(feed).options, fetch } };
@@ -57,12 +42,14 @@ function createStore<T>(mesh: Mesh, feed: Feed<T>): { subscribe: (onChange: () =
  */
 export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, { select, enabled = true }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
   const definition = enabled && feed ? getDefinition(feed) : undefined;
-  const fetch = useStableFetch(definition?.id, definition?.options.fetch);
+  const hasNewState = useRef((): boolean => false);
+  const { generation, fetch } = useCredentials(definition, hasNewState.current);
   const { subscribe, getState } = useMemo(
     () => (enabled && feed ? createStore(mesh, replaceFetch(feed, fetch)) : DISABLED_STORE),
-    [mesh, feed?.id, definition?.requestSettings, fetch, enabled],
+    [mesh, feed?.id, generation, fetch, enabled],
   );
   const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getLoadingState);
+  useEffect(() => void (hasNewState.current = () => getState() !== state));
   const hasValue = state.version !== undefined;
   const data = useMemo(() => (select && hasValue ? select(state.data) : state.data), [select, hasValue, state.data]);
   return useMemo(() => (select && hasValue ? { ...state, data } : state) as FeedState<Selected>, [select, hasValue, state, data]);

@@ -113,3 +113,52 @@ test('a component that is remounted for another cookie never renders the previou
   await act(() => advance(1500));
   expect([...rendered]).toEqual(['alice undefined', 'alice alice', 'bob undefined', 'bob bob']);
 });
+
+const RENDER_OPTIONS: Record<string, () => Options> = {
+  'fetch function': () => ({ fetch: (url, init) => fetch(url, init) }),
+  'request id': () => ({ headers: { 'Request-Id': String(Math.random()) } }),
+  timestamp: () => ({ headers: { Timestamp: String(Date.now()) } }),
+};
+
+/** Renders a hook for 10 s, with a provider that answers in 250 ms, and returns its last status and the number of requests. */
+async function renderRepeatedly(scope: 'public' | 'private', kind: string, isBuiltInParent: boolean): Promise<[string, number]> {
+  const mesh = openMesh({ mode: 'direct' });
+  const respond = vi.fn(() => new Promise((resolve) => setTimeout(resolve, 250, Response.json('value'))));
+  vi.stubGlobal('fetch', respond);
+  const buildFeed = (): Feed<string> => declareAccount('cookie', '', { scope, trust: 'trustPeers', ...RENDER_OPTIONS[kind]?.() });
+  const { result, rerender } = renderHook((feed?: Feed<string>) => useFeed(mesh, feed ?? buildFeed()), { initialProps: isBuiltInParent ? buildFeed() : undefined });
+  for (let step = 0; step < 100; step++) {
+    await act(() => advance(100));
+    if (isBuiltInParent) rerender(buildFeed());
+  }
+  return [result.current.status, respond.mock.calls.length];
+}
+
+test.for([
+  ['public', 'fetch function', true],
+  ['private', 'fetch function', true],
+  ['public', 'request id', true],
+  ['private', 'request id', false],
+  ['private', 'timestamp', false],
+] as const)('a %s feed with a new %s in every render loads, at about its poll interval (built in the parent: %s)', async ([scope, kind, isBuiltInParent]) => {
+  const [status, requestCount] = await renderRepeatedly(scope, kind, isBuiltInParent);
+  expect(status).toBe('live');
+  expect(requestCount).toBeLessThanOrEqual(scope === 'public' ? 12 : 16);
+});
+
+test.fails('page-2: a private feed with a new header in every render of a parent loads', async () => {
+  expect((await renderRepeatedly('private', 'request id', true))[0]).toBe('live');
+});
+
+test('a header that each render computes does not hide a change of another one', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const useAccount = (user: string): unknown => useFeed(mesh, declareAccount('cookie', '', { headers: { Authorization: user, 'Request-Id': String(Math.random()) } })).data;
+  const { result, rerender } = renderHook(useAccount, { initialProps: 'alice' });
+  for (const user of ['bob', 'alice', 'bob', 'alice', 'bob', 'alice', 'bob']) {
+    await act(() => advance(100));
+    rerender(user);
+    expect(result.current).toBeUndefined();
+  }
+  await act(() => advance(100));
+  expect(result.current).toBe('bob');
+});

@@ -177,3 +177,16 @@ test('the Worker stores no record until one has replaced a polled value', async 
   await getWorker().display(21, 100);
   expect(isWorkerStoring()).toBe(true);
 });
+
+test('an outdated floor in localStorage does not replace a database that opens slowly', async () => {
+  await showVersionAndLag();
+  for (const key of Object.keys(localStorage).filter((name) => name.startsWith('fetchmesh-floor'))) localStorage.setItem(key, '1 0 10 0 0');
+  const opened = await waitForRequest(indexedDB.open('fetchmesh-values-1'));
+  const request = { result: opened } as IDBOpenDBRequest;
+  vi.spyOn(indexedDB, 'open').mockReturnValueOnce(request);
+  const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
+  await advance(10_000);
+  request.onsuccess?.(new Event('success'));
+  await advance(1000);
+  expect(states).toEqual(['loading', 'stale expired v20 100']);
+});

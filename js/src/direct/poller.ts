@@ -35,6 +35,8 @@ export interface PollContext {
 export class Poller<T> implements BisectionMember {
   /** Set from when a poll has to wait for a cap until its result. */
   isCapped = false;
+  /** It may be replaced by a definition that differs only in `fetch`. */
+  feed: FeedDefinition<T>;
   private isStopped = false;
   private cancelWait: (() => void) | undefined;
   /** The open request that includes the feed. */
@@ -50,7 +52,6 @@ export class Poller<T> implements BisectionMember {
   /** Includes this poller. */
   private readonly siblings: Set<Poller<unknown>>;
   private readonly context: PollContext;
-  private readonly feed: FeedDefinition<T>;
   private readonly listener: PollListener<T>;
 
   constructor(context: PollContext, feed: FeedDefinition<T>, listener: PollListener<T>) {
