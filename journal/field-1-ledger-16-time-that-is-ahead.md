@@ -9,7 +9,7 @@ A publish time after `as_of`, and a hint beyond the longest interval, count as a
 The plan also never puts a response's time more than 2 s after its receipt, and a feed borrows no slot from its siblings that starts after its version arrived.
 
 Without a declared longest interval nothing refutes a hint. One that is 16 times as far ahead as the recent ones counts only as far as those; each request that finds the version unchanged multiplies that by 16.
-A true hint of 16 hours thus costs three requests, and a wrong one is late by at most the longest recent interval.
+A true hint of 16 hours thus costs about four requests, and a wrong one is late by at most the longest recent interval.
 
 A wrong guess: that a refutation need only last for its own version. A provider that stamps the end of each interval was first seen in the last 100 ms of one, and the mark was 11.75 s late. The next version now inherits it.
 
