@@ -35,9 +35,13 @@ type timesCase struct {
 	editResult          func(elapsed time.Duration, result *FetchResult)
 	// deviceError is how far the devices' calendars are ahead.
 	deviceError time.Duration
+	// firstDeviceError is added to it for the first watcher.
+	firstDeviceError time.Duration
 	// maxExcess is how late a stale mark may be, and minFinalLive the least live fraction in finalWindow.
 	maxExcess    time.Duration
 	minFinalLive float64
+	// maxFinalLive may be nil.
+	maxFinalLive *float64
 }
 
 func during(duration, value time.Duration) func(time.Duration) time.Duration {
@@ -122,7 +126,7 @@ func (c timesCase) run(t *testing.T, kind string) {
 	}
 	var id FeedID
 	for _, tab := range watchers {
-		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(c.deviceError)
+		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(c.deviceError + c.firstDeviceError*time.Duration(1-min(tab.index, 1)))
 		id = tab.subscribe(descriptor, options)
 	}
 	const step = 100 * time.Millisecond
@@ -144,6 +148,9 @@ func (c timesCase) run(t *testing.T, kind string) {
 		}
 	}
 	t.Logf("late by %v, live for %.2f at the end, %d requests", excess, finalLive, len(n.requestTimes))
+	if c.maxFinalLive != nil && finalLive > *c.maxFinalLive {
+		t.Errorf("the final live fraction is %.2f, expected at most %v", finalLive, *c.maxFinalLive)
+	}
 	if excess > c.maxExcess || !isLiveEnough(t, finalLive, c.minFinalLive) {
 		t.Errorf("a mark was late by %v and the final live fraction is %.2f, expected at most %v and at least %v", excess, finalLive, c.maxExcess, c.minFinalLive)
 	}
@@ -194,6 +201,7 @@ func TestHintThatIsAheadFreezesNoFeed(t *testing.T) {
 		"without any other time":  {contract: hintContract, interval: interval, fields: "n", editResult: wrongHint, minFinalLive: 0.5},
 		"always":                  {contract: hintContract, interval: interval, fields: "pan", editResult: shiftHint(returnAlways(time.Hour)), minFinalLive: 0.7},
 		"no longest interval":     {contract: unbounded, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
+		"as_of 300 ms behind":     {contract: hintContract, interval: 9 * time.Second, fields: "pan", editResult: func(_ time.Duration, result *FetchResult) { result.AsOf -= 300 }, minFinalLive: 0.99},
 		"true hints of 5 minutes": {contract: unbounded, interval: 5 * time.Minute, fields: "pan", minFinalLive: 0.95},
 	}, "unsigned", "signed", "batched", "private")
 }
@@ -202,6 +210,7 @@ func TestPublishTimeThatIsAheadFreezesNoFeed(t *testing.T) {
 	runTimesCases(t, map[string]timesCase{
 		"always":              {contract: declaredContract, fields: "pa", editResult: shiftPublishTime(returnAlways(time.Hour)), minFinalLive: 0.4},
 		"for 6 s":             {contract: declaredContract, fields: "pa", editResult: shiftPublishTime(during(6*time.Second, 40*time.Second)), minFinalLive: 0.95},
+		"an hour for 6 s":     {contract: declaredContract, fields: "pa", editResult: shiftPublishTime(during(6*time.Second, time.Hour)), minFinalLive: 0.95},
 		"timing none":         {contract: blindContract, interval: 4 * time.Second, fields: "pa", editResult: shiftPublishTime(during(6*time.Second, 40*time.Second)), minFinalLive: 0.7},
 		"end of the interval": {contract: slowContract, fields: "pa", editResult: shiftPublishTime(returnAlways(12 * time.Second)), minFinalLive: 0.1},
 	}, "unsigned", "signed", "batched", "private")
@@ -226,6 +235,7 @@ func TestStalledOrLaggingNodeOfAFastChainIsNotLive(t *testing.T) {
 		}
 	}
 	cases["10 minutes behind"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}
+	cases["blocks on demand"] = timesCase{contract: sampledContract, interval: 20 * time.Second, fields: "pd", blockTime: blockTime, minFinalLive: 0.99}
 	cases["blocks of 1.9 s"] = timesCase{contract: sampledContract, interval: 1900 * time.Millisecond, fields: "pd", blockTime: 1900 * time.Millisecond, minFinalLive: 0.99}
 	runTimesCases(t, cases, "unsigned", "batched", "private")
 }
@@ -243,12 +253,18 @@ func TestOldDateIsAge(t *testing.T) {
 	const interval = 400 * time.Millisecond
 	getCycleAge := func(elapsed time.Duration) time.Duration { return (elapsed + time.Hour) % (20 * time.Second) }
 	runTimesCases(t, map[string]timesCase{
-		"frozen":                {contract: unversionedContract, interval: interval, fields: "d", getCacheAge: getElapsedTime, maxExcess: time.Second},
-		"frozen, fast device":   {contract: sampledContract, interval: interval, fields: "pd", getCacheAge: getElapsedTime, deviceError: time.Hour, maxExcess: time.Second},
-		"frozen, slow device":   {contract: sampledContract, interval: interval, fields: "pd", getCacheAge: getElapsedTime, deviceError: -time.Hour, maxExcess: time.Second},
-		"frozen, timing none":   {interval: 3 * time.Second, fields: "d", getCacheAge: getElapsedTime, maxExcess: time.Second},
-		"kept for 20 s":         {contract: sampledContract, interval: interval, fields: "d", getCacheAge: getCycleAge, maxExcess: time.Second, minFinalLive: 0.05},
-		"with as_of":            {contract: sampledContract, interval: interval, fields: "ad", getCacheAge: getCycleAge, maxExcess: time.Second, minFinalLive: 0.05},
+		"frozen":              {contract: unversionedContract, interval: interval, fields: "d", getCacheAge: getElapsedTime, maxExcess: time.Second},
+		"frozen, fast device": {contract: sampledContract, interval: interval, fields: "pd", getCacheAge: getElapsedTime, deviceError: time.Hour, maxExcess: time.Second},
+		"frozen, slow device": {contract: sampledContract, interval: interval, fields: "pd", getCacheAge: getElapsedTime, deviceError: -time.Hour, maxExcess: time.Second},
+		"frozen, timing none": {interval: 3 * time.Second, fields: "d", getCacheAge: getElapsedTime, maxExcess: time.Second},
+		"kept for 20 s":       {contract: sampledContract, interval: interval, fields: "d", getCacheAge: getCycleAge, maxExcess: time.Second, minFinalLive: 0.05},
+		"with as_of":          {contract: sampledContract, interval: interval, fields: "ad", getCacheAge: getCycleAge, maxExcess: time.Second, minFinalLive: 0.05},
+		"an older copy": {contract: unversionedContract, interval: interval, fields: "d", getCacheAge: func(elapsed time.Duration) time.Duration {
+			return getElapsedTime(elapsed) + during(time.Hour, 10*time.Second)(elapsed)
+		}},
+		"one fast gateway": {contract: unversionedContract, interval: interval, fields: "d", minFinalLive: 0.99, editResult: func(elapsed time.Duration, result *FetchResult) {
+			result.Date += during(2*time.Second, 5*time.Second)((elapsed + time.Hour) % (6 * time.Second)).Milliseconds()
+		}},
 		"no cache, fast device": {contract: unversionedContract, interval: interval, fields: "d", deviceError: 20 * time.Second, minFinalLive: 0.99},
 		"one Date an hour ahead": {contract: sampledContract, interval: interval, fields: "d", minFinalLive: 0.99, deviceError: 20 * time.Second, editResult: func(elapsed time.Duration, result *FetchResult) {
 			result.Date += during(3*time.Second, time.Hour)(elapsed).Milliseconds()
@@ -301,12 +317,23 @@ func TestFeedsAreLiveAfterTheProvidersClockIsCorrected(t *testing.T) {
 
 func TestLagThatBeginsIsNoCorrectionOfTheClock(t *testing.T) {
 	lag := during(time.Hour, 10*time.Second)
+	stall := func(elapsed time.Duration) time.Duration { return min(getElapsedTime(elapsed), 8*time.Second) }
+	creep := func(elapsed time.Duration) time.Duration { return getElapsedTime(elapsed) / 10 }
 	runTimesCases(t, map[string]timesCase{
-		"sampled":                  {contract: sampledContract, interval: time.Second, fields: "a", getLag: lag},
-		"unversioned with Date":    {contract: unversionedContract, interval: time.Second, fields: "ad", getLag: lag},
-		"declared, as slow device": {contract: declaredContract, fields: "pa", getLag: lag, deviceError: -10 * time.Second},
-		"Date lags too":            {contract: sampledContract, interval: time.Second, fields: "ad", getCacheAge: lag},
-	}, "unsigned", "batched", "private")
+		"sampled":                         {contract: sampledContract, interval: time.Second, fields: "a", getLag: lag},
+		"unversioned with Date":           {contract: unversionedContract, interval: time.Second, fields: "ad", getLag: lag},
+		"declared, as slow device":        {contract: declaredContract, fields: "pa", getLag: lag, deviceError: -10 * time.Second},
+		"Date lags too":                   {contract: sampledContract, interval: time.Second, fields: "ad", getCacheAge: lag},
+		"a delaying proxy":                {contract: sampledContract, interval: time.Second, fields: "ad", getCacheAge: stall},
+		"a delaying proxy, a fast device": {contract: sampledContract, interval: time.Second, fields: "ad", getCacheAge: stall, deviceError: time.Minute},
+		"a delaying proxy without as_of":  {contract: unversionedContract, interval: time.Second, fields: "d", getCacheAge: stall, maxExcess: time.Second},
+		"a stall, one slow device":        {contract: unversionedContract, interval: time.Second, fields: "a", getLag: stall, firstDeviceError: -8 * time.Second},
+		"a stall, slow devices":           {contract: sampledContract, interval: time.Second, fields: "a", getLag: stall, deviceError: -8 * time.Second},
+		"a short recovery": {contract: unversionedContract, interval: time.Second, fields: "a", deviceError: -time.Second, getLag: func(elapsed time.Duration) time.Duration {
+			return 70*time.Second - during(5*time.Second, 70*time.Second)(elapsed)
+		}, maxExcess: 70 * time.Second, maxFinalLive: new(0.0)},
+		"a growing lag, slow devices": {contract: sampledContract, interval: time.Second, fields: "a", getLag: creep, deviceError: -8 * time.Second},
+	}, "unsigned", "signed", "batched", "private")
 }
 
 func TestAsOfInWholeSecondsMakesNoMarkLate(t *testing.T) {

@@ -19,6 +19,10 @@ type steps struct {
 	shortfall shortfall
 	// contradiction is the largest step that the provider's own times have shown during the shortfall.
 	contradiction time.Duration
+	// isGradual means that the shortfall has grown, as that of a replica does and that of a step does not.
+	isGradual bool
+	// isStepProven means that the provider's own times showed the last step, or that it was too large for lag.
+	isStepProven bool
 	// The lower bound has been near its value since raisedAt. Before that it was near previousLow for previousTime.
 	raisedAt                  wire.Time
 	previousLow, previousTime time.Duration
@@ -44,7 +48,8 @@ func (e *Evidence) sampleClock(contract *record.Contract, clock *Clock, known, f
 		e.steppedAt = 0
 	}
 	clock.Observe(contract, known, fetched, &Sample{e.CheckedAt, o.ReceivedAt, o.WallClock, o.Date, e.steppedAt != 0 && excess.Abs() <= resolution})
-	if clock.hasRecentStep(o.ReceivedAt) && e.steppedAt == 0 && clock.raisedAt == clock.steppedAt {
+	e.updateFloor(clock, fetched, o)
+	if clock.hasRecentStep(o.ReceivedAt) && e.steppedAt == 0 && e.applyFloor(clock.low) == clock.low && clock.raisedAt == clock.steppedAt {
 		e.steppedOffset, e.steppedAt = clock.low, clock.steppedAt
 	}
 	if clock.explainsEarliness(contract, e.earliness, e.earlySeenAt) {
@@ -68,12 +73,13 @@ func measureContradiction(contract *record.Contract, previous, fetched *record.R
 	return max(getLeaseStart(contract, dropRefutedTimes(contract, previous), contract.Jitter, 0)-existedAt, 0)
 }
 
-// observeStep takes in a sample that is behind bound, and reports whether the clock has been set back.
-func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record.Record, s *Sample, bound time.Duration) bool {
+// observeStep takes in a sample that is behind bound, and reports whether the clock has been set back, and whether its times prove that.
+func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record.Record, s *Sample, bound time.Duration) (isStep, isProven bool) {
 	low, width := toDuration(fetched.AsOf)-s.ReceivedAt, max(s.ReceivedAt-s.CheckedAt, 0)
 	c.contradiction = max(c.contradiction, measureContradiction(contract, previous, fetched))
+	c.isGradual = c.isGradual || c.shortfall.lowerCount+1 >= maxLowerCount
 	if hasAdvanced, isBehind := c.shortfall.add(fetched.AsOf, width, s.ReceivedAt), low+width+resolution < bound; !isBehind || !hasAdvanced || s.isAtSteppedOffset {
-		return isBehind && s.isAtSteppedOffset
+		return isBehind && s.isAtSteppedOffset, false
 	}
 	level, wallOffset, elapsed := c.shortfall.level, toDuration(s.WallClock)-s.ReceivedAt, s.ReceivedAt-c.shortfall.startedAt
 	size, width := bound-level, min(width, resolution)
@@ -82,27 +88,29 @@ func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record
 		return offset >= level-tolerance && offset <= level+width+tolerance
 	}
 	agreesWithDate := s.Date != 0 && toDuration(fetched.AsOf)+width >= toDuration(s.Date) && toDuration(fetched.AsOf-s.Date) < resolution+width
-	isProven := c.contradiction > resolution && c.contradiction+2*contract.Jitter+resolution >= size
+	isProven = c.contradiction > resolution && c.contradiction+2*contract.Jitter+resolution >= size
 	// The order of signed records hides the versions that would contradict each other.
 	maxInterval, _ := getMaxInterval(contract, fetched)
 	isSigned := len(fetched.Signature) != 0 && len(fetched.Signer) == 0
 	switch {
 	case c.shortfall.count < stepCount || elapsed < stepTime:
-		return false
+		return false, false
 	case c.contradiction == unknownAge:
-		return true
-	case agreesWithCalendar(bound, wallOffset):
-		return (isProven || agreesWithDate) && elapsed >= unwitnessedStepTime
+		return true, true
+	case c.shortfall.isRefutedBy(wallOffset, bound):
+		return false, false
 	case isProven || agreesWithDate:
-		return true
+		return true, isProven
+	case c.isGradual:
+		return false, false
 	case isNear(wallOffset) && (isSigned || contract.IsUnversioned || maxInterval == 0 || low+resolution+width >= c.low):
 		// A device's clock can be as slow as replicas lag, so it decides only where no version could have shown the step.
-		return true
+		return true, false
 	case isSigned && c.reportCount > 1 && isNear(c.reported):
-		return true
+		return true, false
 	}
 	// The clock was ahead for a moment.
-	return size > 2*resolution && isNear(c.previousLow) && c.sampledAt-c.raisedAt < c.previousTime && !c.hasRecentStep(s.ReceivedAt)
+	return size > 2*resolution && isNear(c.previousLow) && c.sampledAt-c.raisedAt < c.previousTime && !c.hasRecentStep(s.ReceivedAt), false
 }
 
 func (c *Clock) hasRecentStep(now wire.Time) bool {

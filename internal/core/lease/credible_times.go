@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// publishTimeTolerance is how far a publish time may follow an exact AsOf, which another host's clock may have given.
+	// publishTimeTolerance is how far a publish time may follow an exact AsOf without shortening leases. Another host's clock may have given it.
 	publishTimeTolerance = 100 * time.Millisecond
 	// Without a declared longest interval, a hint is not relied on if it is hintJumpFactor times as far ahead as any recent one.
 	hintJumpFactor = 16
@@ -30,11 +30,15 @@ type credibility struct {
 }
 
 func isPublishTimeRefuted(r *record.Record) bool {
-	tolerance := publishTimeTolerance
-	if r.AsOf%1000 == 0 {
-		tolerance = resolution
+	return r.AsOf != 0 && toDuration(r.PublishedAt-r.AsOf) > resolution
+}
+
+// getPublishLead returns how far the clock of r's publish time is ahead of that of its AsOf, or zero if rounding explains it.
+func getPublishLead(r *record.Record) time.Duration {
+	if lead := toDuration(r.PublishedAt - r.AsOf); r.AsOf%1000 != 0 && lead > publishTimeTolerance {
+		return lead
 	}
-	return r.AsOf != 0 && toDuration(r.PublishedAt-r.AsOf) > tolerance
+	return 0
 }
 
 // isHintRefuted reports whether r's hint is beyond the longest interval after publishedBefore, which may be zero.
@@ -89,7 +93,7 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 		known = replaceTimes(known, known.PublishedAt, 0)
 	}
 	switch {
-	case isPublishTimeRefuted(fetched):
+	case isPublishTimeRefuted(fetched) || (known == nil && getPublishLead(fetched) > 0):
 		e.refutedPublishedAt, e.isRefutationInherited = fetched.PublishedAt, false
 	case fetched.PublishedAt == e.refutedPublishedAt:
 	case e.refutedPublishedAt != 0 && fetched.PublishedAt > e.refutedPublishedAt && !e.isRefutationInherited:
@@ -130,4 +134,14 @@ func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record,
 		// Each request that finds the version still current earns the hint more credit.
 		e.maxNextAt = start + (hintJumpFactor * age).Milliseconds()
 	}
+}
+
+// maxRefusalTime is how long a signed feed waits for a publish time that its response does not refute.
+const maxRefusalTime = 2 * time.Minute
+
+// isMisorderingTime reports whether fetched has a signed publish time that would order it above the versions after it.
+// A provider whose times are always ahead keeps its order.
+func (e *Evidence) isMisorderingTime(known, fetched *record.Record, o *Observation) bool {
+	return len(fetched.Signature) != 0 && fetched.AsOf != 0 && toDuration(fetched.PublishedAt-fetched.AsOf) > FreshnessBound &&
+		known != nil && !isPublishTimeRefuted(known) && known.PublishedAt != e.refutedPublishedAt && o.ReceivedAt-e.CheckedAt < maxRefusalTime
 }

@@ -35,6 +35,9 @@ type dateClock struct {
 	isLagging bool
 	// changeCount is the number of new versions that have come with lastDate since it was old.
 	changeCount uint8
+	lastDigest  byte
+	// isCorroborated means that some fetcher's device has agreed with low, so dates behind it are old whatever another device says.
+	isCorroborated bool
 }
 
 // compareVersions returns -1 if fetched has an older version than known, which may be nil, 1 if it may have a newer one, and otherwise 0.
@@ -50,27 +53,31 @@ func compareVersions(contract *record.Contract, known, fetched *record.Record) i
 	return 0
 }
 
-// observe takes in o.Date, and reports whether it shows that the clock was set back. order is compareVersions of o's record.
-func (d *dateClock) observe(o *Observation, order int) (hasStepped bool) {
+// observe takes in o.Date, and reports whether it shows that the clock was set back.
+// order is compareVersions of o's record, and digest a byte of its hash.
+func (d *dateClock) observe(o *Observation, order int, digest byte) (hasStepped bool) {
 	if o.Date == 0 {
 		return false
 	}
 	offset, width, isRepeated := toDuration(o.Date)-o.ReceivedAt, o.ReceivedAt-o.SentAt, o.Date == d.lastDate
+	isFirst, hasChanged := d.sampledAt == 0, order > 0 && digest != d.lastDigest
 	d.low -= max(o.ReceivedAt-d.sampledAt, 0) / driftDivisor
-	// All lines of a long poll have the Date of its start, so they tell nothing of their own age.
-	if d.sampledAt == 0 || offset > d.low+resolution+width || (o.IsHeld && !isRepeated) {
-		*d = dateClock{low: offset, sampledAt: o.ReceivedAt, lastDate: o.Date, support: 1, currentCount: 1, isCached: d.isCached}
-		return false
-	}
-	if d.sampledAt, d.lastDate = o.ReceivedAt, o.Date; !isRepeated {
+	if d.sampledAt, d.lastDate, d.lastDigest = o.ReceivedAt, o.Date, digest; !isRepeated {
 		d.changeCount = 0
 	}
-	switch isOld := isOldDate(o, d.low); {
+	switch isOld, isAhead := isOldDate(o, d.low), offset > d.low+resolution+width; {
+	case !isFirst && !o.IsHeld && isAhead && !isRepeated && !d.isCached && agreesWithCalendar(d.low, o.getWallOffset()):
+		// One gateway's clock is fast.
+	case isFirst || isAhead || (o.IsHeld && !isRepeated):
+		// All lines of a long poll have the Date of its start, so they tell nothing of their own age.
+		d.low, d.support, d.currentCount, d.shortfall, d.isCorroborated = offset, 1, 1, shortfall{}, false
 	case isOld && isRepeated:
-		d.currentCount, d.isCached, d.changeCount = 0, true, min(d.changeCount+uint8(max(order, 0)), refutingChangeCount)
+		if d.currentCount, d.isCached = 0, true; hasChanged {
+			d.changeCount = min(d.changeCount+1, refutingChangeCount)
+		}
 	case isOld:
 		d.currentCount, d.isLagging = 0, (d.isLagging && d.shortfall.count > 0) || (order < 0 && d.shortfall.count == 0)
-		if hasStepped = d.shortfall.add(o.Date, width, o.ReceivedAt) && d.isStep(o); hasStepped {
+		if hasStepped = d.isStep(o, d.shortfall.add(o.Date, width, o.ReceivedAt)); hasStepped {
 			d.low, d.support, d.shortfall = d.shortfall.level, confirmingSupport, shortfall{}
 		}
 	case !isRepeated:
@@ -78,6 +85,7 @@ func (d *dateClock) observe(o *Observation, order int) (hasStepped bool) {
 		d.low, d.currentCount, d.shortfall = max(d.low, offset), min(d.currentCount+1, uncachedCount), shortfall{}
 		d.isCached = d.isCached && d.currentCount < uncachedCount
 	}
+	d.isCorroborated = d.isCorroborated || agreesWithCalendar(d.low, o.getWallOffset())
 	return hasStepped
 }
 
@@ -86,16 +94,16 @@ func isOldDate(o *Observation, offset time.Duration) bool {
 	return toDuration(o.Date)+resolution < o.SentAt+offset
 }
 
-// isStep reports whether the shortfall shows that the clock was set back.
-func (d *dateClock) isStep(o *Observation) bool {
+// isStep reports whether the shortfall, which o's Date may have advanced, shows that the clock was set back.
+func (d *dateClock) isStep(o *Observation, hasAdvanced bool) bool {
 	s, wallOffset := &d.shortfall, o.getWallOffset()
 	switch {
-	case agreesWithCalendar(d.low, wallOffset):
-		return !d.isLagging && o.ReceivedAt-s.startedAt >= unwitnessedStepTime
+	case d.isCorroborated || s.isRefutedBy(wallOffset, d.low):
+		return false
 	case agreesWithCalendar(s.level, wallOffset):
-		return true
+		return hasAdvanced || (!d.isCached && !d.isLagging)
 	}
-	return !d.isLagging && s.count >= blindStepCount && o.ReceivedAt-s.startedAt >= blindStepTime
+	return hasAdvanced && !d.isCached && !d.isLagging && s.count >= blindStepCount && o.ReceivedAt-s.startedAt >= blindStepTime
 }
 
 // limitResponse narrows the times between which the response of o, which observe has taken in, was generated.
@@ -134,17 +142,19 @@ func (d *dateClock) raiseOffset(offset, tolerance time.Duration, o *Observation)
 func (d *dateClock) encode(w *wire.Writer, stamp wire.Time) {
 	putOffset(w, d.low-max(stamp-d.sampledAt, 0)/driftDivisor, stamp)
 	w.PutUvarint(uint64(d.lastDate / 1000))
+	w.PutByte(d.lastDigest)
 	w.PutByte(d.changeCount<<6 | d.support<<4 | d.currentCount)
-	if w.PutFlags(d.isCached, d.isLagging, d.shortfall.count > 0); d.shortfall.count > 0 {
+	if w.PutFlags(d.isCached, d.isLagging, d.isCorroborated, d.shortfall.count > 0); d.shortfall.count > 0 {
 		d.shortfall.encode(w, stamp)
 	}
 }
 
 func (d *dateClock) decode(r *wire.Reader, stamp wire.Time) {
 	d.low, d.sampledAt, d.lastDate = getOffset(r, stamp)-conversionAllowance, stamp, getProviderTime(r)*1000
+	d.lastDigest = r.GetByte()
 	counts, hasShortfall := r.GetByte(), false
 	d.changeCount, d.support, d.currentCount = counts>>6, counts>>4&3, counts&15
-	if r.GetFlags(&d.isCached, &d.isLagging, &hasShortfall); hasShortfall {
+	if r.GetFlags(&d.isCached, &d.isLagging, &d.isCorroborated, &hasShortfall); hasShortfall {
 		d.shortfall.decode(r, stamp)
 	}
 }

@@ -48,23 +48,30 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 	if e.hasRareFields() {
 		e.encodeRareFields(w, stamp)
 	}
+	votes := e.floorVoteCount << 1
+	if e.isLagShown {
+		votes++
+	}
+	if w.PutByte(votes); e.hasFloor() {
+		putOffset(w, e.floorOffset, stamp)
+	}
 	e.History.Encode(w, stamp)
 }
 
 // listRareFields returns the fields that are zero in most feeds.
-func (e *Evidence) listRareFields() (times [4]*wire.Time, durations [6]*time.Duration, providerTimes [2]*int64) {
-	return [...]*wire.Time{&e.lagUntil, &e.heardAt, &e.stallEndedAt, &e.steppedAt},
+func (e *Evidence) listRareFields() (times [5]*wire.Time, durations [6]*time.Duration, providerTimes [2]*int64) {
+	return [...]*wire.Time{&e.lagUntil, &e.heardAt, &e.stallEndedAt, &e.steppedAt, &e.idleUntil},
 		[...]*time.Duration{&e.lateness, &e.longestHint, &e.minLag, &e.maxLag, &e.heartbeatGap, &e.lastGap},
 		[...]*int64{&e.refutedPublishedAt, &e.maxNextAt}
 }
 
 func (e *Evidence) hasRareFields() bool {
-	return e.lateness != 0 || e.maxLag != 0 || e.heardAt != 0 || e.steppedAt != 0 || e.credibility != credibility{}
+	return e.lateness != 0 || e.maxLag != 0 || e.heardAt != 0 || e.steppedAt != 0 || e.idleUntil != 0 || e.credibility != credibility{}
 }
 
 func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 	times, durations, providerTimes := e.listRareFields()
-	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, e.mayHaveBacklog)
+	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, *times[4] != 0, e.mayHaveBacklog)
 	for _, t := range times {
 		if *t != 0 {
 			w.PutDuration(max(*t-stamp, -unknownAge))
@@ -128,6 +135,10 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 	if hasRareFields {
 		e.decodeRareFields(r, stamp)
 	}
+	votes := r.GetByte()
+	if e.floorVoteCount, e.isLagShown = min(votes>>1, maxFloorVoteCount), votes&1 != 0; e.hasFloor() {
+		e.floorOffset = getOffset(r, stamp)
+	}
 	e.History.Decode(r, stamp)
 	if e.confirmedAt != 0 {
 		e.publishedBefore += conversionAllowance
@@ -153,7 +164,7 @@ func (e *Evidence) Widen(uncertainty time.Duration) {
 			*earliest -= uncertainty
 		}
 	}
-	e.date.low -= uncertainty
+	e.date.low, e.floorOffset = e.date.low-uncertainty, e.floorOffset-uncertainty
 	if e.moveMissesEarlier(uncertainty); e.publishedBefore != 0 {
 		e.publishedBefore += uncertainty
 	}

@@ -97,6 +97,7 @@ type Evidence struct {
 	steppedOffset time.Duration
 	steppedAt     wire.Time
 	date          dateClock
+	clockFloor
 	credibility
 	publishLag
 	heartbeats
@@ -105,7 +106,11 @@ type Evidence struct {
 // Observe judges fetched, which it may renumber as record.History.Judge does, and updates the lease. known is the
 // record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
 func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
-	if e.date.observe(o, compareVersions(contract, known, fetched)) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
+	order := compareVersions(contract, known, fetched)
+	if e.noteLag(clock, known, fetched, order, o); e.isMisorderingTime(known, fetched, o) {
+		return record.VerdictLagging
+	}
+	if e.date.observe(o, order, fetched.Hash[0]) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
 		e.isPublishTimeOutdated = true
 	}
 	response := e.describeResponse(contract, clock, known, fetched, o)
@@ -135,6 +140,7 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	e.carryBounds(contract, known, fetched, verdict, &hit)
 	if fetched.AsOf == 0 {
 		if known != nil && missedAt != 0 && fetched.IsPublishedAfter(known) {
+			e.observeIdleChain(known, fetched, o)
 			e.observeArrival(contract, fetched, missedAt, o)
 		}
 		e.extendByRequest(contract, fetched, o)
@@ -285,6 +291,7 @@ func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf t
 
 // extendByClock converts the provider's times.
 func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) {
+	e.noteEarliness(getPublishLead(fetched), o)
 	previousHigh, wasKnown := clock.GetHigh(o.ReceivedAt)
 	e.sampleClock(contract, clock, known, fetched, o)
 	high, isKnown := clock.GetHigh(o.ReceivedAt)
@@ -292,6 +299,7 @@ func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known,
 		// A response that lags by less than the earlier round trips must not lengthen its own lease.
 		high = max(high, previousHigh)
 	}
+	high = e.applyFloor(high)
 	exactHigh := high
 	if !clock.isExact {
 		// The rounding of AsOf cancels out in its own conversion, but not in that of the next version's time.

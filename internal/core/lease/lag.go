@@ -35,7 +35,7 @@ func (e *Evidence) AllowForTransit(known *record.Record, transit time.Duration) 
 	if transit <= resolution {
 		return
 	}
-	if e.date.low -= transit; known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
+	if e.date.low, e.floorOffset = e.date.low-transit, e.floorOffset-transit; known.AsOf == 0 && known.PublishedAt != 0 && e.publishedBefore != 0 {
 		e.publishedBefore += transit
 	}
 }

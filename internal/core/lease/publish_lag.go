@@ -15,6 +15,23 @@ type publishLag struct {
 	lagUntil wire.Time
 	// lateArrivals are the versions that appeared later than the bound on their publication allows.
 	lateArrivals shortfall
+	// idleUntil is the last time at which a sampled chain counts as making blocks only on demand.
+	idleUntil wire.Time
+}
+
+// idleFactor times the block time between two blocks shows that the chain itself made none, which no stalled node can.
+const idleFactor = 2
+
+// observeIdleChain takes in two blocks of a sampled chain.
+func (e *Evidence) observeIdleChain(known, fetched *record.Record, o *Observation) {
+	interval := toDuration(fetched.PublishedAt-known.PublishedAt) - 2*resolution
+	if o.BlockTime != 0 && interval > 0 && fetched.Version > known.Version && fetched.Version-known.Version < uint64(interval/(idleFactor*o.BlockTime)) {
+		e.idleUntil = o.ReceivedAt + earlinessMemory
+	}
+}
+
+func (e *Evidence) hasRegularBlocks(o *Observation) bool {
+	return o.BlockTime != 0 && o.ReceivedAt > e.idleUntil
 }
 
 // getExistenceTime returns a time at which fetched existed, by earlier arrivals or by the Date header.
@@ -26,7 +43,7 @@ func (e *Evidence) getExistenceTime(fetched *record.Record, o *Observation) wire
 // observeArrival follows carryBounds for a later version without AsOf, which a response from missedAt lacked.
 func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Record, missedAt wire.Time, o *Observation) {
 	tolerance := e.getWindow() + resolution
-	if o.BlockTime != 0 {
+	if e.hasRegularBlocks(o) {
 		// The latest block is no older than that.
 		missedAt = e.CheckedAt - o.BlockTime
 	} else if fetched.PublishedAt%1000 == 0 {
@@ -35,7 +52,7 @@ func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Rec
 	maxInterval, _ := getMaxInterval(contract, fetched)
 	if isOverdue := maxInterval != 0 && e.CheckedAt > e.publishedBefore+maxInterval; !isOverdue && missedAt <= e.publishedBefore+tolerance {
 		e.lateArrivals = shortfall{}
-	} else if e.lateArrivals.add(fetched.PublishedAt, o.ReceivedAt-missedAt, o.ReceivedAt) && e.isPublishClockSetBack(fetched, o) {
+	} else if e.isPublishClockSetBack(fetched, e.lateArrivals.add(fetched.PublishedAt, o.ReceivedAt-missedAt, o.ReceivedAt), o) {
 		e.forgetClock(contract, o)
 	}
 	existedAt := e.getExistenceTime(fetched, o)
@@ -53,13 +70,16 @@ func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Rec
 }
 
 // isPublishClockSetBack reports whether the calendar agrees with the late arrivals, and puts the earlier ones before their publish times.
-func (e *Evidence) isPublishClockSetBack(fetched *record.Record, o *Observation) bool {
+func (e *Evidence) isPublishClockSetBack(fetched *record.Record, isRepeated bool, o *Observation) bool {
 	calendarOffset := o.getWallOffset()
 	if o.Date != 0 {
 		calendarOffset = e.date.low + resolution/2
 	}
 	level := min(e.lateArrivals.level+e.getWindow()+resolution, max(calendarOffset, e.lateArrivals.level))
-	return toDuration(fetched.PublishedAt)-e.publishedBefore > calendarOffset+resolution/2 && agreesWithCalendar(level, calendarOffset)
+	excess := toDuration(fetched.PublishedAt) - e.publishedBefore - calendarOffset
+	// A device's clock can be as slow as replicas lag, so it needs the short interval that a step leaves.
+	isWitnessed := (o.Date != 0 && (isRepeated || excess > FreshnessBound)) || (isRepeated && e.earliness > 0)
+	return isWitnessed && excess > resolution/2 && agreesWithCalendar(level, calendarOffset)
 }
 
 // forgetClock drops all that was concluded from publish times before their clock was set back.
@@ -75,7 +95,7 @@ func (e *Evidence) limitByPublishTime(contract *record.Contract, fetched *record
 	}
 	existedAt := e.getExistenceTime(fetched, o)
 	switch {
-	case o.BlockTime != 0:
+	case e.hasRegularBlocks(o):
 		if o.Date == 0 && !e.hasAdvanced {
 			// Either the node is stuck or the device's clock is fast.
 			existedAt = min(existedAt, toDuration(fetched.PublishedAt)-o.getWallOffset())

@@ -6,12 +6,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-const (
-	// maxLowerCount readings in a row below a shortfall's level start another shortfall.
-	maxLowerCount = 4
-	// unwitnessedStepTime is how long a shortfall must last if the device's clock agrees with the bound that it contradicts.
-	unwitnessedStepTime = time.Minute
-)
+// maxLowerCount readings in a row below a shortfall's level start another shortfall.
+const maxLowerCount = 4
 
 // shortfall is the run of readings of a provider's clock that are all behind the bound on its offset. Old responses
 // cause one, and so does a clock that was set back; only then do the readings go on advancing at one level.
@@ -64,4 +60,9 @@ func (s *shortfall) encode(w *wire.Writer, stamp wire.Time) {
 func (s *shortfall) decode(r *wire.Reader, stamp wire.Time) {
 	s.count, s.lowerCount, s.level = min(r.GetByte(), 100), min(r.GetByte(), maxLowerCount), getOffset(r, stamp)
 	s.maxReading, s.startedAt = getProviderTime(r), stamp-max(r.GetDuration(), 0)
+}
+
+// isRefutedBy reports whether a calendar with calendarOffset supports bound, which s contradicts.
+func (s *shortfall) isRefutedBy(calendarOffset, bound time.Duration) bool {
+	return agreesWithCalendar(bound, calendarOffset) || (bound-calendarOffset).Abs() < (bound-s.level)/2
 }

@@ -2,7 +2,7 @@ import { getLeaseStart, getMaxInterval, getMinInterval, type Contract, type Samp
 import { dropRefutedTimes } from './credible-times.ts';
 import { WALL_CLOCK_TOLERANCE } from './history.ts';
 import type { Observation } from './observation.ts';
-import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNWITNESSED_STEP_TIME } from './shortfall.ts';
+import { DRIFT_DIVISOR, RESOLUTION, Shortfall } from './shortfall.ts';
 
 /** A step of a provider's clock needs STEP_COUNT readings over STEP_TIME. */
 const STEP_COUNT = 3;
@@ -31,11 +31,21 @@ export class Clock {
   private shortfall = new Shortfall();
   /** The largest step that the provider's own times have shown during the shortfall. */
   private contradiction = 0;
+  /** Set if the shortfall has grown, as that of a replica does and that of a step does not. */
+  private isGradual = false;
+  /** lease.clockFloor: set if a response behind the bound had an older version or repeated its `asOf`, and none has reached the bound since. */
+  private isLagShown = false;
   /** The lower bound has been near its value since then. */
   private raisedAt = 0;
   /** The bound before that, and for how long it held. */
   private previous = { low: 0, duration: 0 };
   private lastStep: { seenAt: number; acceptedAt: number; size: number } | undefined;
+
+  /** Takes in a response before `observe` does. `order` is `compareVersions` of `known` and `fetched`. */
+  noteLag(known: Sample | undefined, fetched: Sample, order: number, { sentAt, age }: Observation): void {
+    if (!known || !fetched.asOf || this.sampledAt === 0 || age !== undefined) return;
+    this.isLagShown ||= fetched.asOf - sentAt + RESOLUTION < this.low && (order < 0 || (order === 0 && fetched.asOf === known.asOf));
+  }
 
   /** Adds `fetched.asOf` as a sample, which a current response took between `checkedAt` and its receipt. `fetched` has only credible times. */
   observe(contract: Contract, previous: Sample | undefined, fetched: Sample, checkedAt: number, observation: Observation): void {
@@ -49,7 +59,7 @@ export class Clock {
     let isWithdrawn = isRecent && this.low > Math.max(low, wallOffset) + WALL_CLOCK_TOLERANCE;
     const bound = this.low - drift;
     if (this.sampledAt === 0 || low + Math.min(width, RESOLUTION) + RESOLUTION >= bound) {
-      [this.shortfall, this.contradiction] = [new Shortfall(), 0];
+      [this.shortfall, this.contradiction, this.isGradual, this.isLagShown] = [new Shortfall(), 0, false, false];
     } else if (isWithdrawn || this.observeStep(contract, previous, fetched, width, observation, bound)) {
       isWithdrawn = true;
       this.lastStep = { seenAt: this.shortfall.startedAt || receivedAt, acceptedAt: receivedAt, size: bound - low };
@@ -74,6 +84,7 @@ export class Clock {
   private observeStep(contract: Contract, previous: Sample | undefined, fetched: Sample, fullWidth: number, { receivedAt, wallClock, date }: Observation, bound: number): boolean {
     const { asOf } = fetched;
     this.contradiction = Math.max(this.contradiction, measureContradiction(contract, previous, fetched));
+    this.isGradual ||= this.shortfall.isFalling();
     if (!this.shortfall.add(asOf, fullWidth, receivedAt) || asOf - receivedAt + fullWidth + RESOLUTION >= bound) return false;
     const { level, count, startedAt } = this.shortfall;
     const [size, width, wallOffset, elapsed] = [bound - level, Math.min(fullWidth, RESOLUTION), wallClock - receivedAt, receivedAt - startedAt];
@@ -83,9 +94,11 @@ export class Clock {
     const isProven = this.contradiction > RESOLUTION && this.contradiction + 2 * contract.jitter + RESOLUTION >= size;
     if (count < STEP_COUNT || elapsed < STEP_TIME) return false;
     if (this.contradiction === Infinity) return true;
-    if (agreesWithCalendar(bound, wallOffset)) return (isProven || agreesWithDate) && elapsed >= UNWITNESSED_STEP_TIME;
+    if (this.shortfall.isRefutedBy(wallOffset, bound)) return false;
+    if (isProven || (agreesWithDate && !this.isLagShown)) return true;
+    if (this.isLagShown || this.isGradual) return false;
     // A device's clock can be as slow as replicas lag, so it decides only where no version could have shown the step.
-    if (isProven || agreesWithDate || (isNear(wallOffset) && (contract.isUnversioned || getMaxInterval(contract, fetched)[0] === 0))) return true;
+    if (isNear(wallOffset) && (contract.isUnversioned || getMaxInterval(contract, fetched)[0] === 0)) return true;
     // The clock was ahead for a moment.
     const hasRecentStep = this.lastStep !== undefined && receivedAt - this.lastStep.acceptedAt < STEP_MEMORY;
     return size > 2 * RESOLUTION && isNear(this.previous.low) && this.sampledAt - this.raisedAt < this.previous.duration && !hasRecentStep;

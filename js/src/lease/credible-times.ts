@@ -3,7 +3,7 @@ import { WALL_CLOCK_TOLERANCE } from './history.ts';
 import type { Observation } from './observation.ts';
 import { RESOLUTION } from './shortfall.ts';
 
-/** How far a publish time may follow an exact `asOf`, which another host's clock may have given. */
+/** How far a publish time may follow an exact `asOf` without shortening leases. Another host's clock may have given it. */
 const PUBLISH_TIME_TOLERANCE = 100;
 /** Without a declared longest interval, a hint is not relied on if it is this many times as far ahead as any recent one. */
 const HINT_JUMP_FACTOR = 16;
@@ -11,7 +11,12 @@ const HINT_JUMP_FACTOR = 16;
 const INITIAL_HINT_INTERVAL = 12_000;
 
 function isPublishTimeRefuted({ publishedAt, asOf }: Sample): boolean {
-  return asOf !== 0 && publishedAt - asOf > (asOf % 1000 === 0 ? RESOLUTION : PUBLISH_TIME_TOLERANCE);
+  return asOf !== 0 && publishedAt - asOf > RESOLUTION;
+}
+
+/** Returns how far the clock of the publish time is ahead of that of `asOf`, or zero if rounding explains it. */
+export function getPublishLead({ publishedAt, asOf }: Sample): number {
+  return asOf % 1000 !== 0 && publishedAt - asOf > PUBLISH_TIME_TOLERANCE ? publishedAt - asOf : 0;
 }
 
 /** Reports whether the hint is beyond the longest interval after `publishedBefore`, which may be zero. */
@@ -49,7 +54,7 @@ export class Credibility {
     const credibleKnown = known && this.getCredibleSample(contract, known);
     // A version before a hint that was not relied on is not early.
     if (credibleKnown && this.maxNextAt !== Infinity) credibleKnown.nextAt = 0;
-    if (isPublishTimeRefuted(fetched)) {
+    if (isPublishTimeRefuted(fetched) || (!known && getPublishLead(fetched) > 0)) {
       [this.refutedPublishedAt, this.isRefutationInherited] = [fetched.publishedAt, false];
     } else if (fetched.publishedAt !== this.refutedPublishedAt) {
       this.isRefutationInherited = this.refutedPublishedAt !== 0 && fetched.publishedAt > this.refutedPublishedAt && !this.isRefutationInherited;

@@ -1,7 +1,7 @@
 import type { Contract, Sample } from './contract.ts';
 import { hasSameContent, type ResponseTimes } from './history.ts';
 import type { Observation } from './observation.ts';
-import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE, UNWITNESSED_STEP_TIME } from './shortfall.ts';
+import { agreesWithCalendar, DRIFT_DIVISOR, RESOLUTION, Shortfall, UNKNOWN_AGE } from './shortfall.ts';
 
 /** Reached by two current Date headers in a row, or by three with old ones between them. */
 const CONFIRMING_SUPPORT = 3;
@@ -40,24 +40,28 @@ export class DateClock {
   private isLagging = false;
   /** The number of new versions that have come with `lastDate` since it was old. */
   private changeCount = 0;
+  private lastSample: Sample | undefined;
 
-  /** Takes in a response's Date, and reports whether it shows that the clock was set back. `order` is `compareVersions` of its sample. */
-  observe(observation: Observation, order: number): boolean {
-    const { date, sentAt, receivedAt } = observation;
+  /** Takes in a response's Date, and reports whether it shows that the clock was set back. `order` is `compareVersions` of `fetched`. */
+  observe(observation: Observation, order: number, fetched: Sample): boolean {
+    const { date, sentAt, receivedAt, wallClock } = observation;
     if (!date) return false;
     const [offset, width, isRepeated, isFirst] = [date - receivedAt, receivedAt - sentAt, date === this.lastDate, this.sampledAt === 0];
+    const hasChanged = order > 0 && this.lastSample !== undefined && !hasSameContent(this.lastSample, fetched);
     this.low -= Math.max(receivedAt - this.sampledAt, 0) / DRIFT_DIVISOR;
-    [this.sampledAt, this.lastDate] = [receivedAt, date];
+    [this.sampledAt, this.lastDate, this.lastSample] = [receivedAt, date, fetched];
     if (!isRepeated) this.changeCount = 0;
     if (isFirst || offset > this.low + RESOLUTION + width) {
+      // One gateway's clock is fast.
+      if (!isFirst && !isRepeated && !this.isCached && agreesWithCalendar(this.low, wallClock - receivedAt)) return false;
       [this.low, this.support, this.currentCount, this.shortfall] = [offset, 1, 1, new Shortfall()];
     } else if (isOldDate(observation, this.low)) {
       this.currentCount = 0;
       this.isCached ||= isRepeated;
-      if (isRepeated && order > 0) this.changeCount++;
+      if (isRepeated && hasChanged) this.changeCount++;
       if (isRepeated) return false;
       if (this.shortfall.count === 0) this.isLagging = order < 0;
-      if (!this.shortfall.add(date, width, receivedAt) || !this.isStep(observation)) return false;
+      if (!this.isStep(observation, this.shortfall.add(date, width, receivedAt))) return false;
       [this.low, this.support, this.shortfall] = [this.shortfall.level, CONFIRMING_SUPPORT, new Shortfall()];
       return true;
     } else if (!isRepeated) {
@@ -68,10 +72,12 @@ export class DateClock {
     return false;
   }
 
-  private isStep({ receivedAt, wallClock }: Observation): boolean {
+  private isStep({ receivedAt, wallClock }: Observation, hasAdvanced: boolean): boolean {
     const { level, count, startedAt } = this.shortfall;
-    if (agreesWithCalendar(this.low, wallClock - receivedAt)) return !this.isLagging && receivedAt - startedAt >= UNWITNESSED_STEP_TIME;
-    return agreesWithCalendar(level, wallClock - receivedAt) || (!this.isLagging && count >= BLIND_STEP_COUNT && receivedAt - startedAt >= BLIND_STEP_TIME);
+    const isAbrupt = !this.isCached && !this.isLagging;
+    if (this.shortfall.isRefutedBy(wallClock - receivedAt, this.low)) return false;
+    if (agreesWithCalendar(level, wallClock - receivedAt)) return hasAdvanced || isAbrupt;
+    return hasAdvanced && isAbrupt && count >= BLIND_STEP_COUNT && receivedAt - startedAt >= BLIND_STEP_TIME;
   }
 
   /** Narrows the times between which a response that `observe` has taken in was generated. */

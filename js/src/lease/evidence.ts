@@ -1,6 +1,6 @@
 import type { Clock } from './clock.ts';
 import { getEarliestNext, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
-import { Credibility } from './credible-times.ts';
+import { Credibility, getPublishLead } from './credible-times.ts';
 import { compareVersions, DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
 import { Lateness } from './lateness.ts';
@@ -22,6 +22,8 @@ const MAX_CORRECTION = 2000;
 /** A response has stalled if it takes over MIN_STALL_TIME, and STALL_FACTOR times as long as the previous one. */
 const MIN_STALL_TIME = 1300;
 const STALL_FACTOR = 3;
+/** A chain is idle if its blocks are this many times the block time apart. */
+const IDLE_FACTOR = 2;
 
 /** lease.Evidence: what a feed's responses have shown. */
 export class Evidence {
@@ -66,6 +68,8 @@ export class Evidence {
   private lag = { min: 0, max: 0, until: 0 };
   /** The versions that appeared later than the bound on their publication allows. */
   private lateArrivals = new Shortfall();
+  /** The last time at which a sampled chain counts as making blocks only on demand. */
+  private idleUntil = 0;
   private readonly contract: Contract;
   private readonly clock: Clock;
 
@@ -79,7 +83,9 @@ export class Evidence {
   observe(known: Sample | undefined, fetched: Sample, observation: Observation): Verdict {
     const { sentAt, receivedAt, age } = observation;
     const { maxLag } = this.contract;
-    if (this.dateClock.observe(observation, compareVersions(this.contract, known, fetched)) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
+    const order = compareVersions(this.contract, known, fetched);
+    this.clock.noteLag(known, fetched, order, observation);
+    if (this.dateClock.observe(observation, order, fetched) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.history.judge(this.contract, known, fetched, response);
     if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt - maxLag > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
@@ -98,6 +104,7 @@ export class Evidence {
     else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     if (fetched.asOf) return verdict;
+    if (known && isPublishedLater) this.observeIdleChain(known, fetched, receivedAt);
     if (isPublishedLater && missedAt !== 0) this.observeArrival(fetched, missedAt, observation);
     this.extendByRequest(fetched, observation);
     this.limitByPublishTime(fetched, observation);
@@ -114,17 +121,30 @@ export class Evidence {
     return publishedAt - this.dateClock.raiseOffset(publishedAt - this.publishedBefore, RESOLUTION, observation);
   }
 
+  /** Takes in two blocks of a sampled chain. Too few between their timestamps show that the chain itself made none, which no stalled node can. */
+  private observeIdleChain(known: Sample, fetched: Sample, receivedAt: number): void {
+    const { blockTime } = this.contract;
+    const blockCount = Number(fetched.version - known.version);
+    const interval = fetched.publishedAt - known.publishedAt - 2 * RESOLUTION;
+    if (blockTime && blockCount > 0 && blockCount < Math.floor(interval / (IDLE_FACTOR * blockTime))) this.idleUntil = receivedAt + EARLINESS_MEMORY;
+  }
+
+  /** Returns the block time of a sampled chain, or zero if its blocks are not regular. */
+  private getBlockTime(now: number): number {
+    return now > this.idleUntil ? this.contract.blockTime : 0;
+  }
+
   /** Takes in a later version without `asOf`, which a response from `lastCheckedAt` lacked. */
   private observeArrival(fetched: Sample, lastCheckedAt: number, observation: Observation): void {
     const { receivedAt } = observation;
-    const { blockTime } = this.contract;
+    const blockTime = this.getBlockTime(receivedAt);
     // The latest block is no older than the block time.
     const missedAt = blockTime ? this.checkedAt - blockTime : lastCheckedAt;
     const tolerance = this.maxDelay - this.minDelay + (!blockTime && fetched.publishedAt % 1000 === 0 ? 2 : 1) * RESOLUTION;
     const [maxInterval] = getMaxInterval(this.contract, fetched);
     const isOverdue = maxInterval !== 0 && this.checkedAt > this.publishedBefore + maxInterval;
     if (!isOverdue && missedAt <= this.publishedBefore + tolerance) this.lateArrivals = new Shortfall();
-    else if (this.lateArrivals.add(fetched.publishedAt, receivedAt - missedAt, receivedAt) && this.isPublishClockSetBack(fetched, observation)) this.forgetClock(receivedAt);
+    else if (this.isPublishClockSetBack(fetched, this.lateArrivals.add(fetched.publishedAt, receivedAt - missedAt, receivedAt), observation)) this.forgetClock(receivedAt);
     const existedAt = this.getExistenceTime(fetched, observation);
     const [min, max] = [missedAt - existedAt, this.checkedAt - existedAt];
     // One replica among current ones shortens no later lease.
@@ -134,10 +154,13 @@ export class Evidence {
   }
 
   /** Reports whether the calendar agrees with the late arrivals, and puts the earlier ones before their publish times. */
-  private isPublishClockSetBack({ publishedAt }: Sample, { receivedAt, date, wallClock }: Observation): boolean {
+  private isPublishClockSetBack({ publishedAt }: Sample, isRepeated: boolean, { receivedAt, date, wallClock }: Observation): boolean {
     const calendarOffset = date ? this.dateClock.low + RESOLUTION / 2 : wallClock - receivedAt;
     const level = Math.min(this.lateArrivals.level + this.maxDelay - this.minDelay + RESOLUTION, Math.max(calendarOffset, this.lateArrivals.level));
-    return publishedAt - this.publishedBefore > calendarOffset + RESOLUTION / 2 && agreesWithCalendar(level, calendarOffset);
+    const excess = publishedAt - this.publishedBefore - calendarOffset;
+    // A device's clock can be as slow as replicas lag, so it needs the short interval that a step leaves.
+    const isWitnessed = (date !== 0 && (isRepeated || excess > FRESHNESS_BOUND_MS)) || (isRepeated && this.earliness > 0);
+    return isWitnessed && excess > RESOLUTION / 2 && agreesWithCalendar(level, calendarOffset);
   }
 
   /** Drops all that was concluded from publish times before their clock was set back. */
@@ -152,7 +175,7 @@ export class Evidence {
     const { receivedAt, date, wallClock } = observation;
     if (getMaxInterval(contract, fetched)[1] || !fetched.publishedAt || contract.isDelayed) return;
     const existedAt = this.getExistenceTime(fetched, observation);
-    if (contract.blockTime) {
+    if (this.getBlockTime(receivedAt)) {
       // Until the blocks advance, either the node is stuck or the device's clock is fast.
       const calendarAt = date || this.hasAdvanced ? Infinity : receivedAt - (wallClock - fetched.publishedAt);
       this.leaseAt = Math.min(this.leaseAt, Math.min(existedAt, calendarAt) + contract.blockTime);
@@ -272,6 +295,7 @@ export class Evidence {
   private extendByClock(known: Sample | undefined, fetched: Sample, observation: Observation): void {
     const { contract, clock } = this;
     const { receivedAt } = observation;
+    this.noteEarliness(getPublishLead(fetched), receivedAt);
     const previousHigh = clock.getHigh(receivedAt);
     clock.observe(contract, known, fetched, this.checkedAt, observation);
     if (clock.explainsEarliness(contract, this.earliness, this.earlySeenAt)) this.earliness = 0;

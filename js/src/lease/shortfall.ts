@@ -4,8 +4,6 @@ export const RESOLUTION = 1000;
 export const UNKNOWN_AGE = 30 * 86_400_000;
 /** Gives the largest drift between two clocks: 100 parts per million. */
 export const DRIFT_DIVISOR = 10_000;
-/** How long a shortfall must last if the device's clock agrees with the bound that it contradicts. */
-export const UNWITNESSED_STEP_TIME = 60_000;
 /** This many readings in a row below a shortfall's level start another shortfall. */
 const MAX_LOWER_COUNT = 4;
 
@@ -19,12 +17,22 @@ export class Shortfall {
   private lowerCount = 0;
   private maxReading = 0;
 
+  /** Reports whether one more reading below the level would start another shortfall. */
+  isFalling(): boolean {
+    return this.lowerCount + 1 >= MAX_LOWER_COUNT;
+  }
+
+  /** Reports whether a calendar with `calendarOffset` supports `bound`, which the shortfall contradicts. */
+  isRefutedBy(calendarOffset: number, bound: number): boolean {
+    return agreesWithCalendar(bound, calendarOffset) || Math.abs(bound - calendarOffset) < (bound - this.level) / 2;
+  }
+
   /** Takes in a reading that was taken at most `width` before `receivedAt`, and reports whether it has advanced at the level. */
   add(reading: number, width: number, receivedAt: number): boolean {
     const offset = reading - receivedAt;
     const tolerance = RESOLUTION + Math.min(width, RESOLUTION);
     const isLower = offset < this.level - tolerance;
-    if (this.count === 0 || offset > this.level + tolerance || (isLower && this.lowerCount + 1 >= MAX_LOWER_COUNT)) {
+    if (this.count === 0 || offset > this.level + tolerance || (isLower && this.isFalling())) {
       [this.level, this.count, this.lowerCount, this.maxReading, this.startedAt] = [offset, 1, 0, reading, receivedAt];
     } else if (isLower) {
       this.lowerCount++;
