@@ -263,7 +263,7 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	n, _, id := newDiskNetwork(t, 1, 6)
-	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return len(getDisk(tab).entries) > 0 })])
+	disk := getDisk(n.tabs[slices.IndexFunc(n.tabs, func(tab *testTab) bool { return tab.peer.feeds.get(id).holding != nil })])
 	disk.tab.isStopped = true
 	disk.start(n, Options{})
 	f := disk.tab.peer.feeds.get(id)

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Beyond pacedExcess each request of excess corrects the gap of a polled feed as much as excessGain of a request over its budget.
+	// Beyond pacedExcess each request of excess corrects the gap of a polled feed, up to its longest interval, as much as excessGain of a request over its budget.
 	pacedExcess, excessGain = 2, 0.1
 	// maxDividedExcess is the excess from which a feed with a learned period is not polled between its versions.
 	maxDividedExcess = 3
@@ -21,7 +21,10 @@ const (
 	// excessRepayment is withheld from each version beyond toleratedExcess, which repays that within 10 minutes at one update per 12 s.
 	excessRepayment cost = 12
 	maxExcess            = 12 * requestCost
-	maxExcessGap         = costWindow / 2
+	// maxExcessGap keeps a feed within the allowance of a quiet one, whatever its updates.
+	maxExcessGap = costWindow / MaxRequestsPerVersion
+	// minHitCount versions in a row that took one request each pay for a request without a gap, which shows whether the feed has become faster.
+	minHitCount = 5
 )
 
 // excess bounds what answers without news can spend of earlier updates' income. A later window
@@ -32,6 +35,8 @@ type excess struct {
 	// longestLifetime is the greatest age at which a recent version was seen unchanged, and lifetime follows the second greatest,
 	// which one pause does not raise. Neither includes the wait for the request that found the next version.
 	lifetime, longestLifetime time.Duration
+	// hitCount is the number of the last versions that were never seen unchanged, up to minHitCount.
+	hitCount uint8
 }
 
 // addVersion takes in a version whose income minus its requests is balance, and whose predecessor was last seen unchanged at unchangedAge.
@@ -41,14 +46,23 @@ func (e *excess) addVersion(balance cost, unchangedAge time.Duration) {
 	}
 	e.amount = min(max(e.amount-balance, 0), maxExcess)
 	e.lifetime = max(e.lifetime*15/16, (e.lifetime+min(unchangedAge, e.longestLifetime))/2)
-	e.longestLifetime = max(e.longestLifetime*7/8, min(unchangedAge, costWindow))
+	e.longestLifetime = max(e.longestLifetime*7/8, min(unchangedAge, maxExcessGap))
+	if e.hitCount == minHitCount && unchangedAge == 0 {
+		e.lifetime /= 2
+	}
+	if e.hitCount = min(e.hitCount+1, minHitCount); unchangedAge > 0 {
+		e.hitCount = 0
+	}
 	if e.amount == 0 {
 		*e = excess{}
 	}
 }
 
 // getRequestGap returns the least time from an answer with the current version to the next request. It grows with the amount until most requests find a version.
-func (e *excess) getRequestGap(contract *record.Contract) time.Duration {
+func (e *excess) getRequestGap(contract *record.Contract, hasMissed bool) time.Duration {
+	if e.hitCount == minHitCount && !hasMissed {
+		return 0
+	}
 	tolerated := toleratedExcess
 	if (contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint) && e.longestLifetime <= getLongestInterval(contract) {
 		tolerated = toleratedSearchExcess
@@ -59,19 +73,21 @@ func (e *excess) getRequestGap(contract *record.Contract) time.Duration {
 func (e *excess) countRequests() float64 { return float64(e.amount) / float64(requestCost) }
 
 func (e *excess) merge(other excess) {
-	*e = excess{max(e.amount, other.amount), max(e.lifetime, other.lifetime), max(e.longestLifetime, other.longestLifetime)}
+	*e = excess{max(e.amount, other.amount), max(e.lifetime, other.lifetime), max(e.longestLifetime, other.longestLifetime), min(e.hitCount, other.hitCount)}
 }
 
 func (e *excess) encode(w *wire.Writer) {
 	if w.PutUvarint(uint64(e.amount)); e.amount > 0 {
 		w.PutDuration(e.lifetime)
 		w.PutDuration(e.longestLifetime)
+		w.PutByte(e.hitCount)
 	}
 }
 
 func (e *excess) decode(r *wire.Reader) {
 	if e.amount = cost(r.GetCount(int(maxExcess))); e.amount > 0 {
-		e.lifetime, e.longestLifetime = min(max(r.GetDuration(), 0), costWindow), min(max(r.GetDuration(), 0), costWindow)
+		e.lifetime, e.longestLifetime = min(max(r.GetDuration(), 0), maxExcessGap), min(max(r.GetDuration(), 0), maxExcessGap)
+		e.hitCount = uint8(r.GetCount(minHitCount))
 	}
 }
 
@@ -103,7 +119,7 @@ func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, income cost) {
 
 // getExcessEnd returns the time from which the excess allows a request.
 func (l *Ledger) getExcessEnd(contract *record.Contract) wire.Time {
-	gap := l.window.excess.getRequestGap(contract)
+	gap := l.window.excess.getRequestGap(contract, l.HasRepeatedRequest())
 	if gap == 0 || l.isWoken || l.needsConfirmation() {
 		return -wire.Never
 	}

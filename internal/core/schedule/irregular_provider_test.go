@@ -120,3 +120,34 @@ func TestHealthyFeedWithoutAContractDoesNotStopInDebt(t *testing.T) {
 		}
 	}
 }
+
+// Without version numbers the versions between two requests repay nothing.
+func TestFeedThatSpeedsUpAgainIsSoonPrompt(t *testing.T) {
+	const changedAt = 25 * minute
+	blind := newIrregularWorld(record.TimingNone, 2*second, 12*second)
+	for _, base := range []world{newDeclaredWorld(testSlotLength, 200*millisecond), blind, blind.with(func(w *world) { w.contract = record.Contract{} })} {
+		for _, slow := range []span{{10 * second, 14 * second}, {30 * second, 90 * second}, {2 * minute, 6 * minute}} {
+			w := base.withIntervalChange(slow, changedAt, span{testSlotLength, testSlotLength})
+			w.contract.IsUnversioned, w.duration = true, changedAt+45*minute
+			var worst time.Duration
+			for seed := range uint64(20) {
+				result := w.run(seed)
+				// The last slow interval ends after changedAt.
+				from := result.versions[result.findVersion(testStart+changedAt)+1].slotAt
+				for index, r := range result.requests[1:] {
+					if r.at > from && r.at-result.requests[index].at > 20*second {
+						worst = max(worst, r.at-from)
+					}
+				}
+			}
+			maxDelay := 8 * minute
+			if getLongestInterval(&w.contract) == 0 {
+				// The plan has learned the long intervals.
+				maxDelay = 15 * minute
+			}
+			if worst > maxDelay {
+				t.Errorf("contract %+v after intervals of %v to %v: requests were over 20s apart for %v, expected at most %v", w.contract, slow.from, slow.until, worst, maxDelay)
+			}
+		}
+	}
+}

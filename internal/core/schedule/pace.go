@@ -75,7 +75,10 @@ func (p *pace) addUpdates(contract *record.Contract, c *cadence, ledger *Ledger,
 		}
 		transfer = -o.Terms.TakenFraction * pooled.Offered
 	}
-	correction := excessGain * unpaidCount
+	var correction float64
+	if p.gap < contract.MaxInterval {
+		correction = excessGain * unpaidCount
+	}
 	// A request that the ledger or a failed fetcher has delayed does not show that the gap is too long.
 	if delay < p.getBaseGap(contract, o)/2 {
 		correction += requestCount*math.Sqrt(getDeficitFactor(surplus)) - o.Budget*updates - transfer
