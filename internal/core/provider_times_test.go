@@ -236,6 +236,7 @@ func TestStalledOrLaggingNodeOfAFastChainIsNotLive(t *testing.T) {
 	}
 	cases["10 minutes behind"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}
 	cases["blocks on demand"] = timesCase{contract: sampledContract, interval: 20 * time.Second, fields: "pd", blockTime: blockTime, minFinalLive: 0.99}
+	cases["timestamps 3 s early"] = timesCase{contract: sampledContract, interval: time.Second, fields: "pd", blockTime: time.Second, editResult: shiftPublishTime(returnAlways(-3 * time.Second)), minFinalLive: 0.99}
 	cases["blocks of 1.9 s"] = timesCase{contract: sampledContract, interval: 1900 * time.Millisecond, fields: "pd", blockTime: 1900 * time.Millisecond, minFinalLive: 0.99}
 	runTimesCases(t, cases, "unsigned", "batched", "private")
 }

@@ -99,6 +99,9 @@ func (e *Evidence) limitByPublishTime(contract *record.Contract, fetched *record
 		if o.Date == 0 && !e.hasAdvanced {
 			// Either the node is stuck or the device's clock is fast.
 			existedAt = min(existedAt, toDuration(fetched.PublishedAt)-o.getWallOffset())
+		} else if e.hasAdvanced && e.publishedBefore-(toDuration(fetched.PublishedAt)-e.date.low) <= FreshnessBound {
+			// A healthy node can have every block some seconds after its timestamp.
+			existedAt = e.publishedBefore
 		}
 		e.LeaseAt = min(e.LeaseAt, existedAt+o.BlockTime)
 	case o.ReceivedAt <= e.lagUntil:

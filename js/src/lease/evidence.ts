@@ -178,7 +178,9 @@ export class Evidence {
     if (this.getBlockTime(receivedAt)) {
       // Until the blocks advance, either the node is stuck or the device's clock is fast.
       const calendarAt = date || this.hasAdvanced ? Infinity : receivedAt - (wallClock - fetched.publishedAt);
-      this.leaseAt = Math.min(this.leaseAt, Math.min(existedAt, calendarAt) + contract.blockTime);
+      // A healthy node can have every block some seconds after its timestamp.
+      const isPrompt = this.hasAdvanced && this.publishedBefore - (fetched.publishedAt - this.dateClock.low) <= FRESHNESS_BOUND_MS;
+      this.leaseAt = Math.min(this.leaseAt, (isPrompt ? this.publishedBefore : Math.min(existedAt, calendarAt)) + contract.blockTime);
     } else if (receivedAt <= this.lag.until) {
       this.leaseAt = Math.min(this.leaseAt, Math.max(existedAt + getMinInterval(contract, this.maxDelay) - this.earliness, this.checkedAt - this.lag.max));
     }
