@@ -12,7 +12,7 @@ Any feed without a period or a hint now also measures its lag when a new version
 The first refutation shortens only its own lease, so one lagging replica does not make a feed that rarely changes stale.
 
 Tests: `TestStalledOrLaggingNodeOfAFastChainIsNotLive`, `TestPublishTimesShowTheLagOfASampledSource`, `TestResultsOfASampledChainHaveItsBlockTime`, six shared cases.
-Cost: a chain that makes blocks on demand is stale 5 s after its last one, unless it declares `sampled`. Without `Date`, a device whose clock is fast is live from the second sample.
+Cost: a chain that makes blocks on demand is stale in its first gap (`freshness-5-7-idle-and-old-chains.md`). Without `Date`, a device whose clock is fast is live from the second sample.
 
 ## What remains
 

@@ -18,4 +18,4 @@ Tests: `TestFeedsAreLiveAfterTheProvidersClockIsCorrected` (9 kinds of source, 3
 
 A versioned feed without `Date` steps back by less than the time to its next version, and now agrees with the device. In its twin the device's clock is that much slow, and the replicas have begun to lag by as much.
 `TestLaggingReplicaWithTimesNeverExtendsLeaseOrStartsEpoch` has such runs, so a feed with a longest interval keeps the shorter leases.
-A feed without one, an unversioned one or a signed one would never recover otherwise, and follows the device. There the twin is late, which takes a device that is slow by the lag, to within a quarter of it and 2 s.
+A feed without one, an unversioned one or a signed one would never recover otherwise, and follows the device. That proved too generous, and `freshness-1-2-8-lag-taken-for-a-clock-step.md` narrows it.
