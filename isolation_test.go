@@ -30,7 +30,9 @@ func TestFeedsOfOneEthCallDoNotAffectEachOther(t *testing.T) {
 		call("anvil_setCode", fmt.Sprintf(`%q,%q`, address, code))
 	}
 	call("anvil_mine", `"0x1"`)
-	requestBatch := func(multicall string, contracts ...string) provider.BatchResult {
+	// requestBatch returns the result of its last attempt. A node without overrides has a second one.
+	hasOverrides := true
+	requestBatch := func(multicall string, contracts ...string) (result provider.BatchResult) {
 		var feeds []*provider.Feed
 		for _, contract := range contracts {
 			source, err := provider.ParseSource(fmt.Appendf(nil, `{"kind":"ethereum","query":"call","to":%q,"data":"0x","chainId":31337,"blockTimeMs":2000,`+
@@ -41,12 +43,18 @@ func TestFeedsOfOneEthCallDoNotAffectEachOther(t *testing.T) {
 			feed, _ := source.NewFeed(nil)
 			feeds = append(feeds, feed)
 		}
-		_, parameters, _ := strings.Cut(string(provider.BuildBatchRequest(feeds, core.FetchRequest{}).Body), `"params":[`)
-		output := call("eth_call", strings.TrimSuffix(parameters, "]}"))
-		result, _ := provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: fmt.Appendf(nil, `{"result":%s}`, output)})
+		for range map[bool]int{true: 1, false: 2}[hasOverrides] {
+			_, parameters, _ := strings.Cut(string(provider.BuildBatchRequest(feeds, core.FetchRequest{}).Body), `"params":[`)
+			if transaction, _, _ := strings.Cut(parameters, `"latest"`); !hasOverrides {
+				parameters = transaction + `"latest"`
+			}
+			output := call("eth_call", strings.TrimSuffix(parameters, "]}"))
+			result, _ = provider.ParseBatchResponse(feeds, provider.Response{Status: 200, Body: fmt.Appendf(nil, `{"result":%s}`, output)})
+		}
 		return result
 	}
-	for _, multicall := range []string{multicall3Address, "deployless"} {
+	for index, multicall := range []string{multicall3Address, multicall3Address, "deployless"} {
+		hasOverrides = index != 0 // page-4.
 		result := requestBatch(multicall, counter, reverting, counter, counter)
 		if len(result.Items) != 4 || result.Items[1].ItemError != core.ItemErrorReverted {
 			t.Fatalf("%s: got %+v, expected 4 items of which the second has reverted", multicall, result)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -48,13 +49,15 @@ type ethereumFormat struct {
 	gasLimit  uint64   // Zero leaves it to the node.
 	addresses []string // In lower case, sorted.
 	batch     callBatch
+	// lacksOverrides is set once the node has refused or ignored a state override. The feeds built from this one share it.
+	lacksOverrides *atomic.Bool
 }
 
 func (s *Source) readEthereum(root section) *ethereumFormat {
 	if !root.has("query") {
 		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
 	}
-	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...))}
+	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: new(atomic.Bool)}
 	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls"}[f.query])
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
@@ -221,8 +224,9 @@ func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader
 			err = itemError{err, core.ItemErrorOversized}
 		case containsAny(text, "gas revert"):
 			err = itemError{err, core.ItemErrorReverted}
-		case f.joinCalls(feeds).hasIsolatedCalls() && (failure.findText("code") == "-32602" || containsAny(text, "override")): // A single feed needs no state override.
-			err = itemError{err, core.ItemErrorInvalid}
+		case f.joinCalls(feeds).hasIsolatedCalls() && (failure.findText("code") == "-32602" || containsAny(text, "override argument param")):
+			f.lacksOverrides.Store(true)
+			outcome = core.OutcomeFailed
 		}
 		return nil, outcome, err
 	}
@@ -288,7 +292,7 @@ func parseBlock(block *node) (core.FetchResult, error) {
 	return buildBlockResult("number", number, timestamp, members), nil
 }
 
-var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas, or the node ignores state overrides"), core.ItemErrorReverted}
+var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas"), core.ItemErrorReverted}
 
 func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader, core.Outcome, error) {
 	if value.text == "0x" && f.batch.contract != nil {
@@ -297,7 +301,10 @@ func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader
 	encoded, isHex := wire.DecodeHex(value.text)
 	joined := f.joinCalls(feeds)
 	output, ok := joined.decodeOutput(encoded)
-	if isHex && !ok && joined.hasIsolatedCalls() {
+	if output.lacksIsolator {
+		f.lacksOverrides.Store(true)
+		return nil, core.OutcomeFailed, errors.New("node ignores state overrides, so the next request is deployless")
+	} else if isHex && !ok && joined.hasIsolatedCalls() {
 		return nil, core.OutcomeFailed, errBatchLacksGas
 	}
 	if value.kind != jsonparser.String || !isHex || !ok {

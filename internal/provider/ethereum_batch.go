@@ -68,7 +68,9 @@ func (f *ethereumFormat) encodeCall(feeds []*Feed) string {
 		return `"eth_getBlockByNumber","params":["` + f.blockTag + `",false]`
 	}
 	joined, overrides := f.joinCalls(feeds), ""
-	if joined.contract != nil && joined.hasIsolatedCalls() {
+	if joined.hasIsolatedCalls() && f.lacksOverrides.Load() {
+		joined.contract = nil
+	} else if joined.contract != nil && joined.hasIsolatedCalls() {
 		overrides = `,{"` + formatHexData(isolatorAddress) + `":{"code":"` + isolatorCode + `"}}`
 	}
 	transaction := joined.encodeTransaction()

@@ -84,6 +84,8 @@ type callBatch struct {
 type batchOutput struct {
 	blockNumber, timestamp, chainID uint64
 	results                         []callResult
+	// lacksIsolator means that the node has ignored the state override.
+	lacksIsolator bool
 }
 
 type callResult struct {
@@ -178,7 +180,8 @@ func (b *callBatch) decodeOutput(encoded []byte) (batchOutput, bool) {
 	r := abiReader{data: encoded}
 	var output batchOutput
 	chainState := [...]*uint64{&output.blockNumber, &output.timestamp, &output.chainID}
-	if b.contract == nil {
+	// Isolated calls are sent as a creation to a node without state overrides. Its output starts with a block's number and time.
+	if b.contract == nil || b.hasIsolatedCalls() && (r.getInteger(0) != wordBytes || r.getInteger(wordBytes) != uint64(len(chainState)+len(b.calls)+1)) {
 		offset, count := uint64(0), 1
 		for _, target := range chainState {
 			*target, offset = r.getInteger(offset), offset+wordBytes
@@ -198,6 +201,7 @@ func (b *callBatch) decodeOutput(encoded []byte) (batchOutput, bool) {
 			case callIndex < 0:
 				*chainState[index] = inner.getInteger(0)
 			case callIndex < len(b.calls) && b.calls[callIndex].isolated != nil:
+				output.lacksIsolator = output.lacksIsolator || result.isSuccess
 				output.results = append(output.results, inner.getAggregateResults(len(b.calls[callIndex].isolated))...)
 			default:
 				output.results = append(output.results, result)

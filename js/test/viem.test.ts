@@ -451,3 +451,15 @@ test.fails("connectors-5: a read that uses up the feed's gas does not fail the o
   void client.readContract(decimals).catch(() => undefined);
   expect(await settle(client.readContract(supply), READ_TIMEOUT_MS)).toBeTypeOf('bigint');
 });
+
+test("page-3: shared reads resume after a receipt although the application's transport fails", async () => {
+  let isDown = false;
+  const transport = custom({ request: (request: Parameters<typeof answerProvider>[0]) => (isDown ? Promise.reject(new Error('down')) : answerProvider(request)) }, { retryCount: 0 });
+  const client = openReads().reads.extend(createPublicClient({ chain: mainnet, transport }));
+  await settle(client.getTransactionReceipt({ hash: toWord(1) }));
+  expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
+  isDown = true;
+  client.watchBlockNumber({ onBlockNumber: () => undefined });
+  await advance(100);
+  expect(await settle(client.readContract(supply), BLOCK_TIME_MS + 4000)).toBe(101n);
+});

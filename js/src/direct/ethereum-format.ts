@@ -5,7 +5,7 @@ import { quote } from '../sources/section.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
-import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, padAddress, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
+import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, MissingIsolatorError, padAddress, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
 import { ProviderError, type FailureKind } from './provider-error.ts';
 import { redactCredentials } from './redact.ts';
 
@@ -25,7 +25,9 @@ const REJECTED_CODES = ['-32600', '-32601', '-32602', '-32004', '401', '403'];
 const DIVISIBLE_MESSAGE = /gas|revert|size|length/i;
 /** Bounds a batch's creation code (EIP-3860: 49,152 bytes), of which a call takes at most 60 bytes and 40 per word of data. */
 const MAX_CODE_BYTES = 48_000;
-const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas, or the node ignores state overrides';
+const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas';
+/** The URLs of the nodes that have refused or ignored a state override. */
+const urlsWithoutOverrides = new Set<string>();
 
 function classifyRpcError(failure: JsonNode): FailureKind {
   const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
@@ -69,9 +71,10 @@ function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedC
   const failure = findNode(document, ['error']);
   if (failure) {
     const [kind, text] = [classifyRpcError(failure), formatNode(failure)];
-    // A single feed needs no state override.
-    const isDivisible = DIVISIBLE_MESSAGE.test(text) || (hasIsolatedCalls && (findNode(failure, ['code'])?.text === '-32602' || /override/i.test(text)));
-    throw new ProviderError(`node returned the error ${quote(redactCredentials(options, text))}`, kind, 0, kind !== 'throttled' && isDivisible);
+    const isDivisible = kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text);
+    const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && (findNode(failure, ['code'])?.text === '-32602' || /override|argument|param/i.test(text));
+    if (lacksOverrides) urlsWithoutOverrides.add(options.url);
+    throw new ProviderError(`node returned the error ${quote(redactCredentials(options, text))}`, lacksOverrides ? 'failed' : kind, 0, isDivisible);
   }
   const result = findNode(document, ['result']);
   if (!result) throw new Error('response has no JSON-RPC result');
@@ -117,8 +120,9 @@ export class EthereumFormat implements DirectFormat {
   }
 
   private buildCallRequest(formats: EthereumFormat[]): HttpRequest {
-    const { contract, options: { batch, blockTag = 'latest' } } = this;
+    const { url, batch, blockTag = 'latest' } = this.options;
     const calls = this.joinCalls(formats);
+    const contract = calls.some(Array.isArray) && urlsWithoutOverrides.has(url) ? undefined : this.contract;
     const data = `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(calls)}`;
     const gas = batch && `0x${(batch.gasLimit ?? DEFAULT_GAS_LIMIT).toString(16)}`;
     return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag, ...(contract && calls.some(Array.isArray) ? [ISOLATOR_OVERRIDE] : [])]);
@@ -142,7 +146,8 @@ export class EthereumFormat implements DirectFormat {
     try {
       output = decodeOutput(encoded.slice(2), steps, !contract);
     } catch (error) {
-      throw hasIsolatedCalls ? new ProviderError(BATCH_LACKS_GAS, 'failed', 0, true) : error;
+      if (error instanceof MissingIsolatorError) urlsWithoutOverrides.add(this.options.url);
+      throw hasIsolatedCalls && !(error instanceof MissingIsolatorError) ? new ProviderError(BATCH_LACKS_GAS, 'failed', 0, true) : error;
     }
     if (output.chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${output.chainId}, expected chainId ${this.options.chainId}`, 'rejected');
     const outputs = formats.map(({ calls }) => ({ ...output, results: output.results.splice(0, calls.length) }));

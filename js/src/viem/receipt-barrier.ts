@@ -32,6 +32,7 @@ export class ReceiptBarrier {
   private bypassedReadCount = 0;
   /** The `bypassedReadCount` that `providerBlocks` accounts for. */
   private coveredReadCount = 0;
+  private lastBypassedAt = -Infinity;
   private headRequest: Promise<void> | undefined;
   private readonly getLiveBlockNumber: () => number | undefined;
 
@@ -50,20 +51,25 @@ export class ReceiptBarrier {
   }
 
   /** Returns the result of `read`, which goes to the provider because the barrier is blocking. */
-  trackBypassedRead<Result>(read: Promise<Result>): Promise<Result> {
-    return read.finally(() => this.bypassedReadCount++);
+  async trackBypassedRead<Result>(read: Promise<Result>): Promise<Result> {
+    const result = await read;
+    this.bypassedReadCount++;
+    this.lastBypassedAt = performance.now();
+    return result;
   }
 
   /** Runs `read` with the earliest block that it may come from. It calls `fetchHead` once after a series of bypassed reads. */
   async runSharedRead<Result>(fetchHead: () => Promise<bigint>, read: (minBlockNumber: number) => Promise<Result>): Promise<Result> {
-    const requiredCount = this.bypassedReadCount;
+    const requiredCount = performance.now() - this.lastBypassedAt < BARRIER_TIMEOUT_MS ? this.bypassedReadCount : 0;
     while (this.coveredReadCount < requiredCount) await (this.headRequest ??= this.coverBypassedReads(fetchHead).finally(() => (this.headRequest = undefined)));
     return read(this.providerBlocks.getHighest());
   }
 
   private async coverBypassedReads(fetchHead: () => Promise<bigint>): Promise<void> {
     const readCount = this.bypassedReadCount;
-    this.providerBlocks.add(Number(await fetchHead()));
+    // Shared reads must not fail with the application's transport. Without its head they wait for the feed's next block.
+    const nextBlockNumber = (this.getLiveBlockNumber() ?? -1) + 1;
+    this.providerBlocks.add(await fetchHead().then(Number, () => nextBlockNumber));
     this.coveredReadCount = readCount;
   }
 }
