@@ -60,6 +60,7 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 		descriptor := p.resolveItem(source, item)
 		if item.IsRefused = descriptor == nil; !item.IsRefused {
 			descriptors[item.Feed] = descriptor
+			p.postponeRestoredItem(group, item)
 		} else if !item.HasKnownVersion() {
 			// No member has accepted it, so it gives up its slot until its root enrolls it again.
 			table.Withdraw(item.Feed, p.now)

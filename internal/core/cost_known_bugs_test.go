@@ -16,20 +16,6 @@ func TestBatchedFeedThatSlowsDownKeepsTheAverageInTheNextWindow(t *testing.T) {
 	})
 }
 
-func TestLonePeerKeepsTheCountOfABatchedFeedAcrossRestarts(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "ledger-4 (batched)", versionLimitFailure, func(t *testing.T) {
-		n, disks := newTestNetwork(t, 0), newTestDisks(1)
-		s := newStoppableSource(n, countedContracts["declared"], time.Hour)
-		s.makeBatched()
-		for range 12 {
-			n.restartAll(disks, s.descriptor)
-			n.run(8 * time.Second)
-		}
-		s.checkVersionLimit(t)
-	})
-}
-
 func TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K14", versionLimitFailure, func(t *testing.T) {

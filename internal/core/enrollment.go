@@ -96,12 +96,16 @@ func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.id))
 	if w.PutByte(uint8(bits.Len32(f.sumWeights()))); latest != nil {
-		w.PutRaw([]byte{n.group.level, n.requestCount})
-		w.PutDuration(p.now - n.checkedAt)
-		w.PutDuration(n.recordAge)
-		w.PutRaw(latest.Announcement)
+		p.putEnrolledVersion(&w, latest, n)
 	}
 	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.root.level, f.notice.group.level, batch.TopLevel), w.Bytes)
+}
+
+func (p *Peer) putEnrolledVersion(w *wire.Writer, latest *Record, n *notice) {
+	w.PutRaw([]byte{n.group.level, n.requestCount})
+	w.PutDuration(p.now - n.checkedAt)
+	w.PutDuration(n.recordAge)
+	w.PutRaw(latest.Announcement)
 }
 
 // sendEnrollment sends an enrollment to the group at level. treeState is what enroll encodes.
@@ -169,8 +173,14 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		e.isHolder, capacity = true, batch.GetCapacity(group.descriptor)
 		p.reviewFeed(group)
 	}
-	item, hasChanged := e.group.table.Enroll(id, descriptor, tree, capacity, p.now)
+	item := e.group.table.Find(id)
+	if tree.Root != 0 {
+		item, hasChanged = e.group.table.Enroll(id, descriptor, tree, capacity, p.now)
+	}
 	switch {
+	case tree.Root == 0:
+		// See reportRestoredCount.
+		hasChanged = item != nil
 	case item == nil && isFirstHolder && level < batch.MaxLevel:
 		p.sendEnrollment(descriptor, id, level+1, treeState)
 	case item != nil && isFirstHolder:

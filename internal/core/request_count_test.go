@@ -43,6 +43,14 @@ func (s *stoppableSource) setPeriod(period time.Duration) {
 	s.firstVersion, s.startedAt, s.period = s.getVersion(), s.network.now.Truncate(s.period), period
 }
 
+// getResumeTimeout returns the time within which the end of a pause is found, and the feed is prompt again.
+func (s *stoppableSource) getResumeTimeout() time.Duration {
+	if s.descriptor.IsBatched() {
+		return 11 * time.Minute
+	}
+	return 5 * time.Minute
+}
+
 func (s *stoppableSource) checkVersionLimit(t *testing.T) {
 	t.Helper()
 	const limit = schedule.MaxRequestsPerVersion
@@ -98,23 +106,38 @@ var countedContracts = map[string]Contract{
 	"unversioned": {IsUnversioned: true},
 }
 
-func TestLonePeerKeepsTheCountOfAStoppedFeedAcrossRestarts(t *testing.T) {
+// runCountedCases runs test for each of countedContracts, batched and not.
+func runCountedCases(t *testing.T, test func(t *testing.T, newSource func(*testNetwork) *stoppableSource)) {
 	for name, contract := range countedContracts {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n, disks := newTestNetwork(t, 0), newTestDisks(1)
-			s := newStoppableSource(n, contract, 4*time.Second)
-			s.stoppedAt = n.now + 20*time.Second
-			for range 100 {
-				n.restartAll(disks, s.descriptor)
-				n.run(8 * time.Second)
-			}
-			s.checkVersionLimit(t)
-			s.stoppedAt = never
-			n.run(5 * time.Minute)
-			s.requireCurrentVersion(t)
-		})
+		for _, isBatched := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " batched ", isBatched), func(t *testing.T) {
+				t.Parallel()
+				test(t, func(n *testNetwork) *stoppableSource {
+					s := newStoppableSource(n, contract, 4*time.Second)
+					if isBatched {
+						s.makeBatched()
+					}
+					return s
+				})
+			})
+		}
 	}
+}
+
+func TestLonePeerKeepsTheCountOfAStoppedFeedAcrossRestarts(t *testing.T) {
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		n, disks := newTestNetwork(t, 0), newTestDisks(1)
+		s := newSource(n)
+		s.stoppedAt = n.now + 20*time.Second
+		for range 100 {
+			n.restartAll(disks, s.descriptor)
+			n.run(8 * time.Second)
+		}
+		s.checkVersionLimit(t)
+		s.stoppedAt = never
+		n.run(s.getResumeTimeout())
+		s.requireCurrentVersion(t)
+	})
 }
 
 func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyFeed(t *testing.T) {
@@ -141,26 +164,45 @@ func TestLonePeerThatRestartsKeepsTheAverageOfAHealthyFeed(t *testing.T) {
 }
 
 func TestCountOfAStoppedFeedOutlivesARestartOfAllPeers(t *testing.T) {
-	for name, contract := range countedContracts {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(4) {
-				n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(12)
-				s := newStoppableSource(n, contract, 4*time.Second)
-				n.restartAll(disks, s.descriptor)
-				n.run(time.Minute)
-				s.stoppedAt = n.now
-				n.run(80 * time.Second)
-				slices.Reverse(disks)
-				n.restartAll(disks, s.descriptor)
-				n.run(9 * time.Minute)
-				s.checkVersionLimit(t)
-				s.stoppedAt = never
-				n.run(5 * time.Minute)
-				s.requireCurrentVersion(t)
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		for seed := range uint64(4) {
+			n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(12)
+			s := newSource(n)
+			n.restartAll(disks, s.descriptor)
+			n.run(time.Minute)
+			s.stoppedAt = n.now
+			n.run(80 * time.Second)
+			slices.Reverse(disks)
+			n.restartAll(disks, s.descriptor)
+			n.run(9 * time.Minute)
+			s.checkVersionLimit(t)
+			s.stoppedAt = never
+			n.run(s.getResumeTimeout())
+			s.requireCurrentVersion(t)
+		}
+	})
+}
+
+func TestCountOfAPauseThatHasEndedDoesNotDelayALaterRun(t *testing.T) {
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		n, disks := newTestNetwork(t, 0), newTestDisks(8)
+		s := newSource(n)
+		n.restartAll(disks, s.descriptor)
+		n.run(3 * time.Minute)
+		s.stoppedAt = n.now
+		n.run(3 * time.Minute)
+		s.stoppedAt = never
+		n.run(7 * time.Minute)
+		for _, disk := range disks {
+			n.restartAll([]*testDisk{disk}, s.descriptor)
+			for _, other := range disks {
+				other.tab.isStopped = other != disk
 			}
-		})
-	}
+			if n.countRequests(20*time.Second) == 0 {
+				t.Errorf("tab %d has made no request within 20s", disk.tab.index)
+			}
+		}
+	})
 }
 
 func TestStoredLedgerIsDeletedOnceItIsExpiredOrDamaged(t *testing.T) {

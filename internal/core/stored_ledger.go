@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -82,7 +83,7 @@ func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedge
 }
 
 func (p *Peer) canStoreLedger(f *feed) bool {
-	return p.options.Storage != nil && !p.options.IsReceiveOnly && !f.isPrivate && !f.isGroup() && !f.descriptor.IsBatched()
+	return p.options.Storage != nil && !p.options.IsReceiveOnly && !f.isPrivate && !f.isGroup()
 }
 
 // storeLedger follows the start and the end of this peer's own request.
@@ -101,13 +102,29 @@ func (p *Peer) storeLedger(f *feed) {
 
 // storeRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
 func (p *Peer) storeRequestCount(f *feed) {
-	contract, count := &f.descriptor.Contract, int(f.notice.requestCount)
-	if count < 2 || !f.isWatched || !p.canStoreLedger(f) || (count < resumedRequestCount && !schedule.IsOverdue(contract, f.notice.checkedAt-f.displayedAt)) {
+	if !f.isWatched || !p.canStoreLedger(f) {
 		return
 	}
-	key, stored := computeVersionKey(contract, f.record), p.storedLedgers.byFeed[f.id]
-	// A count that stays the same has new requests in place of expired ones. They postpone the due time.
-	if key == 0 || (stored != nil && stored.versionKey == key && stored.requestCount >= count && f.notice.dueAt <= stored.dueAt+FreshnessBound*2) {
+	contract, count := &f.descriptor.Contract, int(f.notice.requestCount)
+	stored := p.storedLedgers.byFeed[f.id]
+	if stored == nil && !p.isCountWorthStoring(f, count) {
+		return
+	}
+	key := computeVersionKey(contract, f.record)
+	switch {
+	case stored == nil:
+	case stored.versionKey != key:
+		if stored.requestCount >= resumedRequestCount {
+			// The feed has resumed, so that count must not delay a later run.
+			p.removeStoredLedger(f.id)
+		}
+	case stored.restored != nil && f.descriptor.IsBatched():
+		count = p.reportRestoredCount(f, stored)
+	// A count that stays about the same has new requests in place of expired ones. They postpone the due time.
+	case count <= stored.requestCount && (f.notice.dueAt <= stored.dueAt+2*FreshnessBound || count+maxFirstRequestCount < stored.requestCount):
+		return
+	}
+	if key == 0 || !p.isCountWorthStoring(f, count) {
 		return
 	}
 	ledger := schedule.EstimateLedger(count, min(f.displayedAt, f.notice.checkedAt), f.notice.checkedAt)
@@ -115,6 +132,16 @@ func (p *Peer) storeRequestCount(f *feed) {
 		ledger = e.ledger
 	}
 	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt})
+}
+
+// isCountWorthStoring leaves out the counts of a healthy feed, which would take a write of each watcher for most versions.
+func (p *Peer) isCountWorthStoring(f *feed, count int) bool {
+	isOverdue := count > 1 && schedule.IsOverdue(&f.descriptor.Contract, f.notice.checkedAt-f.displayedAt)
+	if !f.descriptor.IsBatched() {
+		return isOverdue || count >= resumedRequestCount
+	}
+	// No fetcher stores it, so a run that sees only one or two versions must. A blind one has many requests in any case.
+	return isOverdue || (count > 0 && f.publications.sampleCount == 0) || (count >= resumedRequestCount && f.descriptor.Contract.MaxInterval == 0)
 }
 
 // restoreLedger takes in entry if it is a ledger, and reports whether it is.
@@ -166,7 +193,11 @@ func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
 	if f.election.record != nil || f.isPrivate {
 		return nil
 	}
-	if stored := p.storedLedgers.byFeed[f.id]; stored != nil && stored.restored != nil && p.now < stored.expiresAt {
+	return p.findRestoredLedger(f.id)
+}
+
+func (p *Peer) findRestoredLedger(id FeedID) *storedLedger {
+	if stored := p.storedLedgers.byFeed[id]; stored != nil && stored.restored != nil && p.now < stored.expiresAt {
 		return stored
 	}
 	return nil
@@ -174,22 +205,29 @@ func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
 
 // getRestoredAllowedTime returns the time from which the requests of earlier runs allow one for f.
 func (p *Peer) getRestoredAllowedTime(f *feed) Time {
-	stored := p.getRestoredLedger(f)
-	if stored == nil {
-		return p.now
+	if stored := p.getRestoredLedger(f); stored != nil {
+		return stored.getAllowedTime(p.now, &f.descriptor.Contract, p.getElectionShare(f))
 	}
-	allowedAt := stored.restored.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f))
-	if stored.requestCount >= resumedRequestCount || stored.restored.HasExcess() {
+	return p.now
+}
+
+func (s *storedLedger) getAllowedTime(now Time, contract *Contract, share float64) Time {
+	allowedAt := s.restored.GetNextRequestTime(now, contract, share)
+	if s.requestCount >= resumedRequestCount || s.restored.HasExcess() {
 		// Each run would start the search for the phase again.
-		allowedAt = max(allowedAt, stored.dueAt, stored.restored.GetReplacedTime(&f.descriptor.Contract))
+		allowedAt = max(allowedAt, s.dueAt, s.restored.GetReplacedTime(contract))
 	}
-	return min(allowedAt, stored.expiresAt)
+	return min(allowedAt, s.expiresAt)
 }
 
 // isNearRestoredLimit reports whether members that start together could exceed the limit of a version of an earlier run.
-func (p *Peer) isNearRestoredLimit(f *feed) bool {
-	stored := p.getRestoredLedger(f)
-	return stored != nil && stored.requestCount >= resumedRequestCount
+// selected is nil unless f is a group.
+func (p *Peer) isNearRestoredLimit(f *feed, selected *batchRequest) bool {
+	isNear := func(stored *storedLedger) bool { return stored != nil && stored.requestCount >= resumedRequestCount }
+	if selected != nil {
+		return slices.ContainsFunc(selected.items, func(item *batch.Item) bool { return isNear(p.findRestoredItem(f, item)) })
+	}
+	return isNear(p.getRestoredLedger(f))
 }
 
 // isRestoredVersion reports whether an earlier run has found current, which is the first record of f's round.

@@ -38,6 +38,17 @@ func (l *Ledger) GetReplacedTime(contract *record.Contract) wire.Time {
 	return l.foundAt + l.getReplacementTime(contract)
 }
 
+// GetCountEnd returns the time from which CountAnswers is at most count.
+func (l *Ledger) GetCountEnd(count int) wire.Time {
+	var answered expiries
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isAnswerOfCurrentVersion() {
+			answered.add(e.at + entryLifetime)
+		}
+	}
+	return answered.getLimitEnd(count + 1)
+}
+
 // Resume makes the plan of a new feed continue with the version of ledger, which has had most of its requests.
 func (p *Plan) Resume(contract *record.Contract, ledger *Ledger) {
 	p.hasVersion, p.checkedAt, p.overdueAt = true, ledger.foundAt, ledger.foundAt+getLongestInterval(contract)
