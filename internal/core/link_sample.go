@@ -160,7 +160,9 @@ func (p *Peer) reviewSample() {
 	if s.isComplete && ofAllLinks.IsSignificant() && p.role == roleRouter {
 		for _, l := range s.links {
 			if s.isLost(l) {
-				l.loss = &loss
+				if l.loss = &loss; p.join.tracker.HasFailed() {
+					p.awaitRouter(l, false)
+				}
 			}
 		}
 		p.share.account.RecordLoss(p.now, &loss)

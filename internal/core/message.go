@@ -68,6 +68,7 @@ func (p *Peer) deliverRouted(m *routed) {
 	case wire.MsgFind:
 		p.answerFind(m, true)
 	case wire.MsgFound:
+		p.noteFoundRouter(m.origin.Peer, m.stamp)
 		p.handleFound(m, r)
 	case wire.MsgOffer:
 		p.handleOffer(m, r)

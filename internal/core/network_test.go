@@ -84,11 +84,13 @@ type testTab struct {
 	isOnTracker bool
 	// hasDeadTrackerSocket drops the announces until the tab connects again.
 	hasDeadTrackerSocket bool
-	remotes              map[LinkID]testEnd
-	descriptors          map[FeedID]*Descriptor
-	values               map[FeedID]Value
-	gets                 map[RequestID]*Record
-	events               []Event
+	// isCutFromTracker makes the tab's connections to the tracker time out.
+	isCutFromTracker bool
+	remotes          map[LinkID]testEnd
+	descriptors      map[FeedID]*Descriptor
+	values           map[FeedID]Value
+	gets             map[RequestID]*Record
+	events           []Event
 	// alterResponse replaces and delays the provider's responses to this tab.
 	alterResponse func(FetchResult) (FetchResult, time.Duration)
 }
@@ -268,7 +270,7 @@ func (tab *testTab) AcceptAnswer(link LinkID, answer []byte) {
 func (tab *testTab) CloseLink(link LinkID) { delete(tab.remotes, link) }
 
 func (tab *testTab) ConnectTracker() {
-	if !tab.network.isTrackerDown {
+	if !tab.network.isTrackerDown && !tab.isCutFromTracker {
 		tab.callAfter(6*testLatency, tab.peer.HandleTrackerOpen)
 	}
 }

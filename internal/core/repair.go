@@ -34,6 +34,8 @@ const (
 	maxStagger      = 1800 * time.Millisecond
 
 	maxRepairInterval = 8 * time.Second
+	// congestedRepairInterval is how long a congested tab leaves a feed without an update or a repair. Its congestion may never end.
+	congestedRepairInterval = 2 * maxRepairInterval
 	// backupInterval is how long a backup is kept after it was first to deliver.
 	backupInterval    = 15 * time.Second
 	maxBackupWinCount = 2
@@ -125,7 +127,7 @@ func (p *Peer) repairFeed(f *feed) {
 		// A backup would send the content a second time.
 		f.repairAt = p.now + p.getBackupDelay()
 		return
-	case p.isCongested() || !p.takeRepairToken():
+	case (p.isCongested() && p.now-max(f.acceptedAt, f.starvedAt, f.parentSince) < congestedRepairInterval) || !p.takeRepairToken():
 		f.repairAt = p.now + p.addJitter(p.getBackupDelay())
 		return
 	case f.record == nil && f.repairCount < firstValueRepairCount && l.needsDeferral && !l.isAvoided(p.now):

@@ -60,6 +60,7 @@ type shareState struct {
 	// isSmallSide means that the recorded share was last under batch.SplitShare, so that the ledgers may not allow every version.
 	isSmallSide bool
 	sample      linkSample
+	awaited     []awaitedRouter
 }
 
 // getShare returns the fraction of the deployment's request budget that this peer's component may spend.
@@ -122,6 +123,7 @@ func (p *Peer) recoverShareFromPause(gap time.Duration) {
 	p.join.announceAt = p.now
 	p.join.tracker.NotePause(p.now)
 	if gap >= longPause {
+		p.startCorrection()
 		p.forgetShare()
 		return
 	}
@@ -358,6 +360,7 @@ func (p *Peer) tickShare() {
 	} else if p.now-s.unreducedAt > FreshnessBound {
 		s.reducedAt = p.now
 	}
+	p.reviewAwaitedRouters()
 	p.reviewClaim()
 	p.announceShare()
 }

@@ -142,6 +142,7 @@ type Account struct {
 	replacedAt    wire.Time
 	claim         claim
 	limit         Limit
+	correction    correction
 }
 
 // Limit keeps the level that a component had before it met one with a higher
@@ -167,6 +168,7 @@ func (a *Account) GetState() State { return a.state }
 
 // Inherit replaces the state. It is for a peer that is no router, or a router without other neighbors.
 func (a *Account) Inherit(now wire.Time, other State, limit Limit) {
+	a.noteInherit(other)
 	a.setLabel(now, other.Label, other.DrawnAt)
 	a.state, a.limit, a.losses = other, limit, nil
 }
@@ -326,6 +328,8 @@ func (a *Account) RestoreLink(loss *Loss) {
 	previous := loss.getDeficit()
 	if loss.LostCount--; slices.Contains(a.losses, loss) {
 		a.addLossDeficit(loss, loss.getDeficit()-previous)
+	} else if slices.Contains(a.correction.losses, loss) {
+		a.correction.deficit += loss.getDeficit() - previous
 	}
 }
 

@@ -1,0 +1,20 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// The audit's failure is not traced, so this may have another cause. It stops at the first seed that fails.
+func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K21", "lacked a version for", func(t *testing.T) {
+		for seed := uint64(0); seed < 30 && !t.Failed(); seed++ {
+			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true})
+			n.runFaults()
+			n.requireLimits(deliveryLimit)
+		}
+	})
+}
