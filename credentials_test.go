@@ -102,7 +102,22 @@ func TestInvalidValueOfAPeerDoesNotReplaceTheStoredOne(t *testing.T) {
 	if state := subscribeFeed(t, mesh, feed).State(); state.Status != StatusError || !state.HasValue {
 		t.Errorf("a subscription that starts at the invalid version has %+v, expected the last valid value", state)
 	}
-	mesh.Close()
-	subscription = subscribeFeed(t, startMesh(t, Options{ReceiveOnly: true, StateDirectory: directory}), feed)
-	meshtest.WaitUntil(t, "the last valid value is restored", func() bool { return subscription.State().HasValue })
+	restartAndCheck := func(feed *Feed[int], expected int) {
+		mesh.Close()
+		mesh = startMesh(t, Options{ReceiveOnly: true, StateDirectory: directory})
+		subscription = subscribeFeed(t, mesh, feed)
+		meshtest.WaitUntil(t, "a value is restored", func() bool { return subscription.State().HasValue })
+		if data := subscription.State().Data; data != expected {
+			t.Errorf("after a restart the value is %d, expected %d", data, expected)
+		}
+		mesh.Close()
+	}
+	restartAndCheck(feed, 0)
+
+	// A later subscriber that accepts the value shows it only once it is stored.
+	mesh = startMesh(t, Options{Trackers: trackers, ReceiveOnly: true, StateDirectory: directory})
+	waitForStatus(t, subscribeFeed(t, mesh, feed), StatusError)
+	accepting := parseFeed(t, document, FeedOptions[int]{})
+	waitForStatus(t, subscribeFeed(t, mesh, accepting), StatusLive)
+	restartAndCheck(accepting, 1)
 }

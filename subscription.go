@@ -63,7 +63,9 @@ type Subscription[T any] struct {
 	// record is the newest decoded record, and decodeErr the result. value is the newest valid one.
 	record    *core.Record
 	decodeErr error
-	value     *Value[T]
+	// isRejected is set if decodeErr is a node.State.Rejection, which the node may withdraw.
+	isRejected bool
+	value      *Value[T]
 }
 
 // Subscribe starts to watch feed, until Subscription.Close or Mesh.Close.
@@ -80,8 +82,12 @@ func (s *Subscription[T]) State() State[T] {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := s.inner.GetState()
-	if current.Record != s.record {
-		value, err := s.feed.decodeValue(current.Record, current.Origin)
+	if current.Record != s.record || s.isRejected != (current.Rejection != nil) {
+		var value Value[T]
+		err := current.Rejection
+		if s.isRejected = err != nil; !s.isRejected {
+			value, err = s.feed.decodeValue(current.Record, current.Origin)
+		}
 		if s.record, s.decodeErr = current.Record, err; err == nil {
 			value.Epoch = current.Epoch
 			s.value = &value

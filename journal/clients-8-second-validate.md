@@ -18,3 +18,6 @@ an earlier release belongs to the first subscriber.
 stale value after a restart.
 
 **Rejected options and wrong guesses.** A row for each set of credentials grows with every token, and loses the floor at each refresh.
+
+The first fix left a second user with a lower, constant version `loading` behind the hidden record. After 20 s without a failed request, that
+record now counts as another owner's.

@@ -15,5 +15,5 @@
 **Rejected options and wrong guesses.** An empty body also stops the repeats, but changes a GET on HTTP/2. Canceling the context races with
 the next write.
 
-The first fix also ended HTTP/2 requests that a server had declared unprocessed with GOAWAY, which the page tester (a model) found. It now applies
+The first fix also ended HTTP/2 requests that a server had declared unprocessed with GOAWAY, which the page tester (a model) found as page-7. It now applies
 only to HTTP/1 (`TestRequestMayBeRepeatedOnHTTP2`).

@@ -11,8 +11,9 @@ import (
 // checkedValue is a pending value that the subscribers' functions have judged.
 type checkedValue struct {
 	value *core.Value
-	// isValid is false if no subscriber will show the value. It then must not replace the stored one.
-	isValid bool
+	// rejection is set if each of subscriptions has rejected the value. It is then neither stored nor shown.
+	rejection     error
+	subscriptions []*Subscription
 	// liveUntil is the end of the value's lease, as known when Node.sleepCount was sleepCount.
 	liveUntil  core.Time
 	sleepCount int
@@ -53,10 +54,14 @@ func (s *Subscription) checkContent(content []byte) error {
 
 // checkPending makes w.pending available to writePendingValues. A peer's value is checked first, one at a time for each feed.
 func (n *Node) checkPending(id core.FeedID, w *watch) {
+	if w.pending == nil && w.published.rejection != nil && !slices.Equal(w.published.subscriptions, w.subscriptions) {
+		// A new subscriber may accept the value.
+		w.pending = new(w.shown)
+	}
 	if w.pending == nil || w.isChecking || w.pending == w.checked.value {
 		return
 	}
-	checked := checkedValue{value: w.pending, isValid: true, liveUntil: n.peer.GetStaleTime(id), sleepCount: n.sleepCount}
+	checked := checkedValue{value: w.pending, subscriptions: w.subscriptions, liveUntil: n.peer.GetStaleTime(id), sleepCount: n.sleepCount}
 	finish := func(core.Time) {
 		w.checked, w.isChecking = checked, false
 		select {
@@ -72,7 +77,11 @@ func (n *Node) checkPending(id core.FeedID, w *watch) {
 	w.isChecking = true
 	// Close does not wait for this goroutine, because it runs the application's functions.
 	go func() {
-		checked.isValid = slices.ContainsFunc(subscriptions, func(s *Subscription) bool { return s.checkContent(checked.value.Record.Content) == nil })
+		for _, s := range subscriptions {
+			if checked.rejection = s.checkContent(checked.value.Record.Content); checked.rejection == nil {
+				break
+			}
+		}
 		n.call(finish)
 	}()
 }

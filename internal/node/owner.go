@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -18,6 +19,9 @@ var ownersBucket = []byte("owners")
 
 // An owner tag is a hash of the credentials and the record, followed for a feed with Fetch by processID and the function's index.
 const credentialsHashBytes = 16
+
+// hiddenValueTimeout is longer than a replica usually lags.
+const hiddenValueTimeout = 20 * time.Second
 
 var processID = rand.Text()
 
@@ -88,12 +92,36 @@ func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 	if fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes]); hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
 		return foreignFloor{isRestoredHidden: true}
 	}
+	floor := buildForeignFloor(*stored)
+	*stored = storedValue{}
+	return floor
+}
+
+func buildForeignFloor(stored storedValue) foreignFloor {
 	floor := foreignFloor{epoch: stored.epoch}
 	if decoded, err := record.Decode(stored.record); err == nil {
 		floor.version = decoded.Version
 	}
-	*stored = storedValue{}
 	return floor
+}
+
+// limitHiddenValue takes stored for another owner's if the provider has answered for timeout without confirming or replacing it.
+func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, timeout time.Duration) {
+	time.AfterFunc(timeout, func() {
+		n.call(func(now core.Time) {
+			if n.watches[id] != w || !w.foreignFloor.isRestoredHidden {
+				return
+			} else if w.fetchErr != nil || w.pending != nil {
+				n.limitHiddenValue(id, w, stored, timeout)
+				return
+			}
+			n.peer.Unsubscribe(now, id)
+			w.shown, w.foreignFloor = core.Value{}, buildForeignFloor(stored)
+			options := w.feed.BuildSubscribeOptions(nil)
+			options.CredentialsID = w.credentialsID
+			_, w.storeErr = n.peer.Subscribe(now, w.feed.Descriptor, options)
+		})
+	})
 }
 
 // hideRestored removes a restored value of an unknown owner from state, until the provider has returned the same.

@@ -1,9 +1,13 @@
 package node
 
 import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 func TestValueOfAnotherProcessWithFetchIsTheFloorAndHiddenUntilConfirmed(t *testing.T) {
@@ -21,5 +25,28 @@ func TestValueOfAnotherProcessWithFetchIsTheFloorAndHiddenUntilConfirmed(t *test
 		if floor.hideRestored(&state, step.isPending); (state.Record != nil) != step.isShown {
 			t.Errorf("step %d, %+v: got record %v", index, step, state.Record)
 		}
+	}
+}
+
+func TestHiddenValueThatTheProviderContradictsIsLeftInANewEpoch(t *testing.T) {
+	t.Parallel()
+	var version atomic.Int64
+	version.Store(7)
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintf(writer, `{"v":%d}`, version.Load()) }))
+	document := `{"key":"k","scope":"private","url":"` + url + `","response":{"version":"v"},"timing":{"mode":"sampled","periodMs":200}}`
+	n := startNode(t, meshtest.StartTracker(t), Options{})
+	first, feed := subscribeDocument(t, n, document)
+	waitUntilLive(t, first, 7)
+	first.Close()
+	version.Store(6)
+	stored, _ := n.store.load(first.id, 0)
+	stored.ownerTag = computeOwnerTag(&owner{credentials: feed.Source.AppendCredentials(nil), fetchID: []byte("earlier process")}, stored.record)
+	if err := n.store.save(map[core.FeedID]storedValue{first.id: stored}); err != nil {
+		t.Fatal(err)
+	}
+	second, _ := subscribeDocument(t, n, document)
+	n.limitHiddenValue(second.id, second.watch, stored, 0)
+	if state := waitUntilLive(t, second, 0); state.Epoch != 1 || state.Record.Version != 6 {
+		t.Errorf("got epoch %d and version %d, expected 1 and 6", state.Epoch, state.Record.Version)
 	}
 }

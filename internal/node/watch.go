@@ -22,7 +22,9 @@ type State struct {
 	Origin core.Origin
 	// Stored is the value in the store, if it has a Record. It precedes Record if every subscriber has rejected that.
 	Stored core.Value
-	Status core.Status
+	// Rejection is set if the subscribers' functions have rejected Record. It is not stored, so it must not be shown.
+	Rejection error
+	Status    core.Status
 	// LiveUntil is when a live value turns stale if nothing more arrives.
 	LiveUntil time.Time
 	// Err is ErrClosed, a failure to store a newer version or, if IsProviderErr,
@@ -44,7 +46,9 @@ type watch struct {
 	owner         *owner
 	foreignFloor  foreignFloor
 	checked       checkedValue
-	isChecking    bool
+	// published is the check of shown.
+	published  checkedValue
+	isChecking bool
 	// status is the core's status of the newest value, which is pending if there is one.
 	status  core.Status
 	pending *core.Value
@@ -85,7 +89,7 @@ func (n *Node) refreshWatches() core.Time {
 		} else if w.liveUntil > n.now {
 			deadline = min(deadline, w.liveUntil)
 		}
-		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Stored: w.stored, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Stored: w.stored, Rejection: w.published.rejection, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
 		w.foreignFloor.hideRestored(&state, w.pending != nil)
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
@@ -105,7 +109,7 @@ func (n *Node) refreshWatches() core.Time {
 		default:
 			state.Status = core.StatusExpired
 		}
-		if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) {
+		if state.Record != w.state.Record || state.Status != w.state.Status || (state.Err == nil) != (w.state.Err == nil) || (state.Rejection == nil) != (w.state.Rejection == nil) {
 			state.sequence++
 			close(w.hasChanged)
 			w.hasChanged = make(chan struct{})
@@ -134,7 +138,7 @@ func (n *Node) writePendingValues() {
 				} else if write.value == w.pending {
 					write.liveUntil, write.sleepCount = n.peer.GetStaleTime(id), n.sleepCount
 				}
-				if writes[w] = write; write.isValid {
+				if writes[w] = write; write.rejection == nil {
 					encoded := write.value.Record.Encoded
 					records[id] = storedValue{record: encoded, epoch: write.value.Epoch, ownerTag: computeOwnerTag(w.owner, encoded)}
 				}
@@ -157,7 +161,7 @@ func (n *Node) writePendingValues() {
 				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != written.sleepCount {
 					w.liveUntil = 0
 				}
-				if written.isValid {
+				if w.published = written; written.rejection == nil {
 					w.stored = w.shown
 				}
 				if w.pending == written.value {
@@ -214,6 +218,9 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				delete(n.watches, id)
 				return
 			}
+			if w.foreignFloor.isRestoredHidden {
+				n.limitHiddenValue(id, w, restored, hiddenValueTimeout)
+			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
 			err = errors.New("feed is already subscribed with the other scope")
 			return
@@ -242,7 +249,7 @@ func (s *Subscription) GetState() State {
 func (s *Subscription) getStateLocked() State {
 	state := s.watch.state
 	if s.ctx.Err() != nil {
-		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Status: core.StatusIsolated, Err: ErrClosed}
+		state = State{Record: state.Record, Epoch: state.Epoch, Origin: state.Origin, Stored: state.Stored, Rejection: state.Rejection, Status: core.StatusIsolated, Err: ErrClosed}
 	}
 	return state
 }

@@ -1,4 +1,4 @@
-# After a browser crash, an outdated floor in localStorage replaced a slow read
+# page-6: after a browser crash, an outdated floor in localStorage replaced a slow read
 
 **Found by** the page tester (a model), as a regression of this round.
 
