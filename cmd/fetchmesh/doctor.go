@@ -120,16 +120,19 @@ func (f *doctorFlags) runDoctor(command *cobra.Command, arguments []string) erro
 }
 
 // checkSignerKeys reports signers under the key of no source. That is right for an oracle that the peer only relays,
-// and a mistake if one of its own oracles has none.
+// and a mistake if the key is the scheme's name of one of its own oracles that has none.
 func checkSignerKeys(config *peerConfig) (findings []doctor.Finding) {
-	level, isSourceKey := doctor.LevelWarn, map[string]bool{}
+	isSourceKey, isSchemeWithoutSigners := map[string]bool{}, map[string]bool{}
 	for _, feed := range config.feeds {
-		if isSourceKey[feed.Source.Key] = true; feed.Source.IsOracle() && config.options.Signers[feed.Source.Key] == nil {
-			level = doctor.LevelFail
+		if isSourceKey[feed.Source.Key] = true; config.options.Signers[feed.Source.Key] == nil {
+			isSchemeWithoutSigners[feed.Source.GetSchemeName()] = true
 		}
 	}
 	for _, rotation := range config.rotations {
-		if !isSourceKey[rotation.Source] {
+		if level := doctor.LevelWarn; !isSourceKey[rotation.Source] {
+			if isSchemeWithoutSigners[rotation.Source] {
+				level = doctor.LevelFail
+			}
 			findings = append(findings, doctor.Finding{Level: level, Subject: "signers", Message: fmt.Sprintf("%q is the key of no source", rotation.Source)})
 		}
 	}

@@ -27,6 +27,7 @@ func TestDoctorRefusesAnInvalidCapAndMisplacedSigners(t *testing.T) {
 	signers := `[{"keys":["` + strings.Repeat("ab", 32) + `"],"threshold":1}]`
 	for members, expected := range map[string]int{
 		`"maxRequestsPerMinute":-1`: exitBadInput, `"signers":{"pyth-pro-ed25519":` + signers + `}`: exitFailure, `"signers":{"pyth":` + signers + `}`: 0,
+		`"signers":{"relayed":` + signers + `}`: 0,
 	} {
 		path := filepath.Join(t.TempDir(), "mesh.json")
 		text := `{"namespace":"test","trackers":"ws://tracker.test",` + members + `,"feeds":[{"source":"pyth","parameters":{"id":"1"}}],` +

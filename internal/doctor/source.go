@@ -103,7 +103,11 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 	var samples []sample
 	for end := time.Now().Add(options.Duration); ctx.Err() == nil; {
 		if !c.caps.admitRequest(feed.Source) {
-			c.add(LevelWarn, "observation ended after %d requests: maxRequestsPerMinute allows no more", len(samples))
+			level := LevelWarn
+			if len(samples) == 0 { // Nothing is known about the source.
+				level = LevelFail
+			}
+			c.add(level, "observation ended after %d requests: maxRequestsPerMinute allows no more", len(samples))
 			break
 		}
 		sentAt := time.Now()

@@ -91,7 +91,7 @@ func TestRequestsStayWithinEveryCap(t *testing.T) {
 		for index := range 20 {
 			options.Feeds = append(options.Feeds, newFeed(t, fmt.Sprintf(`"scope":"public","url":"%s/%d"%s`, url, index, test.sourceCap)))
 		}
-		expectFindings(t, Run(t.Context(), options), "maxRequestsPerMinute allows no more")
+		expectFindings(t, Run(t.Context(), options), "fail: observation ended after 0 requests: maxRequestsPerMinute allows no more")
 		if requestCount.Load() != test.expectedCount {
 			t.Errorf("sent %d requests, expected %d", requestCount.Load(), test.expectedCount)
 		}

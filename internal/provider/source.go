@@ -49,8 +49,13 @@ type Source struct {
 	batch     batchRules
 }
 
-// IsOracle reports whether the source has the kind "oracle".
-func (s *Source) IsOracle() bool { return s.policy != nil }
+// GetSchemeName returns the scheme of a source of the kind "oracle", and otherwise "".
+func (s *Source) GetSchemeName() string {
+	if s.policy == nil {
+		return ""
+	}
+	return s.policy.Scheme.Name
+}
 
 // format is what differs between the kinds of source.
 type format interface {

@@ -42,7 +42,11 @@ const toWord = (value: bigint | number): Hex => numberToHex(value, { size: 32 })
 
 function answerAggregate(data: Hex, getValue: (callData: Hex) => bigint | number): Hex {
   const [calls] = decodeFunctionData({ abi: multicall3Abi, data }).args as unknown as [{ callData: Hex }[]];
-  const result = calls.map(({ callData }) => ({ success: !REVERTS[callData], returnData: REVERTS[callData] ?? toWord(getValue(callData)) }));
+  const result = calls.map(({ callData }) => {
+    // The isolator reverts with the output of its own aggregate.
+    const revertData = callData.startsWith('0x82ad56cb') ? answerAggregate(callData, getValue) : REVERTS[callData];
+    return { success: !revertData, returnData: revertData ?? toWord(getValue(callData)) };
+  });
   return encodeFunctionResult({ abi: multicall3Abi, functionName: 'aggregate3', result });
 }
 
@@ -425,7 +429,9 @@ test.for([false, true])("connectors-14: an event watcher of wagmi's public clien
 test("clients-18: a receipt at the feed's own height may be of a reorg, so reads wait for the next block", async () => {
   const { client } = openReads();
   await settle(client.readContract(supply));
-  expect(await settle(client.getTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 100n });
+  await settle(client.getTransactionReceipt({ hash: toWord(2) }));
+  expect(await settle(client.readContract(supply)), "page-10: a lookup of anybody's receipt").toBe(100n);
+  expect(await settle(client.waitForTransactionReceipt({ hash: toWord(1) }))).toMatchObject({ blockNumber: 100n });
   expect(await settle(client.readContract(supply))).toBe(PROVIDER_VALUE);
   await advance(BLOCK_TIME_MS + 4000);
   expect(await settle(client.readContract(supply))).toBe(101n);
@@ -461,5 +467,5 @@ test("page-3: shared reads resume after a receipt although the application's tra
   isDown = true;
   client.watchBlockNumber({ onBlockNumber: () => undefined });
   await advance(100);
-  expect(await settle(client.readContract(supply), BLOCK_TIME_MS + 4000)).toBe(101n);
+  expect(await settle(client.readContract(supply), READ_TIMEOUT_MS - 1000)).toBe(101n);
 });

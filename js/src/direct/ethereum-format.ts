@@ -71,7 +71,9 @@ function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedC
   const failure = findNode(document, ['error']);
   if (failure) {
     const [kind, text] = [classifyRpcError(failure), formatNode(failure)];
-    const isDivisible = kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text);
+    // A single feed needs neither a state override nor a creation.
+    const isCreationRefused = hasIsolatedCalls && kind === 'rejected' && urlsWithoutOverrides.has(options.url);
+    const isDivisible = isCreationRefused || (kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text));
     const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && (findNode(failure, ['code'])?.text === '-32602' || /override|argument|param/i.test(text));
     if (lacksOverrides) urlsWithoutOverrides.add(options.url);
     throw new ProviderError(`node returned the error ${quote(redactCredentials(options, text))}`, lacksOverrides ? 'failed' : kind, 0, isDivisible);

@@ -143,6 +143,11 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
       if (parameters.emitMissed) return provider.watchBlockNumber(parameters);
       return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error));
     },
+    async waitForTransactionReceipt(parameters) {
+      const receipt = await provider.waitForTransactionReceipt(parameters);
+      barrier.addReceiptBlock(Number(receipt.blockNumber), true);
+      return receipt;
+    },
   };
 }
 

@@ -40,10 +40,13 @@ export class ReceiptBarrier {
     this.getLiveBlockNumber = getLiveBlockNumber;
   }
 
-  /** A feed has no block hash, so one that already has the receipt's height may be on the replaced fork, and must advance first. */
-  addReceiptBlock(blockNumber: number): void {
+  /**
+   * A feed has no block hash, so one that already has the height of the application's own transaction may be on a replaced fork,
+   * and must advance first. A page that lists other people's receipts would then never share.
+   */
+  addReceiptBlock(blockNumber: number, isOwnTransaction: boolean): void {
     const liveBlockNumber = this.getLiveBlockNumber() ?? -1;
-    if (blockNumber > liveBlockNumber - MAX_REORG_DEPTH) this.receiptBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
+    if (blockNumber > liveBlockNumber || (isOwnTransaction && blockNumber > liveBlockNumber - MAX_REORG_DEPTH)) this.receiptBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
   }
 
   isBlocking(): boolean {

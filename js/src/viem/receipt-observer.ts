@@ -3,6 +3,14 @@ import type { ReceiptBarrier } from './receipt-barrier.ts';
 
 /** Matches the JSON-RPC methods and the viem actions that return receipts. */
 const RECEIPT_SOURCE_PATTERN = /(Receipts?|Sync|CallsStatus)$/;
+/** Matches those with which a client without an account can look up anybody's. */
+const LOOKUP_PATTERN = /get(Transaction|Block)Receipts?$/;
+
+/** Where a receipt comes from. */
+interface Origin {
+  getChainId: () => unknown;
+  isWallet: boolean;
+}
 
 type Action = (...parameters: unknown[]) => unknown;
 type Request = (parameters: { method: string }, ...rest: unknown[]) => Promise<unknown>;
@@ -47,12 +55,12 @@ export class ReceiptObserver {
 
   /** Returns an observed copy of `client`. Actions that it already has do not use the copy's `request`, so their results are observed too. */
   observeClient(client: Client): Client {
-    const getChainId = (): unknown => client.chain?.id;
+    const origin = { getChainId: () => client.chain?.id, isWallet: client.account !== undefined };
     const actions = Object.entries(client as object)
       .filter(([name, action]) => RECEIPT_SOURCE_PATTERN.test(name) && typeof action === 'function')
-      .map(([name, action]) => [name, Object.assign(this.observeAction(action as Action, getChainId), action) as Action]);
+      .map(([name, action]) => [name, Object.assign(this.observeAction(name, action as Action, origin), action) as Action]);
     const observed = client.extend(() => Object.fromEntries(actions) as never) as Client;
-    return Object.assign(observed, { request: this.observeRequest(client as unknown as Provider, getChainId) });
+    return Object.assign(observed, { request: this.observeRequest(client as unknown as Provider, origin) });
   }
 
   /** Changes `connector`, from whose provider or client wagmi builds the client of each write. */
@@ -68,7 +76,7 @@ export class ReceiptObserver {
   private observeProvider(provider: Provider | undefined): Provider | undefined {
     if (typeof provider?.request !== 'function') return provider;
     if (!this.observedProviders.has(provider)) {
-      const request = this.observeRequest(provider, () => provider.request({ method: 'eth_chainId' }).catch(() => undefined));
+      const request = this.observeRequest(provider, { getChainId: () => provider.request({ method: 'eth_chainId' }).catch(() => undefined), isWallet: true });
       const view: Provider = new Proxy(Object.create(provider) as Provider, {
         get(_, name): unknown {
           const member: unknown = name === 'request' ? request : Reflect.get(provider, name);
@@ -81,27 +89,27 @@ export class ReceiptObserver {
     return this.observedProviders.get(provider);
   }
 
-  private observeAction(action: Action, getChainId: () => unknown): Action {
+  private observeAction(name: string, action: Action, origin: Origin): Action {
     return (...parameters) => {
       const result = action(...parameters);
-      return result instanceof Promise ? this.observeResult(result, getChainId) : result;
+      return result instanceof Promise ? this.observeResult(name, result, origin) : result;
     };
   }
 
-  private observeRequest(provider: Provider, getChainId: () => unknown): Request {
+  private observeRequest(provider: Provider, origin: Origin): Request {
     return (parameters, ...rest) => {
       const response = provider.request(parameters, ...rest);
-      return RECEIPT_SOURCE_PATTERN.test(parameters.method) ? this.observeResult(response, getChainId) : response;
+      return RECEIPT_SOURCE_PATTERN.test(parameters.method) ? this.observeResult(parameters.method, response, origin) : response;
     };
   }
 
   /** A receipt whose chain is unknown counts, which only costs requests. */
-  private async observeResult(response: Promise<unknown>, getChainId: () => unknown): Promise<unknown> {
+  private async observeResult(name: string, response: Promise<unknown>, { getChainId, isWallet }: Origin): Promise<unknown> {
     const result = await response;
     const blockNumber = findReceiptBlock(result);
     if (blockNumber < 0) return result;
     const chainId = Number((result as ReceiptResult).chainId ?? (await getChainId()));
-    if (!chainId || chainId === this.chainId) this.barrier.addReceiptBlock(blockNumber);
+    if (!chainId || chainId === this.chainId) this.barrier.addReceiptBlock(blockNumber, isWallet || !LOOKUP_PATTERN.test(name));
     return result;
   }
 }
