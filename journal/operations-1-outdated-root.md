@@ -14,6 +14,8 @@ cost 89 to 96 requests instead of 110 to 118. Nothing was saved, and the live ti
 | holders take signer sets from watchers, only to hold and relay | A visitor would name its own set, and its far version would stop any oracle feed. |
 | an outdated router steps down | An invented oracle with invalid records would demote every router. |
 
+The fix of [freshness-11](freshness-11-outdated-majority.md) then closed the cost: the same test has 60 requests for 60 periods. Nothing is saved still.
+
 **To try next.** A router declines one feed to its neighbors, which then route, probe and choose replicas for that id as if it were absent. That changes every use of the routing table by feed id,
 and routes that skip many routers can end at several roots.
 

@@ -33,6 +33,10 @@ type feed struct {
 	root       *rootState     // Set while no neighbor is closer to the feed.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt Time
+	// passedOnAt is the time of the last passOnUnverified that sent anything.
+	passedOnAt Time
+	// rejectedAt is when another peer last sent an oracle's record that this one could not verify, or zero.
+	rejectedAt Time
 	// spareUntil follows a refused registration.
 	spareUntil           Time
 	cooldown             cooldown

@@ -70,6 +70,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 		p.acceptAtTop(m, n)
 		return
 	}
+	head := m.payload[:len(m.payload)-len(r.Bytes)]
 	reached, descriptor := r.GetPeers(maxListedTops), r.GetBytes()
 	if r.HasFailed || p.role != roleRouter {
 		return
@@ -80,6 +81,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	}
 	received := p.verifyRecord(f, m.record, m.origin.Peer)
 	if received == nil {
+		p.passOnUnverified(f, m, head)
 		return
 	}
 	defer p.scheduleFeed(f)
@@ -123,6 +125,8 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 		}
 		p.sampleUpdateClock(f, received, n.checkedAt)
 		p.acceptUpdate(f, received, n, nil, OriginPeer, p.now-f.node.GetArrival())
+	} else {
+		p.passOnUnverified(f, m, m.payload)
 	}
 }
 

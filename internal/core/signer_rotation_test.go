@@ -1,6 +1,8 @@
 package core
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +59,35 @@ func TestOracleIsSavedAtItsUsualCostAlthoughItsClosestRoutersLackTheSigners(t *t
 			t.Errorf("60 periods had %d requests and %d saved versions, expected at most 90 and at least 55", requestCount, savedCount)
 		}
 	})
+}
+
+func TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSeededTestNetwork(t, seed, 10)
+			descriptor := n.serveOracle(0)
+			descriptor.Batch.Limit = 10
+			n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+			for _, tab := range n.tabs {
+				tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+			}
+			n.run(30 * time.Second)
+			id := descriptor.ComputeID("test")
+			tabs := n.listClosestTabs(id)
+			// The holders are among the outdated tabs.
+			slices.Reverse(tabs)
+			n.rotateOracle(descriptor, tabs[:4])
+			for _, tab := range tabs[4:] {
+				// The drivers report unknown signers as a failure of the request.
+				tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+			}
+			n.run(time.Minute)
+			// Each outdated tab still fails twice before it stays out.
+			const duration = 4 * time.Minute
+			if liveTime := n.measureLiveTime(tabs[1], id, duration); liveTime < duration*9/10 {
+				t.Errorf("an updated tab was live for %v of %v, expected at least 90%%", liveTime, duration)
+			}
+		})
+	}
 }

@@ -47,6 +47,9 @@ func (p *Peer) verifyRecord(f *feed, encoded []byte, sender PeerID) *Record {
 	}
 	received, err := p.options.VerifyRecord(f.id, f.descriptor, encoded)
 	if err != nil && p.prepareVerifier(f) {
+		if f.descriptor.Proof != nil && sender != p.id {
+			f.rejectedAt = p.now
+		}
 		p.host.ReportEvent(Event{Kind: EventRejected, Feed: f.id, Peer: sender})
 	}
 	return received

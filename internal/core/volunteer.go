@@ -18,6 +18,8 @@ const (
 	registrationSteps    = 3
 	// spareVolunteerDelay follows a refusal while the feed works, so that repeated calls cannot flood the holders.
 	spareVolunteerDelay = 10 * time.Second
+	// outdatedSignersInterval is how long a record that it cannot verify keeps a tab whose own request has failed from volunteering.
+	outdatedSignersInterval = 20 * time.Second
 	// confirmingHolderCount holders must list a volunteer, so that no single peer can make watchers pay.
 	confirmingHolderCount = 2
 )
@@ -54,6 +56,8 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	// A tab that has failed, was refused or is overloaded stays out, unless nobody else volunteers.
 	isWaiting := (p.now < f.volunteerAt || p.isOverloaded()) && (level != election.CallEveryone || !watched.isOverdue(p.now))
 	isWaiting = isWaiting || (p.now < f.spareUntil && watched.isBeingFetched(p.now))
+	// A tab with outdated signers finds the feed overdue while others fetch it.
+	isWaiting = isWaiting || (f.cooldown.failureCount > 0 && p.now-watched.rejectedAt < outdatedSignersInterval)
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}

@@ -1,0 +1,25 @@
+package core
+
+import "time"
+
+const (
+	// unverifiedInterval and maxUnverifiedBytes bound what a sender of invalid records can make a tree carry.
+	unverifiedInterval = 400 * time.Millisecond
+	maxUnverifiedBytes = 8 << 10
+)
+
+// passOnUnverified sends an oracle's publication that this peer cannot verify to its children, whose signer sets may be newer.
+// They get it as a top does: each verifies it, and blames no link. head is the part of m's payload that a top gets.
+// A peer that has verified an update lately passes on nothing, so a working tree still stops a forgery at its first hop.
+func (p *Peer) passOnUnverified(f *feed, m *routed, head []byte) {
+	if f.descriptor.Proof == nil || len(m.record) > maxUnverifiedBytes || p.now < f.passedOnAt+unverifiedInterval ||
+		(f.proof != nil && p.now < max(f.notice.dueAt, f.acceptedAt)+p.getBackupDelay()) || p.isCongested() {
+		return
+	}
+	f.passedOnAt = p.now
+	for _, c := range f.node.ListChildren() {
+		if c.Weight > 0 && c.Link.isUsable() {
+			p.relay(m, address{Peer: c.Peer, Gateway: p.id}, head)
+		}
+	}
+}
