@@ -1,0 +1,311 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+var batchedContracts = map[string]Contract{
+	"declared": countedContracts["declared"],
+	"blind":    countedContracts["blind"],
+	"default":  {},
+}
+
+// batchedSource is one batched source, each of whose feeds is a stoppableSource.
+type batchedSource struct {
+	network *testNetwork
+	feeds   []*stoppableSource
+	// isRefused makes the provider refuse a whole request, and isMissing one of its items. Both may be nil.
+	isRefused func(items []FetchItem) bool
+	isMissing func(index int) bool
+	// hasClock adds the provider's times to each item.
+	hasClock bool
+}
+
+func newBatchedSource(n *testNetwork, contract Contract, feedCount int) *batchedSource {
+	s := &batchedSource{network: n}
+	for index := range feedCount {
+		feed := newStoppableSource(n, contract, 4*time.Second)
+		feed.descriptor.Name, feed.descriptor.Batch.Limit = strconv.Itoa(index), 100
+		s.feeds = append(s.feeds, feed)
+	}
+	n.respondToBatch = s.buildResponse
+	return s
+}
+
+func (s *batchedSource) buildResponse(items []FetchItem) (result FetchResult) {
+	if s.isRefused != nil && s.isRefused(items) {
+		return FetchResult{Outcome: OutcomeRejected, ItemError: ItemErrorUnknown}
+	}
+	for _, item := range items {
+		index, _ := strconv.Atoi(item.Parameter)
+		feed, part := s.feeds[index], FetchResult{Outcome: OutcomeRejected, ItemError: ItemErrorUnknown}
+		if version := feed.getVersion(); s.isMissing == nil || !s.isMissing(index) {
+			feed.requestTimes[version] = append(feed.requestTimes[version], s.network.now)
+			if part = (FetchResult{Version: version, Content: fmt.Append(nil, version)}); s.hasClock {
+				publishedAt := feed.startedAt + time.Duration(version-feed.firstVersion)*feed.period
+				part.PublishedAt, part.AsOf = testEpoch+publishedAt.Milliseconds(), testEpoch+s.network.now.Milliseconds()
+			}
+		}
+		result.Items = append(result.Items, part)
+	}
+	return result
+}
+
+func (s *batchedSource) subscribeFeeds(tab *testTab, feeds []*stoppableSource) {
+	for _, feed := range feeds {
+		tab.subscribe(feed.descriptor, SubscribeOptions{ResolveItem: func(parameter string) *Descriptor {
+			index, _ := strconv.Atoi(parameter)
+			return s.feeds[index].descriptor
+		}})
+	}
+}
+
+// randomizeIntervals makes feed publish every 2 to 12 s.
+func (s *batchedSource) randomizeIntervals(feed *stoppableSource) {
+	n := s.network
+	if n.now < feed.stoppedAt {
+		feed.firstVersion, feed.startedAt = feed.getVersion()+1, n.now
+	}
+	feed.period = time.Hour
+	n.after(2*time.Second+time.Duration(n.random.Int64N(int64(10*time.Second))), func() { s.randomizeIntervals(feed) })
+}
+
+// reloadWatcher replaces the only watcher of all feeds count times, about every 6 s, and returns the last one.
+func (s *batchedSource) reloadWatcher(count int) (tab *testTab) {
+	n := s.network
+	for range count {
+		if tab != nil {
+			tab.call(tab.peer.Close)
+			tab.isStopped = true
+		}
+		tab = n.addTab(Options{})
+		s.subscribeFeeds(tab, s.feeds)
+		n.run(3*time.Second + time.Duration(n.random.Int64N(int64(6*time.Second))))
+	}
+	return tab
+}
+
+// countOutdatedFeeds returns the number of feeds for which tab shows no version, or one that is over maxLag versions behind.
+func countOutdatedFeeds(tab *testTab, feeds []*stoppableSource, maxLag uint64) (count int) {
+	for _, feed := range feeds {
+		if shown := tab.values[feed.descriptor.ComputeID("test")].Record; shown == nil || shown.Version+maxLag < feed.getVersion() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *batchedSource) checkVersionLimits(t *testing.T) {
+	t.Helper()
+	for _, feed := range s.feeds {
+		feed.checkVersionLimit(t)
+	}
+}
+
+// runBatchedCases runs check for each of batchedContracts and seedCount seeds.
+func runBatchedCases(t *testing.T, seedCount uint64, check func(t *testing.T, contract Contract, seed uint64)) {
+	for name, contract := range batchedContracts {
+		for seed := range seedCount {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) { check(t, contract, seed) })
+		}
+	}
+}
+
+func TestBatchedFeedsContinueAfterTheirOnlyWatcherReloads(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ledger-5", "after the last reload", func(t *testing.T) {
+		runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
+			n := newSeededTestNetwork(t, seed, 1+int(seed%3))
+			s := newBatchedSource(n, contract, 4)
+			tab := s.reloadWatcher(20)
+			n.run(time.Minute)
+			if count := countOutdatedFeeds(tab, s.feeds, 7); count > 0 {
+				t.Errorf("%d feeds are outdated a minute after the last reload, expected 0", count)
+			}
+			s.checkVersionLimits(t)
+		})
+	})
+}
+
+func TestStoppedBatchedFeedsKeepTheirCountsWhileTheirOnlyWatcherReloads(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ledger-6", versionLimitFailure, func(t *testing.T) {
+		runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
+			n := newSeededTestNetwork(t, seed, 1+int(seed%3))
+			s := newBatchedSource(n, contract, 4)
+			for _, feed := range s.feeds {
+				feed.stoppedAt = n.now + 10*time.Second
+			}
+			s.reloadWatcher(30)
+			s.checkVersionLimits(t)
+		})
+	})
+}
+
+func TestBatchedFeedsResumeAfterAPause(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K19", "have not resumed", func(t *testing.T) {
+		runBatchedCases(t, 4, func(t *testing.T, contract Contract, seed uint64) {
+			n := newSeededTestNetwork(t, seed, 5)
+			s := newBatchedSource(n, contract, 8)
+			s.hasClock = seed%2 == 0
+			for _, feed := range s.feeds {
+				if contract.Timing == record.TimingNone {
+					s.randomizeIntervals(feed)
+				}
+			}
+			for _, tab := range n.tabs {
+				s.subscribeFeeds(tab, s.feeds)
+			}
+			n.run(10*time.Second + time.Duration(seed/2)*time.Minute)
+			for _, feed := range s.feeds[:4] {
+				feed.stoppedAt = n.now
+			}
+			n.run(100 * time.Second)
+			for _, feed := range s.feeds {
+				feed.stoppedAt = never
+			}
+			n.run(4 * time.Minute)
+			if count := countOutdatedFeeds(n.tabs[0], s.feeds, 5); count > 0 {
+				t.Errorf("%d feeds have not resumed 4 minutes after a pause of 100 s, expected 0", count)
+			}
+			s.checkVersionLimits(t)
+		})
+	})
+}
+
+var sampledBatchContract = Contract{Timing: record.TimingSampled, Period: 2 * time.Second}
+
+// measureLiveFraction runs for duration, and returns the fraction of it for which tab shows its feeds live.
+func (n *testNetwork) measureLiveFraction(tab *testTab, duration time.Duration) float64 {
+	liveCount, sampleCount := 0, 0
+	for range duration / (250 * time.Millisecond) {
+		n.run(250 * time.Millisecond)
+		for id := range tab.descriptors {
+			liveCount, sampleCount = liveCount+compareBools(tab.values[id].Status == StatusLive, false), sampleCount+1
+		}
+	}
+	return float64(liveCount) / float64(sampleCount)
+}
+
+func TestRefusalOfEveryBatchIsAnOutage(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "field-10, connectors-19", "after an outage", func(t *testing.T) {
+		for seed, outage := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second, 30 * time.Second, 2 * time.Minute} {
+			n := newSeededTestNetwork(t, uint64(seed), 3)
+			s := newBatchedSource(n, sampledBatchContract, 30)
+			for _, tab := range n.tabs {
+				s.subscribeFeeds(tab, s.feeds)
+			}
+			n.run(45 * time.Second)
+			s.isRefused = func([]FetchItem) bool { return true }
+			if count, limit := n.countRequests(outage), 14+int(outage/(2*time.Second)); count > limit {
+				t.Errorf("%d requests were made in an outage of %v, expected at most %d", count, outage, limit)
+			}
+			s.isRefused = nil
+			n.run(15*time.Second + outage/4)
+			if fraction := n.measureLiveFraction(n.tabs[0], time.Minute); fraction < 0.95 {
+				t.Errorf("the feeds are live for %.2f of the time after an outage of %v, expected at least 0.95", fraction, outage)
+			}
+		}
+	})
+}
+
+func TestFeedsThatFitOnlyInTwoRequestsStayLive(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "connectors-5 (mesh)", "are live for", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		s := newBatchedSource(n, countedContracts["declared"], 3)
+		s.isRefused = func(items []FetchItem) bool { return len(items) > 2 }
+		s.subscribeFeeds(n.tabs[0], s.feeds)
+		n.run(10 * time.Minute)
+		if fraction := n.measureLiveFraction(n.tabs[0], 5*time.Minute); fraction < 0.95 {
+			t.Errorf("the feeds are live for %.2f of the time, expected at least 0.95", fraction)
+		}
+	})
+}
+
+func TestHealthyFeedLoadsBesideQuietOrUnknownOnes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "ledger-11", "has no value", func(t *testing.T) {
+		runBatchedCases(t, 6, func(t *testing.T, contract Contract, seed uint64) {
+			n := newSeededTestNetwork(t, seed, 3)
+			s := newBatchedSource(n, contract, 6)
+			s.isMissing = func(index int) bool { return seed%2 == 1 && index < 5 }
+			for feeds := range slices.Chunk(s.feeds[:5], 1) {
+				feeds[0].stoppedAt = n.now
+				s.subscribeFeeds(n.tabs[0], feeds)
+				n.run(10 * time.Second)
+			}
+			n.run(100 * time.Second)
+			s.subscribeFeeds(n.tabs[2], s.feeds[5:])
+			if n.run(FreshnessBound); countOutdatedFeeds(n.tabs[2], s.feeds[5:], 1000) > 0 {
+				t.Errorf("the healthy feed has no value %v after its subscription", FreshnessBound)
+			}
+			s.checkVersionLimits(t)
+		})
+	})
+}
+
+// measureLongestDelay runs for duration, and returns the longest time for which tab lacked a published version of one of feeds.
+func (n *testNetwork) measureLongestDelay(tab *testTab, feeds []*stoppableSource, duration time.Duration) (longest time.Duration) {
+	const step = 250 * time.Millisecond
+	delays, shownVersions := make([]time.Duration, len(feeds)), make([]uint64, len(feeds))
+	for range duration / step {
+		n.run(step)
+		for index, feed := range feeds {
+			if shown := tab.values[feed.descriptor.ComputeID("test")].Record; shown != nil && shown.Version != shownVersions[index] {
+				delays[index], shownVersions[index] = 0, shown.Version
+			} else if shownVersions[index] < feed.getVersion() {
+				delays[index] += step
+			}
+			longest = max(longest, delays[index])
+		}
+	}
+	return longest
+}
+
+func TestBlindBatchedFeedsHaveNoLongGapWithoutAFault(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K20", "an update took", func(t *testing.T) {
+		for seed := range uint64(5) {
+			n := newSeededTestNetwork(t, seed, 8)
+			s := newBatchedSource(n, countedContracts["blind"], 1+int(seed*seed))
+			s.hasClock = true
+			for _, feed := range s.feeds {
+				s.randomizeIntervals(feed)
+			}
+			for _, tab := range n.tabs {
+				s.subscribeFeeds(tab, s.feeds)
+			}
+			if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 3*time.Minute); delay > 15*time.Second {
+				t.Errorf("seed %d: an update took %v, expected at most 15s", seed, delay)
+			}
+		}
+	})
+}
+
+func TestUpdatesFollowSoonAfterTheOnlyWatcherReloads(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K23", "an update took", func(t *testing.T) {
+		runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
+			n := newSeededTestNetwork(t, seed, 1+int(seed%3))
+			s := newBatchedSource(n, contract, 4)
+			s.reloadWatcher(1)
+			n.run(time.Minute)
+			tab := n.tabs[len(n.tabs)-1]
+			tab.call(tab.peer.Close)
+			tab.isStopped = true
+			if delay := n.measureLongestDelay(s.reloadWatcher(1), s.feeds, 2*time.Minute); delay > 20*time.Second {
+				t.Errorf("an update took %v, expected at most 20s", delay)
+			}
+		})
+	})
+}
