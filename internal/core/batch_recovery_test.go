@@ -197,7 +197,7 @@ func (n *testNetwork) measureLiveFraction(tab *testTab, duration time.Duration) 
 
 func TestRefusalOfEveryBatchIsAnOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "field-10, connectors-19", "after an outage", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "field-10, connectors-19", "an outage of", func(t *testing.T) {
 		for seed, outage := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second, 30 * time.Second, 2 * time.Minute} {
 			n := newSeededTestNetwork(t, uint64(seed), 3)
 			s := newBatchedSource(n, sampledBatchContract, 30)
