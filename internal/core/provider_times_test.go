@@ -346,3 +346,15 @@ func TestAsOfInWholeSecondsMakesNoMarkLate(t *testing.T) {
 	}
 	runTimesCases(t, cases, "unsigned", "signed", "batched", "private")
 }
+
+func TestAsOfThatIsAheadCostsOnlyItsOwnVersion(t *testing.T) {
+	// The fault is in the final window.
+	shiftAsOf := func(elapsed time.Duration, result *FetchResult) {
+		result.AsOf += during(2*time.Second, 30*time.Second)(elapsed - timesRunTime + finalWindow).Milliseconds()
+	}
+	contract := Contract{Timing: record.TimingDeclared, Period: 2 * time.Second}
+	runTimesCases(t, map[string]timesCase{
+		"with Date":    {contract: contract, fields: "pad", editResult: shiftAsOf, minFinalLive: 0.9},
+		"without Date": {contract: contract, fields: "pa", editResult: shiftAsOf, minFinalLive: 0.9},
+	}, "unsigned", "signed", "batched", "private")
+}

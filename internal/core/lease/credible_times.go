@@ -145,3 +145,15 @@ func (e *Evidence) isMisorderingTime(known, fetched *record.Record, o *Observati
 	return len(fetched.Signature) != 0 && fetched.AsOf != 0 && toDuration(fetched.PublishedAt-fetched.AsOf) > FreshnessBound &&
 		known != nil && !isPublishTimeRefuted(known) && known.PublishedAt != e.refutedPublishedAt && o.ReceivedAt-e.CheckedAt < maxRefusalTime
 }
+
+// maxAsOfRefusalTime is how long a feed without a new version waits for a step of the provider's clock to show in a publish time.
+const maxAsOfRefusalTime = 20 * time.Second
+
+// isAsOfRefuted reports whether fetched.AsOf is ahead of a clock with which the calendar and its own publish time agree.
+// It would move that clock on every peer, and make the version look overdue.
+func (e *Evidence) isAsOfRefuted(clock *Clock, fetched *record.Record, o *Observation) bool {
+	high, isKnown := clock.GetHigh(o.ReceivedAt)
+	calendarOffset, maxTime := toDuration(cmp.Or(o.Date, o.WallClock))-o.ReceivedAt, o.ReceivedAt+high+2*resolution
+	return isKnown && fetched.PublishedAt != 0 && toDuration(fetched.PublishedAt) <= o.ReceivedAt+high && toDuration(fetched.AsOf) > maxTime &&
+		(clock.low-calendarOffset).Abs() <= 2*resolution && o.ReceivedAt-e.CheckedAt < maxAsOfRefusalTime
+}

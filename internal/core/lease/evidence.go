@@ -107,7 +107,7 @@ type Evidence struct {
 // record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
 func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
 	order := compareVersions(contract, known, fetched)
-	if e.noteLag(clock, known, fetched, order, o); e.isMisorderingTime(known, fetched, o) {
+	if e.noteLag(clock, known, fetched, order, o); e.isMisorderingTime(known, fetched, o) || e.isAsOfRefuted(clock, fetched, o) {
 		return record.VerdictLagging
 	}
 	if e.date.observe(o, order, fetched.Hash[0]) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
@@ -115,7 +115,7 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	}
 	response := e.describeResponse(contract, clock, known, fetched, o)
 	verdict := e.History.Judge(contract, known, fetched, &response)
-	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && o.SentAt-contract.MaxLag > e.CheckedAt+contract.MaxLag+e.roundTrip {
+	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && min(o.SentAt-contract.MaxLag, response.GeneratedAfter) > e.CheckedAt+contract.MaxLag+e.roundTrip {
 		e.LagSeenAt = o.ReceivedAt
 	}
 	hit := *o

@@ -9,6 +9,8 @@ const STEP_COUNT = 3;
 const STEP_TIME = 2000;
 /** How long after a step a return to an earlier bound is no witness of another. */
 const STEP_MEMORY = 600_000;
+/** How long a feed without a new version waits for a step of the provider's clock to show in a publish time. */
+const MAX_AS_OF_REFUSAL_TIME = 20_000;
 
 /** Returns the step of the clock that the times of `fetched` need, to keep the contract after those of `previous`. */
 function measureContradiction(contract: Contract, previous: Sample | undefined, fetched: Sample): number {
@@ -45,6 +47,13 @@ export class Clock {
   noteLag(known: Sample | undefined, fetched: Sample, order: number, { sentAt, age }: Observation): void {
     if (!known || !fetched.asOf || this.sampledAt === 0 || age !== undefined) return;
     this.isLagShown ||= fetched.asOf - sentAt + RESOLUTION < this.low && (order < 0 || (order === 0 && fetched.asOf === known.asOf));
+  }
+
+  /** Reports whether `fetched.asOf` is ahead of a bound with which the calendar and its own publish time agree. The feed was last checked at `checkedAt`. */
+  refutesAsOf({ publishedAt, asOf }: Sample, checkedAt: number, { receivedAt, date, wallClock }: Observation): boolean {
+    const high = this.getHigh(receivedAt);
+    if (high === undefined || !publishedAt || receivedAt - checkedAt >= MAX_AS_OF_REFUSAL_TIME) return false;
+    return publishedAt <= receivedAt + high && asOf > receivedAt + high + 2 * RESOLUTION && Math.abs(this.low - ((date || wallClock) - receivedAt)) <= 2 * RESOLUTION;
   }
 
   /** Adds `fetched.asOf` as a sample, which a current response took between `checkedAt` and its receipt. `fetched` has only credible times. */

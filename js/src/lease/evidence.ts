@@ -87,8 +87,8 @@ export class Evidence {
     this.clock.noteLag(known, fetched, order, observation);
     if (this.dateClock.observe(observation, order, fetched) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
     const response = this.describeResponse(known, fetched, observation);
-    const verdict = this.history.judge(this.contract, known, fetched, response);
-    if (verdict === 'lagging' && !fetched.asOf && age === undefined && sentAt - maxLag > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
+    const verdict = this.clock.refutesAsOf(fetched, this.checkedAt, observation) ? 'lagging' : this.history.judge(this.contract, known, fetched, response);
+    if (verdict === 'lagging' && !fetched.asOf && age === undefined && response.generatedAfter > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
     // The version of a stalled response may have been published long after `sentAt`.
     const hasStalled = this.roundTrip !== 0 && receivedAt - sentAt > Math.max(MIN_STALL_TIME, STALL_FACTOR * this.roundTrip);
     this.roundTrip = receivedAt - sentAt;
