@@ -1,0 +1,10 @@
+# record-8: a newcomer just after the tracker's restart takes a second share
+
+**Found by** the record tester (a model). **Open; no fix was tried.**
+
+**Cause.** The mesh redials after a backoff of up to 8 s, and a tab that is alone on the tracker claims the share after 0.7 s. Only a tab that has itself failed to connect knows of the outage. A stopped version was so fetched 10 times.
+
+**Options.** The newcomer has the same inputs as a site's first visitor, so either every first visitor waits 12 s, or the tracker says how long it has run. `fetchmesh tracker` could add that to its reply.
+Other trackers would not, and every new deployment would wait in its first 12 s.
+
+**Test.** `TestNewcomerAtARestartedTrackerTakesNoSecondShare` is expected to fail.
