@@ -56,7 +56,7 @@ export interface FeedValue<T> {
   data: T;
   /** The bytes that `data` was parsed from. */
   content: Uint8Array;
-  /** Grows when the provider withdraws or restarts its numbering. The pair (`epoch`, `version`) never decreases. */
+  /** Grows when the provider withdraws or restarts its numbering, or contradicts a forged version. The pair (`epoch`, `version`) never decreases. */
   epoch: number;
   /** The provider's version or, if it has none, the Unix millisecond at which changed content was fetched. */
   version: bigint;
@@ -139,7 +139,7 @@ export interface RemoteConfig {
   sources?: Record<string, Rollout>;
   /** Each tab goes from `mesh` mode to polling at a random time within this window. Default 60,000. */
   rollbackWindowMs?: number;
-  /** Caps each tab's requests for all public sources together, in every mode. It may be a fraction or zero. */
+  /** Caps each tab's requests for all public sources together, in every mode, except those of `fetchDirect`. It may be a fraction or zero. */
   maxRequestsPerMinute?: number;
   /** Replaces the `signers` of {@link MeshOptions} for the sources with these keys, also in tabs that are open. */
   signers?: Signers;
