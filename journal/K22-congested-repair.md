@@ -9,3 +9,5 @@
 **Test.** `TestCongestedTabRepeatsALostSubscription`.
 
 **Cost.** At most one subscription and one backup per silent feed every 16 s, on a full uplink.
+
+Seed 385 itself still fails: 4.5% stale after its faults, against 6.0% without this fix. See [K28](K21-K28-late-after-splits.md).

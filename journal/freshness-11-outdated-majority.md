@@ -8,9 +8,9 @@
 The first guess was the volunteers alone. With an updated root, the simulated mesh was live throughout without any change.
 
 **Fix.** A peer that has verified no update of an oracle feed since one was due passes a publication that it cannot verify on to its children, at most 8 KiB every 0.4 s. Each verifies it, and blames no link.
-A tab whose own request has failed does not volunteer while it receives records that it cannot verify.
+A tab whose own request has failed does not volunteer while it receives records that it cannot verify. It then resigns after one failure, which counts as that of a device that the provider has never served.
 
-**Test.** `TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale`, on six seeds: live for 29 to 55% before, 81 to 100% with the first change, and 93 to 100% with both.
-It was written to require 97%, which two seeds miss, and requires 90%. Each outdated tab still fails twice, and each such pair can leave the feed stale for a few seconds.
+**Test.** `TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale`, on six seeds: live for 29 to 55% before, 81 to 100% with the first change, 93 to 100% without the volunteers, and over 97% with the early resignation.
+From 20 to 120 s after the rotation, while each outdated tab still has its first failure, twelve seeds are live for 56 to 100%, and 92% on average.
 
 **Cost.** The tree of an oracle feed that has stopped carries a visitor's invalid records, at up to 20 KB a second per link. None is shown or stored.

@@ -83,10 +83,9 @@ func TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale(t *testing.T)
 				tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
 			}
 			n.run(time.Minute)
-			// Each outdated tab still fails twice before it stays out.
 			const duration = 4 * time.Minute
-			if liveTime := n.measureLiveTime(tabs[1], id, duration); liveTime < duration*9/10 {
-				t.Errorf("an updated tab was live for %v of %v, expected at least 90%%", liveTime, duration)
+			if liveTime := n.measureLiveTime(tabs[1], id, duration); liveTime < duration*97/100 {
+				t.Errorf("an updated tab was live for %v of %v, expected at least 97%%", liveTime, duration)
 			}
 		})
 	}

@@ -1,6 +1,11 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+)
 
 const (
 	// unverifiedInterval and maxUnverifiedBytes bound what a sender of invalid records can make a tree carry.
@@ -22,4 +27,11 @@ func (p *Peer) passOnUnverified(f *feed, m *routed, head []byte) {
 			p.relay(m, address{Peer: c.Peer, Gateway: p.id}, head)
 		}
 	}
+}
+
+// mayHaveOutdatedSigners reports whether other peers have lately sent records of group's source that this one could not verify.
+func (p *Peer) mayHaveOutdatedSigners(group *feed) bool {
+	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return p.now-entry.feed.rejectedAt < outdatedSignersInterval && entry.feed.isWatched && batch.IsSameSource(entry.feed.descriptor, group.descriptor)
+	})
 }
