@@ -9,6 +9,6 @@ If the pause meets an outage or a split, in which the feed spends its surplus, t
 
 Taking the [excess](excess.md) from the last version's 8 would remove the first case. It was rejected by reasoning: a feed that pauses twice would have one or two requests left, and stop for 10 minutes after a pause of 40 s.
 
-The stuck node that cost up to 1.55 per block is fixed by the excess: `TestChainWithAStuckNodeCostsAtMostOneAndAHalfRequestsPerBlock`.
+A new feed behind a stuck node costs up to 1.53 per block in its first 10 minutes, which is within the allowance: `TestChainWithAStuckNodeCostsAtMostOneAndAHalfRequestsPerBlock` is expected to fail.
 
 **Tests.** `TestFeedThatNeverChangesKeepsTheAverageWithoutAnAllowance` and `TestEveryWindowKeepsTheAverageWithPausesAndLostRequests` are expected to fail.

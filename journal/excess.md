@@ -22,7 +22,7 @@ The spacing is the excess beyond a tolerance times the age at which recent versi
 
 | first version | effect | now |
 | --- | --- | --- |
-| The spacing alone | Eight feeds that slowed down together ended 2.4 requests each over, because the excess stayed at its tolerance. | Beyond the tolerance an update pays 1.34. |
+| The spacing alone | Eight feeds that slowed down together ended 2.4 requests each over, because the excess stayed at its tolerance. | Beyond the tolerance an update pays 1.34. On real peers that left 1.518, so from an excess of 6 it pays 1.22 if the feed has a contract. |
 | A tolerance of 2, or that repayment from 2 on | A feed with an undeclared period of 11 s stayed throttled and lost its phase: median delay 3.8 s in place of 84 ms. | The plan lengthens its own gap from 2, skips polls between learned versions from 3, and the ledger acts from 4. |
 | One tolerance for all | A feed without times never finished the search for its phase after a new epoch: 84% live in place of 95%. | 8 for a timed feed that misses no version. The first three versions of one are left out. |
 | Older and held answers measured the age | With a stuck node in every second answer the gap grew to 72 s: 0.5 requests per block, 5% live. | They count as one period at most, and the gap starts at the last answer with the current version. |
@@ -43,7 +43,7 @@ At 60 tabs, one run each:
 | `long-split` | 1.321 to 1.347 | 13.8% to 12.9% |
 
 Eight tests miss their live-time target, and are listed in `internal/core/missed_live_target_test.go`. Three had met it by spending over 1.5 per update: a provider that publishes early (67% for a target of 75%), a stuck node (36% for 40%), and a third of the answers one version behind (67% for 75%).
-Four are blind feeds, which lose about 3 points, and one is a batched feed whose times are always wrong (39% for 40%).
+Four are blind feeds, which lose 1 to 6 points, and one is a batched feed whose times are always wrong (39% for 40%).
 
 A round grows by 3 bytes, and by about 6 more while it has an excess.
 

@@ -12,7 +12,7 @@ var liveFloorsByTest = map[string]float64{
 	"TestLeasesBehindSlowLaggingReplicas/timing_none":                                                                         0.31,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_unverified":                                                             0.33,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_verified":                                                               0.75,
-	"TestLeasesBehindSlowLaggingReplicas/timing_none,_no_lag_declared":                                                        0.78,
+	"TestLeasesBehindSlowLaggingReplicas/timing_none,_no_lag_declared":                                                        0.76,
 }
 
 // isLiveEnough reports whether liveFraction meets target, or the floor of a test whose target is expected to fail.

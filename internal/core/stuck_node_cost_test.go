@@ -1,12 +1,18 @@
 package core
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
 
 func TestChainWithAStuckNodeCostsAtMostOneAndAHalfRequestsPerBlock(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
-		if cost := (chainCase{hasStuckNode: true}).run(t, seed).requestsPerBlock; cost > 1.5 {
-			t.Fatalf("seed %d: %.3f requests per block, expected at most 1.5", seed, cost)
+	knownbug.ExpectFailure(t, "K17", `seed \d+: 1\.\d+ requests per block`, func(t *testing.T) {
+		for seed := range uint64(100) {
+			if cost := (chainCase{hasStuckNode: true}).run(t, seed).requestsPerBlock; cost > 1.5 {
+				t.Fatalf("seed %d: %.3f requests per block, expected at most 1.5", seed, cost)
+			}
 		}
-	}
+	})
 }

@@ -18,7 +18,8 @@ const (
 	toleratedSearchExcess = MaxRequestsPerVersion * requestCost
 	// excessPerLifetime is the further excess that makes requests one lifetime apart.
 	excessPerLifetime = 2 * requestCost
-	// excessRepayment is withheld from each version beyond toleratedExcess, which repays that within 10 minutes at one update per 12 s.
+	// excessRepayment is withheld from each version beyond toleratedExcess, and twice beyond a further excessPerLifetime.
+	// That repays the excess within 10 minutes at one update per 12 s.
 	excessRepayment cost = 12
 	maxExcess            = 12 * requestCost
 	// maxExcessGap keeps a feed within the allowance of a quiet one, whatever its updates.
@@ -110,6 +111,10 @@ func (l *Ledger) addVersionToExcess(at wire.Time, answer *Answer, income cost) {
 	if answer.PreviousLifetime > 0 {
 		// A later answer was from a lagging replica.
 		unchangedAge = min(unchangedAge, answer.PreviousLifetime)
+	}
+	if answer.Spacing != 0 && l.window.excess.amount > toleratedExcess+excessPerLifetime {
+		// A feed without a contract reaches this much while its plan learns the intervals.
+		balance -= excessRepayment
 	}
 	// The allowance of a new feed pays for the first search for its phase.
 	if l.sampleCount > newFeedVersionCount || unchangedAge > answer.Spacing {

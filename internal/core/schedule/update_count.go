@@ -11,6 +11,8 @@ const (
 	consecutiveStepCount = 16
 	// unseenUnit is one version in numbering.unseenAmount, which holds up to maxUnseenAmount.
 	unseenUnit, maxUnseenAmount = 32, 4 * 32
+	// creditedUnit is less than unseenUnit, to leave a margin for the error of the estimate.
+	creditedUnit = unseenUnit * 3 / 4
 )
 
 // numbering is the evidence, apart from the version numbers, that versions have been overtaken between two requests.
@@ -100,7 +102,7 @@ func (p *Plan) observeVersionStep(contract *record.Contract, o *Observation, upd
 		n.missingStepCount -= min(n.missingStepCount, 1)
 		if lifetime := p.getPreviousLifetime(contract, o); lifetime > 0 {
 			lifetime = max(lifetime, contract.MinInterval)
-			amount += int64(max(o.ServedAt-p.checkedAt-lifetime, 0) * unseenUnit / lifetime)
+			amount += int64(max(o.ServedAt-p.checkedAt-lifetime, 0) * creditedUnit / lifetime)
 		}
 	}
 	n.unseenAmount, n.wasOverdue = uint8(min(max(amount, 0), maxUnseenAmount)), false
