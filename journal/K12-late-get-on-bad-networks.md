@@ -15,5 +15,9 @@ A holder whose neighbors have all left cannot tell that from a cut, and waits fo
 | the holder waits if the tracker counts another member | 72, 111, 48 | 60% in seed 27 |
 | it waits only if a router with a share has sent a signal (chosen) | 2, 55, 48 | 61%, 66%, 67% |
 
+The wait also made holders late in `many-splits.yaml` at 30 tabs, where the three survivors of a mass crash hear each other on the tracker. It now needs a router whose component has three tabs and a quarter of the share,
+because no other can have saved a replacement. Another late call there had links to both holders: dials and calls for lost versions took every token, so it never reached the attempt that asks the neighbors.
+A peer that has lost all but six neighbors now asks them at once (`TestFirstAttemptReachesTheOtherSurvivorsOfAMassCrash`). That scenario had a late call in 2 of 20 seeds before all changes to storage, and has one in 3 of 36 now.
+
 Unconfirmed calls also repeat their attempts, which took a twentieth of the uplink, and other changes of the same days are in these figures. A call that has a record now retries every 2 s from its third attempt; seed 29 then had 31 late calls.
 Sending the root's queries during congestion too changed nothing beyond the noise. We kept the wait, because the alternative is a withdrawn value.

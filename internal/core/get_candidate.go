@@ -7,6 +7,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
+// minBuyingShare is the share under which a component buys no new version.
+const minBuyingShare = 0.25
+
 // getCandidate is what the answers to one Get have shown so far. Any holder may have missed a replacement,
 // so the call returns once a root and its replicas have confirmed its content, or else at settleAt with the latest record of all answers.
 type getCandidate struct {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -40,5 +41,30 @@ func TestConcurrentGetsVerifyEachAnswerOnce(t *testing.T) {
 	n.run(getTimeLimit)
 	if len(requester.gets) != callCount || verifiedCount != callCount {
 		t.Errorf("%d calls completed after %d verifications, expected %d of each", len(requester.gets), verifiedCount, callCount)
+	}
+}
+
+func TestFirstAttemptReachesTheOtherSurvivorsOfAMassCrash(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 12)
+	n.loss = 0
+	descriptor := newTestDescriptor("eth")
+	closest := n.listClosestTabs(descriptor.ComputeID("test"))
+	requester := closest[len(closest)/2]
+	holder := closest[slices.IndexFunc(closest, func(tab *testTab) bool {
+		return slices.Index(closest, tab) > len(closest)/2 && requester.peer.links.getUsable(tab.peer.id) != nil
+	})]
+	n.storeOnlyCopy(holder, descriptor)
+	nextHop := n.findTab(requester.peer.selectNextHop(uint64(descriptor.ComputeID("test")), 0).peer)
+	for _, tab := range n.tabs {
+		tab.isStopped = tab != requester && tab != holder && tab != nextHop
+	}
+	n.runUntil("most links are silent", requester.peer.hasManySilentLinks)
+	n.run(time.Second)
+	// The route leads to a tab whose crash nobody has noticed yet.
+	nextHop.isStopped = true
+	requester.call(func(now Time) { _, _ = requester.peer.Get(now, descriptor, 1) })
+	if n.run(getRetryInterval / 2); requester.peer.gets[0].content == nil {
+		t.Error("the first attempt had no answer")
 	}
 }

@@ -47,7 +47,7 @@ type joinState struct {
 	isDeferring bool
 	// newcomerOfferAt holds the times of the last two offers from tabs that are no routers, latest first.
 	newcomerOfferAt [2]Time
-	// routerSeenAt is when a router with a share last sent a signal through the tracker.
+	// routerSeenAt is when a router whose component can buy and save versions last sent a signal through the tracker.
 	routerSeenAt Time
 	isCutOff     bool
 	isFallback   bool

@@ -237,6 +237,9 @@ func (p *Peer) sendGet(get *pendingGet) {
 		}
 	}
 	m := p.newRouted(wire.MsgGet, get.feed, q.encode())
+	if q.attemptCount < sweepAttempt {
+		p.askRemainingNeighbors(*m)
+	}
 	if m.isScattered = q.attemptCount > 0; !m.isScattered {
 		get.proxies = append(get.proxies[:0], m.origin.Gateway)
 		p.forwardRouted(m)
@@ -250,6 +253,18 @@ func (p *Peer) sendGet(get *pendingGet) {
 	}
 	p.sweepNeighbors(m, q)
 	p.noteRetry(q)
+}
+
+// askRemainingNeighbors passes an early attempt to every neighbor of a peer that has lost all but a few. Its routes
+// still lead to the others, and its dials and the calls for lost versions may leave no token for a later attempt.
+func (p *Peer) askRemainingNeighbors(m routed) {
+	if !p.hasLostLinks() {
+		return
+	}
+	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() || l.IsSilent() })
+	for index := 0; index < len(links) && len(links) <= sweepCount; index++ {
+		p.forwardGet(m, address{Peer: links[index].peer, Gateway: links[index].peer})
+	}
 }
 
 // selectProxy returns a random neighbor that can route and that get has not used yet, or nil if none can route.

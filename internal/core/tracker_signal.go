@@ -52,7 +52,7 @@ func (p *Peer) decodeSignal(signal Signal) (header signalHeader, description []b
 }
 
 func (p *Peer) observeComponent(header signalHeader) {
-	if header.isFromRouter && header.component.Share > 0 {
+	if header.isFromRouter && header.component.Share >= minBuyingShare && header.component.Size > HolderCount-1 {
 		p.join.routerSeenAt = p.now
 	}
 	if header.hasSeenOutage {
