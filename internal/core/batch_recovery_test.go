@@ -120,32 +120,28 @@ func runBatchedCases(t *testing.T, seedCount uint64, check func(t *testing.T, co
 
 func TestBatchedFeedsContinueAfterTheirOnlyWatcherReloads(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "ledger-5", "after the last reload", func(t *testing.T) {
-		runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
-			n := newSeededTestNetwork(t, seed, 1+int(seed%3))
-			s := newBatchedSource(n, contract, 4)
-			tab := s.reloadWatcher(20)
-			n.run(time.Minute)
-			if count := countOutdatedFeeds(tab, s.feeds, 7); count > 0 {
-				t.Errorf("%d feeds are outdated a minute after the last reload, expected 0", count)
-			}
-			s.checkVersionLimits(t)
-		})
+	runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
+		n := newSeededTestNetwork(t, seed, 1+int(seed%3))
+		s := newBatchedSource(n, contract, 4)
+		tab := s.reloadWatcher(20)
+		n.run(time.Minute)
+		if count := countOutdatedFeeds(tab, s.feeds, 7); count > 0 {
+			t.Errorf("%d feeds are outdated a minute after the last reload, expected 0", count)
+		}
+		s.checkVersionLimits(t)
 	})
 }
 
 func TestStoppedBatchedFeedsKeepTheirCountsWhileTheirOnlyWatcherReloads(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "ledger-6", versionLimitFailure, func(t *testing.T) {
-		runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
-			n := newSeededTestNetwork(t, seed, 1+int(seed%3))
-			s := newBatchedSource(n, contract, 4)
-			for _, feed := range s.feeds {
-				feed.stoppedAt = n.now + 10*time.Second
-			}
-			s.reloadWatcher(30)
-			s.checkVersionLimits(t)
-		})
+	runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
+		n := newSeededTestNetwork(t, seed, 1+int(seed%3))
+		s := newBatchedSource(n, contract, 4)
+		for _, feed := range s.feeds {
+			feed.stoppedAt = n.now + 10*time.Second
+		}
+		s.reloadWatcher(30)
+		s.checkVersionLimits(t)
 	})
 }
 
@@ -294,18 +290,16 @@ func TestBlindBatchedFeedsHaveNoLongGapWithoutAFault(t *testing.T) {
 
 func TestUpdatesFollowSoonAfterTheOnlyWatcherReloads(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K23", "an update took", func(t *testing.T) {
-		runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
-			n := newSeededTestNetwork(t, seed, 1+int(seed%3))
-			s := newBatchedSource(n, contract, 4)
-			s.reloadWatcher(1)
-			n.run(time.Minute)
-			tab := n.tabs[len(n.tabs)-1]
-			tab.call(tab.peer.Close)
-			tab.isStopped = true
-			if delay := n.measureLongestDelay(s.reloadWatcher(1), s.feeds, 2*time.Minute); delay > 20*time.Second {
-				t.Errorf("an update took %v, expected at most 20s", delay)
-			}
-		})
+	runBatchedCases(t, 12, func(t *testing.T, contract Contract, seed uint64) {
+		n := newSeededTestNetwork(t, seed, 1+int(seed%3))
+		s := newBatchedSource(n, contract, 4)
+		s.reloadWatcher(1)
+		n.run(time.Minute)
+		tab := n.tabs[len(n.tabs)-1]
+		tab.call(tab.peer.Close)
+		tab.isStopped = true
+		if delay := n.measureLongestDelay(s.reloadWatcher(1), s.feeds, 2*time.Minute); delay > 20*time.Second {
+			t.Errorf("an update took %v, expected at most 20s", delay)
+		}
 	})
 }

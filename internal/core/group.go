@@ -192,16 +192,24 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 	return allowedAt
 }
 
-// sendTable sends a group's table to the members, in the order of the next round, and to its root. After a split any of them may be the only one on its side.
+// sendTable sends a group's table to the members, in the order of the next round, and to its holders. After a split any of them may be the only one on its side.
 func (p *Peer) sendTable(group *feed) {
 	w := wire.Writer{Bytes: make([]byte, 0, 4096)}
 	group.getTable().Encode(&w, p.now)
-	for _, m := range group.election.shortlist.ListMembers() {
+	list := &group.election.shortlist
+	for _, m := range list.ListMembers() {
 		if m.Peer != p.id {
 			p.sendToPeer(m.Address, wire.MsgTable, group.id, w.Bytes, nil)
 		}
 	}
 	p.sendToRoot(group, wire.MsgTable, w.Bytes, nil)
+	// The replicas count each announced request. Without the outcomes, those requests would stop the feeds once the members have left.
+	replicas, _ := p.listRecipients(group)
+	for _, replica := range replicas {
+		if replica.Peer != p.id && !list.Contains(replica.Peer) {
+			p.sendToPeer(replica, wire.MsgTable, group.id, w.Bytes, nil)
+		}
+	}
 }
 
 func (p *Peer) handleTable(m *routed, r *wire.Reader) {
