@@ -174,11 +174,12 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 		p.reviewFeed(group)
 	}
 	item := e.group.table.Find(id)
-	if tree.Root != 0 {
+	isCountOnly := tree.Root == 0 && len(state.Bytes) > 0
+	if !isCountOnly {
 		item, hasChanged = e.group.table.Enroll(id, descriptor, tree, capacity, p.now)
 	}
 	switch {
-	case tree.Root == 0:
+	case isCountOnly:
 		// See reportRestoredCount.
 		hasChanged = item != nil
 	case item == nil && isFirstHolder && level < batch.MaxLevel:
