@@ -175,6 +175,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		}
 	case result.Outcome == OutcomeContent && len(result.Items) == len(q.batch.items):
 		result.isOutdated = hasOlderVersions(q.batch, result)
+		outage := e.group.table.FindOutage()
 		for index, item := range q.batch.items {
 			outcome := p.observeItem(q, index, result, &o, answer)
 			if outcome.view != nil && item.NoteOwnResponse(outcome.view.election.record, p.now) {
@@ -185,6 +186,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 			}
 			outcomes = append(outcomes, outcome)
 		}
+		e.group.table.EndOutage(outage, answer)
 	default:
 		if !o.hasFailed() || o.outcome > OutcomeRejected {
 			o.outcome = OutcomeFailed

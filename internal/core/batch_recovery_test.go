@@ -67,14 +67,14 @@ func (s *batchedSource) subscribeFeeds(tab *testTab, feeds []*stoppableSource) {
 	}
 }
 
-// randomizeIntervals makes feed publish every 2 to 12 s.
+// randomizeIntervals makes feed publish every 2 to 12 s. A fifth of the intervals are the longest.
 func (s *batchedSource) randomizeIntervals(feed *stoppableSource) {
 	n := s.network
 	if n.now < feed.stoppedAt {
 		feed.firstVersion, feed.startedAt = feed.getVersion()+1, n.now
 	}
 	feed.period = time.Hour
-	n.after(2*time.Second+time.Duration(n.random.Int64N(int64(10*time.Second))), func() { s.randomizeIntervals(feed) })
+	n.after(min(2*time.Second+time.Duration(n.random.Int64N(int64(12500*time.Millisecond))), 12*time.Second), func() { s.randomizeIntervals(feed) })
 }
 
 // reloadWatcher replaces the only watcher of all feeds count times, about every 6 s, and returns the last one.
@@ -147,33 +147,34 @@ func TestStoppedBatchedFeedsKeepTheirCountsWhileTheirOnlyWatcherReloads(t *testi
 
 func TestBatchedFeedsResumeAfterAPause(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K19", "have not resumed", func(t *testing.T) {
-		runBatchedCases(t, 4, func(t *testing.T, contract Contract, seed uint64) {
-			n := newSeededTestNetwork(t, seed, 5)
-			s := newBatchedSource(n, contract, 8)
-			s.hasClock = seed%2 == 0
-			for _, feed := range s.feeds {
-				if contract.Timing == record.TimingNone {
-					s.randomizeIntervals(feed)
-				}
+	runBatchedCases(t, 4, func(t *testing.T, contract Contract, seed uint64) {
+		n := newSeededTestNetwork(t, seed, 5)
+		s := newBatchedSource(n, contract, 8)
+		s.hasClock = seed%2 == 0
+		for _, feed := range s.feeds {
+			if contract.Timing == record.TimingNone {
+				s.randomizeIntervals(feed)
 			}
-			for _, tab := range n.tabs {
-				s.subscribeFeeds(tab, s.feeds)
+		}
+		for _, tab := range n.tabs {
+			s.subscribeFeeds(tab, s.feeds)
+		}
+		n.run(10*time.Second + time.Duration(seed/2)*time.Minute)
+		for _, feed := range s.feeds[:4] {
+			feed.stoppedAt = n.now
+		}
+		n.run(100 * time.Second)
+		var pausedVersions []uint64
+		for _, feed := range s.feeds[:4] {
+			pausedVersions, feed.stoppedAt = append(pausedVersions, feed.getVersion()), never
+		}
+		n.run(4 * time.Minute)
+		for index, version := range pausedVersions {
+			if n.tabs[0].values[s.feeds[index].descriptor.ComputeID("test")].Record.Version <= version {
+				t.Errorf("feed %d has not resumed 4 minutes after a pause of 100 s", index)
 			}
-			n.run(10*time.Second + time.Duration(seed/2)*time.Minute)
-			for _, feed := range s.feeds[:4] {
-				feed.stoppedAt = n.now
-			}
-			n.run(100 * time.Second)
-			for _, feed := range s.feeds {
-				feed.stoppedAt = never
-			}
-			n.run(4 * time.Minute)
-			if count := countOutdatedFeeds(n.tabs[0], s.feeds, 5); count > 0 {
-				t.Errorf("%d feeds have not resumed 4 minutes after a pause of 100 s, expected 0", count)
-			}
-			s.checkVersionLimits(t)
-		})
+		}
+		s.checkVersionLimits(t)
 	})
 }
 
@@ -193,39 +194,35 @@ func (n *testNetwork) measureLiveFraction(tab *testTab, duration time.Duration) 
 
 func TestRefusalOfEveryBatchIsAnOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "field-10, connectors-19", "an outage of", func(t *testing.T) {
-		for seed, outage := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second, 30 * time.Second, 2 * time.Minute} {
-			n := newSeededTestNetwork(t, uint64(seed), 3)
-			s := newBatchedSource(n, sampledBatchContract, 30)
-			for _, tab := range n.tabs {
-				s.subscribeFeeds(tab, s.feeds)
-			}
-			n.run(45 * time.Second)
-			s.isRefused = func([]FetchItem) bool { return true }
-			if count, limit := n.countRequests(outage), 14+int(outage/(2*time.Second)); count > limit {
-				t.Errorf("%d requests were made in an outage of %v, expected at most %d", count, outage, limit)
-			}
-			s.isRefused = nil
-			n.run(15*time.Second + outage/4)
-			if fraction := n.measureLiveFraction(n.tabs[0], time.Minute); fraction < 0.95 {
-				t.Errorf("the feeds are live for %.2f of the time after an outage of %v, expected at least 0.95", fraction, outage)
-			}
+	for seed, outage := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second, 30 * time.Second, 2 * time.Minute} {
+		n := newSeededTestNetwork(t, uint64(seed), 3)
+		s := newBatchedSource(n, sampledBatchContract, 30)
+		for _, tab := range n.tabs {
+			s.subscribeFeeds(tab, s.feeds)
 		}
-	})
+		n.run(45 * time.Second)
+		s.isRefused = func([]FetchItem) bool { return true }
+		if count, limit := n.countRequests(outage), 14+int(outage/(2*time.Second)); count > limit {
+			t.Errorf("%d requests were made in an outage of %v, expected at most %d", count, outage, limit)
+		}
+		s.isRefused = nil
+		n.run(15*time.Second + outage/4)
+		if fraction := n.measureLiveFraction(n.tabs[0], time.Minute); fraction < 0.95 {
+			t.Errorf("the feeds are live for %.2f of the time after an outage of %v, expected at least 0.95", fraction, outage)
+		}
+	}
 }
 
 func TestFeedsThatFitOnlyInTwoRequestsStayLive(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "connectors-5 (mesh)", "are live for", func(t *testing.T) {
-		n := newTestNetwork(t, 3)
-		s := newBatchedSource(n, countedContracts["declared"], 3)
-		s.isRefused = func(items []FetchItem) bool { return len(items) > 2 }
-		s.subscribeFeeds(n.tabs[0], s.feeds)
-		n.run(10 * time.Minute)
-		if fraction := n.measureLiveFraction(n.tabs[0], 5*time.Minute); fraction < 0.95 {
-			t.Errorf("the feeds are live for %.2f of the time, expected at least 0.95", fraction)
-		}
-	})
+	n := newTestNetwork(t, 3)
+	s := newBatchedSource(n, countedContracts["declared"], 3)
+	s.isRefused = func(items []FetchItem) bool { return len(items) > 2 }
+	s.subscribeFeeds(n.tabs[0], s.feeds)
+	n.run(10 * time.Minute)
+	if fraction := n.measureLiveFraction(n.tabs[0], 5*time.Minute); fraction < 0.95 {
+		t.Errorf("the feeds are live for %.2f of the time, expected at least 0.95", fraction)
+	}
 }
 
 func TestHealthyFeedLoadsBesideQuietOrUnknownOnes(t *testing.T) {
@@ -270,22 +267,20 @@ func (n *testNetwork) measureLongestDelay(tab *testTab, feeds []*stoppableSource
 
 func TestBlindBatchedFeedsHaveNoLongGapWithoutAFault(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K20", "an update took", func(t *testing.T) {
-		for seed := range uint64(5) {
-			n := newSeededTestNetwork(t, seed, 8)
-			s := newBatchedSource(n, countedContracts["blind"], 1+int(seed*seed))
-			s.hasClock = true
-			for _, feed := range s.feeds {
-				s.randomizeIntervals(feed)
-			}
-			for _, tab := range n.tabs {
-				s.subscribeFeeds(tab, s.feeds)
-			}
-			if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 3*time.Minute); delay > 15*time.Second {
-				t.Errorf("seed %d: an update took %v, expected at most 15s", seed, delay)
-			}
+	for seed := range uint64(5) {
+		n := newSeededTestNetwork(t, seed, 4)
+		s := newBatchedSource(n, countedContracts["blind"], 17)
+		s.hasClock = seed > 0
+		for _, feed := range s.feeds {
+			s.randomizeIntervals(feed)
 		}
-	})
+		for _, tab := range n.tabs {
+			s.subscribeFeeds(tab, s.feeds)
+		}
+		if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 3*time.Minute); delay > 10*time.Second {
+			t.Errorf("seed %d: an update took %v, expected at most 10s", seed, delay)
+		}
+	}
 }
 
 func TestUpdatesFollowSoonAfterTheOnlyWatcherReloads(t *testing.T) {

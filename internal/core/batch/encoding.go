@@ -97,7 +97,7 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w = &sections[1]
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory)
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasDivided, i.wasRejoined)
 	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount, i.unseenCount<<4 | i.addedCount})
 	w.PutUint32(i.requestID)
 	w.PutUint64(uint64(i.Tree.Root))
@@ -105,6 +105,9 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	for _, t := range i.listTimes() {
 		// Older times are all alike to the reader.
 		w.PutDuration(max(*t-stamp, -2*limitWindow))
+	}
+	if w.PutUvarint(uint64(i.sizeLimit)); i.sizeLimit > 0 {
+		w.PutDuration(max(i.dividedUntil-stamp, 0))
 	}
 
 	if w = &sections[2]; i.known != nil {
@@ -127,7 +130,7 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory)
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasDivided, &i.wasRejoined)
 	i.answerCount, i.inherited.RequestCount = min(r.GetByte(), settledAnswerCount+1), r.GetByte()
 	counts := r.GetByte()
 	i.unseenCount, i.addedCount, i.requestID = counts>>4, min(counts&15, counts>>4), r.GetUint32()
@@ -137,6 +140,9 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 	}
 	for _, t := range [...]*wire.Time{&i.answeredAt, &i.changedAt, &i.inherited.At, &i.Tree.At} {
 		*t = min(*t, stamp)
+	}
+	if i.sizeLimit = uint16(r.GetCount(record.MaxBatchLimit)); i.sizeLimit > 0 {
+		i.dividedUntil = stamp + min(max(r.GetDuration(), 0), divisionLifetime)
 	}
 
 	if r = &sections[2]; len(r.Bytes) > 0 {

@@ -66,6 +66,7 @@ type State struct {
 	// suspectLimit is nonzero after the provider refused a request with this feed, and is the size of the next one.
 	suspectLimit uint16
 	hasFailed    bool
+	division
 	// hasPaused means that a version has outlasted the contract, so the next pause needs the requests that early polls would use.
 	hasPaused bool
 	// unseenCount bounds the requests for the known version on the other sides of a split. inherited has addedCount of them.
@@ -188,13 +189,21 @@ func (i *Item) MayPollOften(a *Answer, verdict record.Verdict) bool {
 }
 
 // RetryIfEarly repeats a request that was due as soon as the version must exist, if the provider's time in current shows that it came too early.
+// For a blind feed without that time, the plan's bound shows it.
 // Such an answer is no sign of a pause, for which the plan would keep the version's last requests. It precedes Succeed.
 func (i *Item) RetryIfEarly(a *Answer, current *record.Record, verdict record.Verdict) {
 	if verdict != record.VerdictSame {
 		return
 	}
-	remaining := time.Duration(current.PublishedAt-current.AsOf)*time.Millisecond + i.Contract.Period + i.Contract.Jitter
-	if i.Contract.Timing == record.TimingDeclared && current.PublishedAt != 0 && remaining > 0 && remaining < a.Spacing/2 && i.Plan.GetOverdueTime() <= a.At+mergeWindow {
+	remaining := time.Duration(current.PublishedAt-current.AsOf)*time.Millisecond + i.getLongestInterval() + i.Contract.Jitter
+	overdueAt := i.Plan.GetOverdueTime()
+	isBlind := i.Contract.Timing == record.TimingNone && i.Contract.MaxInterval != 0 && a.At < overdueAt+mergeWindow
+	if hasTimes := current.PublishedAt != 0 && current.AsOf != 0; isBlind && !hasTimes {
+		remaining = overdueAt - a.At
+	} else if !hasTimes {
+		return
+	}
+	if (i.Contract.Timing == record.TimingDeclared || isBlind) && remaining > 0 && remaining < a.Spacing/2 && overdueAt <= a.At+mergeWindow {
 		i.Plan.SetDueTime(min(i.Plan.GetDueTime(), a.At+remaining+mergeWindow))
 		i.answerCount = 0
 	}
@@ -208,9 +217,12 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 		i.inherited, i.unseenCount, i.addedCount = Count{}, 0, 0
 		i.removeEarlierRequests()
 		i.assumeEarlierRequests(a)
+	} else if verdict == record.VerdictSame {
+		i.reserveLastRequest(a)
 	}
 	i.noteAnswer(a)
 	i.Plan.IgnoreEarlyCheck(TimeTolerance)
+	i.noteSuccess(a.At)
 	i.answerCount, i.suspectLimit, i.hasFailed = min(i.answerCount+1, settledAnswerCount+1), 0, false
 	// The margin covers the error of the estimate of the provider's clock.
 	i.hasPaused = i.hasPaused || (verdict == record.VerdictSame && i.Plan.GetOverdueTime() <= a.At-a.Spacing)
@@ -266,6 +278,7 @@ func Bisect(items []*Item, a *Answer) (culprit *Item) {
 		}
 	}
 	FailRequest(items, a, false)
+	divideIfTooLarge(items, a.At)
 	for _, i := range items {
 		if unknownCount == 0 || unknownCount == len(items) {
 			i.suspectLimit = uint16(len(items)+1) / 2

@@ -168,6 +168,16 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 	return 0
 }
 
+// reserveLastRequest follows an unchanged answer. It times the last request of a paused version so that the
+// wait for the limit's renewal is at most half of limitWindow. The end of another feed's pause can still advance it.
+func (i *Item) reserveLastRequest(a *Answer) {
+	if dueAt := i.Plan.GetDueTime(); a.Share >= 1 && i.Plan.GetOverdueTime() <= a.At+mergeWindow && dueAt > a.At+lease.FreshnessBound {
+		if remainingCount, renewedAt := i.getLedger().GetQuotaRenewal(a.At, &i.Contract); remainingCount == 1 {
+			i.Plan.SetDueTime(max(dueAt, renewedAt-limitWindow/2))
+		}
+	}
+}
+
 // AreNearLimit reports whether a request for items is only for the last requests of their versions. Any other
 // request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
 func AreNearLimit(items []*Item, now wire.Time, share float64) bool {

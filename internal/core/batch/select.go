@@ -71,7 +71,7 @@ func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) 
 			mergedAt = max(mergedAt, dueAt)
 		}
 	}
-	return min(mergedAt, now+IdleInterval)
+	return min(max(mergedAt, t.getOutageRetryTime()), now+IdleInterval)
 }
 
 // PredictRequestTime returns when the feed will be requested if the group's next request is at groupDueAt.
@@ -125,5 +125,5 @@ func (t *Table) Select(r *Request) []*Item {
 		return nil
 	}
 	items = slices.DeleteFunc(items, func(i *Item) bool { return i.suspectLimit != first.suspectLimit })
-	return items[:min(len(items), r.Limit, cmp.Or(int(first.suspectLimit), r.Limit))]
+	return applySizeLimits(items[:min(len(items), r.Limit, cmp.Or(int(first.suspectLimit), r.Limit))])
 }

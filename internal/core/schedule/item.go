@@ -96,6 +96,12 @@ func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract
 	return l.getQuota(now, contract, l.getVersionShare(contract, share)).remainingCount
 }
 
+// GetQuotaRenewal returns how many more requests may return the current version before renewedAt, with the whole share.
+func (l *Ledger) GetQuotaRenewal(now wire.Time, contract *record.Contract) (remainingCount int, renewedAt wire.Time) {
+	q := l.getQuota(now, contract, 1)
+	return q.remainingCount, q.renewedAt
+}
+
 // CountOtherSidesRequests returns how many requests for the current version the other sides of a split can make, if this one has share.
 // It is at least 1, because a side that lacks the version's count finds it with a request.
 func (l *Ledger) CountOtherSidesRequests(now wire.Time, contract *record.Contract, share float64) int {
@@ -152,6 +158,9 @@ func (p *Plan) GetOverdueTime() wire.Time { return p.overdueAt }
 
 // GetFailureCount returns the number of consecutive failures.
 func (p *Plan) GetFailureCount() int { return int(p.failureCount) }
+
+// GetFirstFailureTime returns the time of the first of those failures.
+func (p *Plan) GetFirstFailureTime() wire.Time { return p.failedAt }
 
 // IgnoreEarlyCheck keeps the last response from moving a punctual phase if it was over tolerance ahead of it.
 // A batch's request is timed for other feeds, and all of them wait for the feed with the latest phase.
