@@ -8,6 +8,6 @@ After 2 minutes it takes the lead for permanent. We left the order itself alone,
 An `as_of` that was 5 to 30 s ahead for one version moved every peer's clock and used up the version's requests, for 27 to 72 s of stale time.
 It is now ignored, for up to 20 s, if the calendar and the publish time agree with the old bound (`TestAsOfThatIsAheadCostsOnlyItsOwnVersion`).
 
-**9.** A lead of 300 ms, as between two hosts' clocks, refuted every hint, and the feed was polled at 2.0 requests per update. A lead of up to 1 s now keeps the times, and shortens leases by as much.
+**9.** A lead of 300 ms, as between two hosts' clocks, refuted every hint, and the feed was polled at 2.0 requests per update. A lead of up to 2.5 s now keeps the times, and shortens leases by as much.
 
 Tests: `TestPublishTimeThatIsAheadFreezesNoFeed`, `TestHintThatIsAheadFreezesNoFeed`, and a shared case.

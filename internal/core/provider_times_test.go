@@ -195,14 +195,15 @@ func TestHintThatIsAheadFreezesNoFeed(t *testing.T) {
 	const interval = 4 * time.Second
 	wrongHint, unbounded := shiftHint(during(6*time.Second, time.Hour)), Contract{Timing: record.TimingHint}
 	runTimesCases(t, map[string]timesCase{
-		"with as_of":              {contract: hintContract, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
-		"without as_of":           {contract: hintContract, interval: interval, fields: "pn", editResult: wrongHint, minFinalLive: 0.8},
-		"without a publish time":  {contract: hintContract, interval: interval, fields: "an", editResult: wrongHint, minFinalLive: 0.95},
-		"without any other time":  {contract: hintContract, interval: interval, fields: "n", editResult: wrongHint, minFinalLive: 0.5},
-		"always":                  {contract: hintContract, interval: interval, fields: "pan", editResult: shiftHint(returnAlways(time.Hour)), minFinalLive: 0.7},
-		"no longest interval":     {contract: unbounded, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
-		"as_of 300 ms behind":     {contract: hintContract, interval: 9 * time.Second, fields: "pan", editResult: func(_ time.Duration, result *FetchResult) { result.AsOf -= 300 }, minFinalLive: 0.99},
-		"true hints of 5 minutes": {contract: unbounded, interval: 5 * time.Minute, fields: "pan", minFinalLive: 0.95},
+		"with as_of":                {contract: hintContract, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
+		"without as_of":             {contract: hintContract, interval: interval, fields: "pn", editResult: wrongHint, minFinalLive: 0.8},
+		"without a publish time":    {contract: hintContract, interval: interval, fields: "an", editResult: wrongHint, minFinalLive: 0.95},
+		"without any other time":    {contract: hintContract, interval: interval, fields: "n", editResult: wrongHint, minFinalLive: 0.5},
+		"always":                    {contract: hintContract, interval: interval, fields: "pan", editResult: shiftHint(returnAlways(time.Hour)), minFinalLive: 0.7},
+		"no longest interval":       {contract: unbounded, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
+		"as_of 300 ms behind":       {contract: hintContract, interval: 9 * time.Second, fields: "pan", editResult: func(_ time.Duration, result *FetchResult) { result.AsOf -= 300 }, minFinalLive: 0.99},
+		"publish times 1.5 s ahead": {contract: hintContract, interval: 12 * time.Second, fields: "pan", editResult: shiftPublishTime(returnAlways(1500 * time.Millisecond)), minFinalLive: 0.99},
+		"true hints of 5 minutes":   {contract: unbounded, interval: 5 * time.Minute, fields: "pan", minFinalLive: 0.95},
 	}, "unsigned", "signed", "batched", "private")
 }
 
@@ -246,7 +247,10 @@ func TestPublishTimesShowTheLagOfASampledSource(t *testing.T) {
 	runTimesCases(t, map[string]timesCase{
 		"half speed":          {contract: sampledContract, interval: interval, fields: "p", getLag: func(elapsed time.Duration) time.Duration { return getElapsedTime(elapsed) / 2 }, maxExcess: 3 * time.Second},
 		"behind for a minute": {contract: sampledContract, interval: interval, fields: "pd", getLag: during(time.Minute, 20*time.Second), minFinalLive: 0.99},
-		"rare changes":        {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99},
+		"times in whole minutes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99, editResult: func(_ time.Duration, result *FetchResult) {
+			result.PublishedAt -= result.PublishedAt % 60_000
+		}},
+		"rare changes": {contract: sampledContract, interval: 70 * time.Second, fields: "pd", minFinalLive: 0.99},
 	}, "unsigned", "signed", "batched", "private")
 }
 

@@ -10,6 +10,8 @@ import (
 const (
 	// publishTimeTolerance is how far a publish time may follow an exact AsOf without shortening leases. Another host's clock may have given it.
 	publishTimeTolerance = 100 * time.Millisecond
+	// maxPublishLead is the most that a lease can lose to such a clock and still last until the next version is delivered.
+	maxPublishLead = FreshnessBound / 2
 	// Without a declared longest interval, a hint is not relied on if it is hintJumpFactor times as far ahead as any recent one.
 	hintJumpFactor = 16
 	// initialHintInterval stands for the recent hints of a new feed.
@@ -30,12 +32,12 @@ type credibility struct {
 }
 
 func isPublishTimeRefuted(r *record.Record) bool {
-	return r.AsOf != 0 && toDuration(r.PublishedAt-r.AsOf) > resolution
+	return r.AsOf != 0 && toDuration(r.PublishedAt-r.AsOf) > maxPublishLead
 }
 
 // getPublishLead returns how far the clock of r's publish time is ahead of that of its AsOf, or zero if rounding explains it.
 func getPublishLead(r *record.Record) time.Duration {
-	if lead := toDuration(r.PublishedAt - r.AsOf); r.AsOf%1000 != 0 && lead > publishTimeTolerance {
+	if lead := toDuration(r.PublishedAt - r.AsOf); r.AsOf != 0 && (lead > resolution || (r.AsOf%1000 != 0 && lead > publishTimeTolerance)) {
 		return lead
 	}
 	return 0
@@ -93,7 +95,7 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 		known = replaceTimes(known, known.PublishedAt, 0)
 	}
 	switch {
-	case isPublishTimeRefuted(fetched) || (known == nil && getPublishLead(fetched) > 0):
+	case isPublishTimeRefuted(fetched) || (getPublishLead(fetched) > 0 && (known == nil || (e.refutedPublishedAt != 0 && !e.isRefutationInherited))):
 		e.refutedPublishedAt, e.isRefutationInherited = fetched.PublishedAt, false
 	case fetched.PublishedAt == e.refutedPublishedAt:
 	case e.refutedPublishedAt != 0 && fetched.PublishedAt > e.refutedPublishedAt && !e.isRefutationInherited:

@@ -210,8 +210,8 @@ func (e *Evidence) describeResponse(contract *record.Contract, clock *Clock, kno
 	}
 	maxTime := toDuration(cmp.Or(o.Date, o.WallClock)) + record.WallClockTolerance
 	if high, isKnown := clock.GetHigh(o.ReceivedAt); isKnown && fetched.AsOf != 0 && o.ReceivedAt+high >= maxTime-2*record.WallClockTolerance {
-		// The bound is not that of a stuck node.
-		maxTime = o.ReceivedAt + high + resolution
+		// The bound is not that of a stuck node. A known lead of the publish times needs no further confirmation.
+		maxTime = o.ReceivedAt + high + resolution + min(e.earliness, maxPublishLead)
 	} else if known != nil && known.PublishedAt != 0 && e.confirmedAt != 0 {
 		// A device whose clock is slow follows the provider's.
 		maxTime = max(maxTime, toDuration(known.PublishedAt)+o.ReceivedAt-e.publishedBefore+record.WallClockTolerance)

@@ -46,6 +46,9 @@ func (e *Evidence) observeArrival(contract *record.Contract, fetched *record.Rec
 	if e.hasRegularBlocks(o) {
 		// The latest block is no older than that.
 		missedAt = e.CheckedAt - o.BlockTime
+	} else if fetched.PublishedAt%60_000 == 0 {
+		// The time may be rounded down to its minute, or else to its second.
+		tolerance += time.Minute
 	} else if fetched.PublishedAt%1000 == 0 {
 		tolerance += resolution
 	}

@@ -5,18 +5,20 @@ import { RESOLUTION } from './shortfall.ts';
 
 /** How far a publish time may follow an exact `asOf` without shortening leases. Another host's clock may have given it. */
 const PUBLISH_TIME_TOLERANCE = 100;
+/** The most that a lease can lose to such a clock and still last until the next version is delivered. */
+export const MAX_PUBLISH_LEAD = 2500;
 /** Without a declared longest interval, a hint is not relied on if it is this many times as far ahead as any recent one. */
 const HINT_JUMP_FACTOR = 16;
 /** Stands for the recent hints of a new feed. */
 const INITIAL_HINT_INTERVAL = 12_000;
 
 function isPublishTimeRefuted({ publishedAt, asOf }: Sample): boolean {
-  return asOf !== 0 && publishedAt - asOf > RESOLUTION;
+  return asOf !== 0 && publishedAt - asOf > MAX_PUBLISH_LEAD;
 }
 
 /** Returns how far the clock of the publish time is ahead of that of `asOf`, or zero if rounding explains it. */
 export function getPublishLead({ publishedAt, asOf }: Sample): number {
-  return asOf % 1000 !== 0 && publishedAt - asOf > PUBLISH_TIME_TOLERANCE ? publishedAt - asOf : 0;
+  return asOf !== 0 && publishedAt - asOf > (asOf % 1000 === 0 ? RESOLUTION : PUBLISH_TIME_TOLERANCE) ? publishedAt - asOf : 0;
 }
 
 /** Reports whether the hint is beyond the longest interval after `publishedBefore`, which may be zero. */
@@ -54,7 +56,7 @@ export class Credibility {
     const credibleKnown = known && this.getCredibleSample(contract, known);
     // A version before a hint that was not relied on is not early.
     if (credibleKnown && this.maxNextAt !== Infinity) credibleKnown.nextAt = 0;
-    if (isPublishTimeRefuted(fetched) || (!known && getPublishLead(fetched) > 0)) {
+    if (isPublishTimeRefuted(fetched) || (getPublishLead(fetched) > 0 && (!known || (this.refutedPublishedAt !== 0 && !this.isRefutationInherited)))) {
       [this.refutedPublishedAt, this.isRefutationInherited] = [fetched.publishedAt, false];
     } else if (fetched.publishedAt !== this.refutedPublishedAt) {
       this.isRefutationInherited = this.refutedPublishedAt !== 0 && fetched.publishedAt > this.refutedPublishedAt && !this.isRefutationInherited;

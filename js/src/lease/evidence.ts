@@ -1,6 +1,6 @@
 import type { Clock } from './clock.ts';
 import { getEarliestNext, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
-import { Credibility, getPublishLead } from './credible-times.ts';
+import { Credibility, getPublishLead, MAX_PUBLISH_LEAD } from './credible-times.ts';
 import { compareVersions, DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
 import { Lateness } from './lateness.ts';
@@ -140,7 +140,8 @@ export class Evidence {
     const blockTime = this.getBlockTime(receivedAt);
     // The latest block is no older than the block time.
     const missedAt = blockTime ? this.checkedAt - blockTime : lastCheckedAt;
-    const tolerance = this.maxDelay - this.minDelay + (!blockTime && fetched.publishedAt % 1000 === 0 ? 2 : 1) * RESOLUTION;
+    const rounding = blockTime ? 0 : ([60_000, RESOLUTION].find((unit) => fetched.publishedAt % unit === 0) ?? 0);
+    const tolerance = this.maxDelay - this.minDelay + RESOLUTION + rounding;
     const [maxInterval] = getMaxInterval(this.contract, fetched);
     const isOverdue = maxInterval !== 0 && this.checkedAt > this.publishedBefore + maxInterval;
     if (!isOverdue && missedAt <= this.publishedBefore + tolerance) this.lateArrivals = new Shortfall();
@@ -191,8 +192,8 @@ export class Evidence {
     let maxTime = (date || wallClock) + WALL_CLOCK_TOLERANCE;
     const high = this.clock.getHigh(receivedAt);
     if (high !== undefined && fetched.asOf && receivedAt + high >= maxTime - 2 * WALL_CLOCK_TOLERANCE) {
-      // The bound is not that of a stuck node.
-      maxTime = receivedAt + high + RESOLUTION;
+      // The bound is not that of a stuck node. A known lead of the publish times needs no further confirmation.
+      maxTime = receivedAt + high + RESOLUTION + Math.min(this.earliness, MAX_PUBLISH_LEAD);
     } else if (known?.publishedAt && this.confirmedAt !== 0) {
       // A device whose clock is slow follows the provider's.
       maxTime = Math.max(maxTime, known.publishedAt + receivedAt - this.publishedBefore + WALL_CLOCK_TOLERANCE);
