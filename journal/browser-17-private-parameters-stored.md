@@ -13,3 +13,6 @@ hashed keys, and reads cover both keys, so a move that fails loses no floor.
 
 **Cost.** About 3 KB of download, because WebCrypto is missing on pages without TLS. After a rollback, an earlier release does not find the
 floors of private feeds. Someone who can read the profile can still test a guess of the parameters.
+
+The page tester (a model) showed that loss after a rollback as page-9. Commit 002b095 reads only the plain key, which is the leak, so no release
+can keep both. A test of it in `js/test/version-floor.test.ts` is expected to fail.

@@ -7,6 +7,7 @@ import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
+import { OwnerChange } from './owner-change.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
 import type { Entry, StoredEntry } from './value-store.ts';
@@ -61,6 +62,7 @@ export class FeedDisplay<T> {
   private confirmedBy: Deadline | undefined;
   /** The `performance.now()` at which the mesh delivered `lastEntry`, unless it is from a poll or from storage. */
   private deliveredAt: number | undefined;
+  private readonly ownerChange = new OwnerChange();
   private isProcessing = false;
   private needsProcessing = false;
   private readonly feed: FeedDefinition<T>;
@@ -147,11 +149,14 @@ export class FeedDisplay<T> {
 
   /** Sets the candidate's lease and returns its entry at or after the last one, or undefined if it must not be shown. */
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
-    const judged = this.pollJudge.judge(this.lastEntry, polled, this.deliveredAt);
+    const { publishedAt: lastTime = 0, epoch: lastEpoch = 0 } = this.lastEntry ?? {};
+    const { publishedAt = Infinity } = polled.reading;
+    const isOtherOwner = this.feed.options.scope === 'private' && !this.value && publishedAt < lastTime && this.ownerChange.add(lastTime, publishedAt);
+    const judged = this.pollJudge.judge(isOtherOwner ? undefined : this.lastEntry, polled, this.deliveredAt);
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;
-    return { ...candidate.entry, epoch, version, revision };
+    return { ...candidate.entry, epoch: isOtherOwner ? lastEpoch + 1 : epoch, version, revision };
   }
 
   /** Returns the entry of a record at or after the last one, or undefined if it may be older. The core knows no value that was polled. */

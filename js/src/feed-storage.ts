@@ -14,9 +14,9 @@ function isStorageDenied(error: unknown): boolean {
   return globalThis.indexedDB === undefined || (error as Error).name === 'SecurityError';
 }
 
-/** A private feed keeps its position alone. Its `publishedAt` belongs to one user, and does not order the data of the next. */
-function removePrivateData({ epoch, version, revision }: StoredEntry): StoredEntry {
-  return { epoch, version, revision, content: undefined, publishedAt: undefined, record: undefined };
+/** A private feed keeps only what orders its versions. */
+function removePrivateData({ epoch, version, revision, publishedAt }: StoredEntry): StoredEntry {
+  return { epoch, version, revision, content: undefined, publishedAt, record: undefined };
 }
 
 /** The last shown entry of one feed: whole in IndexedDB, and its position in localStorage too. */

@@ -175,7 +175,7 @@ async function cleanEntries(database: IDBDatabase): Promise<void> {
   const rows = await Promise.all(plainKeys.map((key) => waitForRequest(reader.get(key) as IDBRequest<Row | undefined>)));
   const store = openStore('readwrite');
   for (const [index, [feed = '', ...position]] of plainKeys.entries()) {
-    if (rows[index]) store.put({ ...rows[index], publishedAt: undefined }, [hashStorageKey(feed), ...position]);
+    if (rows[index]) store.put(rows[index], [hashStorageKey(feed), ...position]);
   }
   for (const key of [...excessKeys, ...plainKeys]) store.delete(key);
   store.transaction.commit();

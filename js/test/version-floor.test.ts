@@ -130,7 +130,7 @@ async function dumpStorage(): Promise<string> {
 test.for(['storageId', 'format1Id'] as const)('the parameters of a private feed are not stored, and a row under its plain %s keeps the floor', async (idName) => {
   const source = declarePrices({ scope: 'private', trust: undefined, url: '/accounts/{user}', pollIntervalMs: 1000 });
   const [alice, bob] = [source.withParameters({ user: 'alice' }), source.withParameters({ user: 'bob' })];
-  const entry = { epoch: 0, version: 20n, revision: 0n, content: undefined, publishedAt: 1234567, record: undefined };
+  const entry = { epoch: 0, version: 20n, revision: 0n, content: undefined, publishedAt: undefined, record: undefined };
   const earlierStore = new ValueStore(() => undefined);
   for (const feed of [alice, bob]) await earlierStore.write(`"test"${getDefinition(feed)[idName]}`, entry);
   server.version = 19;
@@ -138,7 +138,7 @@ test.for(['storageId', 'format1Id'] as const)('the parameters of a private feed 
   server.version = 21;
   await advance(1000);
   expect(states).toEqual(['loading', 'live v21 100']);
-  expect(await dumpStorage()).not.toMatch(/alice|bob|1234567/);
+  expect(await dumpStorage()).not.toMatch(/alice|bob/);
 });
 
 test.for([{}, { version: 'version' }])('the publish time of one user does not keep the next one loading (%j)', async (layout) => {
@@ -151,7 +151,7 @@ test.for([{}, { version: 'version' }])('the publish time of one user does not ke
   Object.assign(server, { version: 7, price: 200, headers: { 'Updated-At': String(Date.now() - 2 * 86_400_000) } });
   const second = openMesh();
   await watchFeed(second, feed);
-  await advance('version' in layout ? 21_000 : 0);
+  await advance(21_000);
   expect(second.getState(feed).data).toBe(200);
 });
 
@@ -189,4 +189,25 @@ test('an outdated floor in localStorage does not replace a database that opens s
   request.onsuccess?.(new Event('success'));
   await advance(1000);
   expect(states).toEqual(['loading', 'stale expired v20 100']);
+});
+
+test('after a reload, a private feed without versions ignores a replica that is 25 s behind until it has caught up', async () => {
+  const feed = declarePrices({ scope: 'private', trust: undefined, pollIntervalMs: 1000, response: { content: 'time', publishedAt: 'time' } });
+  let lagMs = 0;
+  vi.stubGlobal('fetch', () => Promise.resolve(Response.json({ time: Date.now() - lagMs })));
+  const first = openMesh();
+  await watchFeed(first, feed);
+  const shownTime = first.getState(feed).data ?? Infinity;
+  first.close();
+  lagMs = 25_000;
+  const times: number[] = [];
+  openMesh().subscribe(feed, ({ data }) => data !== undefined && times.push(data));
+  await advance(30_000);
+  expect(times[0]).toBeGreaterThanOrEqual(shownTime);
+});
+
+test.fails('page-9: release 002b095 finds the floor of a private feed after a rollback', async () => {
+  const feed = declarePrices({ scope: 'private', trust: undefined });
+  await watchFeed(openMesh(), feed);
+  expect(await new ValueStore(() => undefined).read(`"test"${getDefinition(feed).storageId}`)).toMatchObject({ version: 1n });
 });
