@@ -143,16 +143,23 @@ func checkRestore(h *history, r *result) {
 	}
 }
 
-// checkRestoredStale requires that a restarted client shows its stored value as live only once it has joined or sent a request
-// for the feed, because nothing else can confirm that value.
+// checkRestoredStale requires that a restarted client shows its stored value as not live first, and as live only once it has
+// joined or the provider has answered its request for the feed, because nothing else can confirm that value.
 func checkRestoredStale(h *history, r *result) {
 	confirmations := slices.Concat(h.byEvent["joined"], h.byEvent["request"])
+	type subscriptionKey struct {
+		client int
+		feed   string
+	}
+	wasMarked := map[subscriptionKey]bool{}
 	for _, restored := range h.byEvent["state"] {
 		if restored.Origin == "storage" {
-			r.checkCondition(restored.Status != "live" || slices.ContainsFunc(confirmations, func(e entry) bool {
-				isForFeed := e.Feed == restored.Feed || e.Event == "joined" && !isPrivate(restored.Feed)
+			key := subscriptionKey{restored.Client, restored.Feed}
+			wasMarked[key] = wasMarked[key] || restored.Status != "live"
+			r.checkCondition(restored.Status != "live" || wasMarked[key] && slices.ContainsFunc(confirmations, func(e entry) bool {
+				isForFeed := e.Feed == restored.Feed && e.Status == "200" || e.Event == "joined" && !isPrivate(restored.Feed)
 				return isForFeed && e.Client == restored.Client && e.Time <= restored.Time+eventDelayMs
-			}), "nothing has confirmed %v", restored)
+			}), "%v is the first stored state, or nothing has confirmed it", restored)
 		}
 	}
 }

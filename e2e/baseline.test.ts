@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { test, type TestContext } from 'node:test';
 import { buildEthereumSources, startAnvil } from './harness/anvil.ts';
+import { assertBill } from './harness/bill.ts';
 import { launchChromium } from './harness/browser.ts';
 import { assertSafety, waitForAgreement, waitForStatus, waitForUpdates } from './harness/checks.ts';
 import { MOCK_MAX_INTERVAL_MS } from './harness/commands.ts';
@@ -15,8 +16,7 @@ const BROWSER_COUNT = 3;
 const TABS_PER_BROWSER = 2;
 const NATIVE_PEER_COUNT = 4;
 const MEASURED_UPDATE_COUNT = 8;
-/** Ten peers that poll alone pay at least 10. The promise of 1.5 is a mean over 10 minutes, which the simulator checks. */
-const MAX_REQUESTS_PER_UPDATE = 3;
+const MAX_REQUESTS_PER_UPDATE = 1.5;
 
 interface Baseline {
   deployment: Deployment;
@@ -50,13 +50,14 @@ async function runBaseline(context: TestContext, baseline: Baseline): Promise<vo
   });
 
   await context.test("the provider's count shows the sharing", async (subtest) => {
+    const startTime = Date.now();
     const [versionSumBefore, requestCountBefore] = [await sumVersions(), await baseline.countRequests()];
     await waitForAllFeeds(MEASURED_UPDATE_COUNT);
     const updateCount = (await sumVersions()) - versionSumBefore;
     const requestCount = (await baseline.countRequests()) - requestCountBefore;
     const summary = `${requestCount} requests for ${updateCount} updates`;
     subtest.diagnostic(summary);
-    assert.ok(requestCount <= MAX_REQUESTS_PER_UPDATE * updateCount, summary);
+    assertBill({ requestCount, updateCount, feedCount: deployment.keys.length, durationMs: Date.now() - startTime }, MAX_REQUESTS_PER_UPDATE);
     for (const peer of deployment.listRunningPeers()) {
       assert.ok((await peer.getStats()).sharedDisplayCount > 0, `${peer.name} showed no version that another peer bought`);
     }

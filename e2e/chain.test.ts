@@ -4,6 +4,7 @@ import { createHash } from 'node:crypto';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startAnvil } from './harness/anvil.ts';
+import { assertBill } from './harness/bill.ts';
 import { launchChromium } from './harness/browser.ts';
 import { SLOT_MS, startChain, WATCHED_ADDRESS, type Chain } from './harness/chain.ts';
 import { assertMonotonicVersions, FRESHNESS_BOUND_MS, waitForAgreement } from './harness/checks.ts';
@@ -14,10 +15,7 @@ import type { SourceDocument } from './page/types.ts';
 
 const DURATION_MS = Number(process.env.FETCHMESH_E2E_CHAIN_SECONDS ?? 60) * 1000;
 const SEED = process.env.FETCHMESH_E2E_SEED ?? '1';
-const BILL_WINDOW_MS = 600_000;
 const MAX_REQUESTS_PER_BLOCK = 1.3;
-/** What a newly watched feed may cost beyond the mean. A run of a whole window gets no such allowance. */
-const NEW_FEED_REQUEST_COUNT = DURATION_MS < BILL_WINDOW_MS ? 8 : 0;
 const BEHIND_FRACTION = 0.1;
 const METHODS = { 'chain/block': 'eth_getBlockByNumber', 'chain/balance': 'eth_call' };
 
@@ -105,7 +103,7 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
       const requestCount = requests.filter(({ time }) => isMeasured(time)).length;
       const summary = `${requestCount} requests for ${blockCount} blocks`;
       subtest.diagnostic(summary);
-      assert.ok(requestCount <= MAX_REQUESTS_PER_BLOCK * blockCount + NEW_FEED_REQUEST_COUNT, summary);
+      assertBill({ requestCount, updateCount: blockCount, feedCount: 1, durationMs: DURATION_MS }, MAX_REQUESTS_PER_BLOCK);
     });
   }
 });

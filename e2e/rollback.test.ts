@@ -74,7 +74,7 @@ test("direct mode shows the provider's value after a peer has spread a wrong one
   await waitForPrice([tab], 60_000);
   const reloadedStates = await tab.listStates();
   assert.deepEqual(reloadedStates.filter(({ version }) => version === FIXTURE_BODY.version), []);
-  assertMonotonicVersions(tab.name, [...states, ...reloadedStates]);
+  assertMonotonicVersions(tab.name, [...states, ...reloadedStates], ({ version }) => version === FIXTURE_BODY.version);
 });
 
 test('the mesh and direct mode follow a restarted sequence in a new epoch, which a reload keeps', async (context) => {
@@ -88,7 +88,7 @@ test('the mesh and direct mode follow a restarted sequence in a new epoch, which
   firstVersion = buildProductionBody().version;
   await waitForPrice(peers, 2);
   for (const peer of peers) {
-    assertMonotonicVersions(peer.name, await peer.listStates());
+    assertMonotonicVersions(peer.name, await peer.listStates(), ({ content = '' }) => JSON.parse(content).usd === 1);
     assert.equal((await peer.getState(KEY))?.epoch, 1, `epoch of ${peer.name}`);
   }
   await meshTab.page.reload();

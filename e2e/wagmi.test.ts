@@ -10,6 +10,7 @@ import type { Browser, Page } from 'puppeteer-core';
 import { encodeFunctionData } from 'viem';
 import { token, treasury } from '../examples/wagmi/src/contracts.ts';
 import { installMulticall3, startAnvil, type Anvil } from './harness/anvil.ts';
+import { assertBill } from './harness/bill.ts';
 import { createPage, launchChromium } from './harness/browser.ts';
 import { REPOSITORY_ROOT, startTracker } from './harness/commands.ts';
 import { serveDirectories, startHttpServer } from './harness/http.ts';
@@ -19,9 +20,8 @@ import { waitUntil } from './harness/wait.ts';
 const BLOCK_TIME_MS = Number(process.env.FETCHMESH_E2E_WAGMI_BLOCK_SECONDS ?? 3) * 1000;
 const MEASURED_BLOCK_COUNT = Number(process.env.FETCHMESH_E2E_WAGMI_BLOCKS ?? 10);
 const TIMEOUT_MS = 60_000 + 5 * BLOCK_TIME_MS;
-/** The mean that the mesh promises for one feed, and what a newly watched feed may cost beyond it. */
+/** The mean that the mesh promises for one feed. */
 const MAX_REQUESTS_PER_BLOCK = 1.3;
-const NEW_FEED_REQUEST_COUNT = 8;
 const MARK_SAMPLE_INTERVAL_MS = 100;
 const EXAMPLE_DIRECTORY = join(REPOSITORY_ROOT, 'examples/wagmi');
 const WALLET = '0x70997970c51812dc3a010c7d01b50e0d17dc79c8';
@@ -210,7 +210,7 @@ test('a wagmi app moves its public reads to the mesh', { timeout: 600_000 + 2 * 
     const summary = `calls in ${blockCount.toFixed(1)} blocks: ${JSON.stringify({ plain, direct, mesh2, mesh8 })}`;
     subtest.diagnostic(summary);
     assert.ok(direct <= plain && mesh2 <= plain && mesh8 <= plain, summary);
-    assert.ok(Math.max(mesh2, mesh8) <= MAX_REQUESTS_PER_BLOCK * blockCount + NEW_FEED_REQUEST_COUNT, summary);
+    assertBill({ requestCount: Math.max(mesh2, mesh8), updateCount: blockCount, feedCount: 1, durationMs }, MAX_REQUESTS_PER_BLOCK);
     assert.ok(mesh8 < 1.5 * mesh2, summary);
   });
 

@@ -6,6 +6,8 @@
 
 **Fix.** The provider of a trace withdraws nothing. The observer now counts a version below one that the provider has published as a regression, whatever the epoch. A new epoch still excuses leaving a forged version.
 
-**Open.** `assertMonotonicVersions` of the browser tests has the old rule, and no checker sees older content under a higher number of a source without versions.
+`assertMonotonicVersions` of the browser tests now rejects every change of epoch, except away from a value that the test names as withdrawn. It also rejects a return to such a value, and an earlier `publishedAt` under a higher version.
 
-**Test.** "lower version in a new epoch" in `TestViolations` expected no violation, and now expects one.
+**Open.** Neither checker sees older content under a higher number of a source without versions or publish times.
+
+**Test.** "lower version in a new epoch" in `TestViolations` expected no violation, and now expects one. `js/test/e2e-checks.test.ts` has the cases of the browser tests' check, and the open one is expected to fail.

@@ -2,7 +2,10 @@ import assert from 'node:assert/strict';
 import type { ObservedState } from '../page/types.ts';
 import { MOCK_MAX_INTERVAL_MS } from './commands.ts';
 import type { Peer } from './peers.ts';
+import { assertMonotonicVersions } from './version-order.ts';
 import { waitUntil } from './wait.ts';
+
+export { assertMonotonicVersions };
 
 export const FRESHNESS_BOUND_MS = 5000;
 
@@ -54,18 +57,6 @@ export async function waitForSharedValue(peer: Peer, key: string): Promise<void>
     if (state?.status === 'live' && state.origin === 'peer' && (state.publishedAt ?? 0) > startTime) return true;
     throw new Error(await describeStates([peer], [state]));
   });
-}
-
-/** Asserts that (epoch, version) never decreases. */
-export function assertMonotonicVersions(name: string, states: ObservedState[]): void {
-  const positions = new Map<string, [epoch: number, version: number]>();
-  for (const { key, epoch = 0, version } of states) {
-    if (version === undefined) continue;
-    const [lastEpoch, lastVersion] = positions.get(key) ?? [0, 0];
-    const message = `${name} showed version ${version} of ${key} in epoch ${epoch} after version ${lastVersion} in epoch ${lastEpoch}`;
-    assert.ok((epoch - lastEpoch || version - lastVersion) >= 0, message);
-    positions.set(key, [epoch, version]);
-  }
 }
 
 /**
