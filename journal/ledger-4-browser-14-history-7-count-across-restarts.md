@@ -26,3 +26,4 @@ The count of a pause that had ended would have delayed a later run, so a new ver
 Resetting the number of samples, to allow a new feed's confirmations, made a pause the mean interval.
 
 **Limits.** A peer without storage, or one that is killed before its write completes, cannot count. If all peers restart before a version is overdue, up to three of its requests can be unknown to the next fetcher.
+A group that has no watcher of a feed among its members makes its first requests before the count arrives: `TestGroupMakesNoRequestBeforeItHasTheCountsOfItsWatchers` is expected to fail. Sending the count only once lost it in a mesh that was still forming.

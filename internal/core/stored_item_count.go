@@ -12,6 +12,13 @@ import (
 // maxFirstRequestCount requests find and confirm a new feed's first version.
 const maxFirstRequestCount = 2
 
+// countReport is the number of requests that a group's table lacks. It is sent after each update
+// that does not include it, because a mesh that is forming loses messages and replaces its groups.
+type countReport struct {
+	earlierCount int
+	until        Time
+}
+
 // postponeRestoredItem applies the requests of earlier runs to an item that has had no answer.
 func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
 	stored := p.findRestoredItem(group, item)
@@ -32,13 +39,19 @@ func (p *Peer) findRestoredItem(group *feed, item *batch.Item) *storedLedger {
 
 // reportRestoredCount follows an update of a batched feed whose version has the key of stored. It returns the version's count.
 func (p *Peer) reportRestoredCount(f *feed, stored *storedLedger) int {
-	count, earlierCount := int(f.notice.requestCount), stored.restored.CountAnswers(p.now)
-	// The counts of a table that has run on differ from this estimate by a few expired requests.
-	isLost := count <= min(earlierCount, maxFirstRequestCount) || count+maxFirstRequestCount < earlierCount
-	if !isLost || f.notice.checkedAt < stored.expiresAt-electionLifetime+tickInterval || f.notice.group.level == 0 {
+	count := int(f.notice.requestCount)
+	if stored.restored != nil {
+		earlierCount := stored.restored.CountAnswers(p.now)
+		// The counts of a table that has run on differ from this estimate by a few expired requests.
+		isLost := count <= min(earlierCount, maxFirstRequestCount) || count+maxFirstRequestCount < earlierCount
+		if isLost && f.notice.checkedAt >= stored.expiresAt-electionLifetime+tickInterval {
+			stored.report = countReport{earlierCount, p.now + mergeSettleTime}
+		}
+	}
+	if count > stored.report.earlierCount || p.now >= stored.report.until || f.notice.group.level == 0 {
 		return count
 	}
-	count = min(count+earlierCount, schedule.MaxRequestsPerVersion)
+	count = min(count+stored.report.earlierCount, schedule.MaxRequestsPerVersion)
 	// An enrollment without a root carries only the count.
 	var w wire.Writer
 	w.PutUint64(0)

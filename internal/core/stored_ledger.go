@@ -32,6 +32,7 @@ type storedLedger struct {
 	dueAt        Time
 	// restored is nil unless an earlier run or another tab wrote the entry, and this peer has not taken it over.
 	restored *schedule.Ledger
+	report   countReport
 }
 
 type storedLedgers struct {
@@ -110,7 +111,7 @@ func (p *Peer) storeRequestCount(f *feed) {
 	if stored == nil && !p.isCountWorthStoring(f, count) {
 		return
 	}
-	key := computeVersionKey(contract, f.record)
+	key, report := computeVersionKey(contract, f.record), countReport{}
 	switch {
 	case stored == nil:
 	case stored.versionKey != key:
@@ -118,8 +119,9 @@ func (p *Peer) storeRequestCount(f *feed) {
 			// The feed has resumed, so that count must not delay a later run.
 			p.removeStoredLedger(f.id)
 		}
-	case stored.restored != nil && f.descriptor.IsBatched():
+	case f.descriptor.IsBatched() && (stored.restored != nil || p.now < stored.report.until):
 		count = p.reportRestoredCount(f, stored)
+		report = stored.report
 	// A count that stays about the same has new requests in place of expired ones. They postpone the due time.
 	case count <= stored.requestCount && (f.notice.dueAt <= stored.dueAt+2*FreshnessBound || count+maxFirstRequestCount < stored.requestCount):
 		return
@@ -131,7 +133,7 @@ func (p *Peer) storeRequestCount(f *feed) {
 	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.now) >= count {
 		ledger = e.ledger
 	}
-	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt})
+	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt, report: report})
 }
 
 // isCountWorthStoring leaves out the counts of a healthy feed, which would take a write of each watcher for most versions.

@@ -1,0 +1,59 @@
+package core
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// checkBatchedCountsAfterRestart restarts all peers when their batched feeds have been stopped for pause.
+// Each peer is the only watcher of one feed, so most are no members of its group.
+func checkBatchedCountsAfterRestart(t *testing.T, pause time.Duration) {
+	const stoppedAt, period = time.Minute, 4 * time.Second
+	n, disks, requestCounts := newTestNetwork(t, 0), newTestDisks(12), map[string]int{}
+	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+		version := uint64(min(n.now, stoppedAt)/period) + 1
+		for _, item := range items {
+			if n.now >= stoppedAt {
+				requestCounts[item.Parameter]++
+			}
+			result.Items = append(result.Items, FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()})
+		}
+		return result
+	}
+	buildDescriptor := func(name string) *Descriptor {
+		descriptor := &Descriptor{Source: "stoppable", Name: name, Contract: countedContracts["declared"]}
+		descriptor.Batch.Limit = 20
+		return descriptor
+	}
+	for _, duration := range []time.Duration{stoppedAt + pause, 2 * time.Minute} {
+		for _, tab := range n.tabs {
+			tab.isStopped = true
+		}
+		for index, disk := range disks {
+			disk.start(n, Options{})
+			disk.tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
+			n.run(50 * time.Millisecond)
+		}
+		n.run(duration)
+	}
+	for name, count := range requestCounts {
+		if count > schedule.MaxRequestsPerVersion {
+			t.Errorf("the last version of feed %s was requested %d times, expected at most 8", name, count)
+		}
+	}
+}
+
+func TestWatchersReturnTheirCountsToTheGroupAfterARestartOfAll(t *testing.T) {
+	t.Parallel()
+	checkBatchedCountsAfterRestart(t, 15*time.Second)
+}
+
+func TestGroupMakesNoRequestBeforeItHasTheCountsOfItsWatchers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "history-7 (batched)", "expected at most 8", func(t *testing.T) { checkBatchedCountsAfterRestart(t, 7*time.Minute) })
+}
