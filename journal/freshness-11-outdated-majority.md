@@ -14,3 +14,6 @@ A tab whose own request has failed does not volunteer while it receives records 
 From 20 to 120 s after the rotation, while each outdated tab still has its first failure, twelve seeds are live for 56 to 100%, and 92% on average.
 
 **Cost.** The tree of an oracle feed that has stopped carries a visitor's invalid records, at up to 20 KB a second per link. None is shown or stored.
+
+**What remains.** The early resignation applies to unbatched feeds too, after the tester's unbatched control was live for only 63% in one run. Simulated with all three holders outdated, 13 of 16 seeds are then live for over 90%
+of the same 100 s, where 8 were. The other three have 4%, 40% and 67%, with or without it, and are not traced. With an updated root all 16 are live throughout, so this belongs to operations-1.

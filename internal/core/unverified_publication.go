@@ -29,9 +29,9 @@ func (p *Peer) passOnUnverified(f *feed, m *routed, head []byte) {
 	}
 }
 
-// mayHaveOutdatedSigners reports whether other peers have lately sent records of group's source that this one could not verify.
-func (p *Peer) mayHaveOutdatedSigners(group *feed) bool {
-	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		return p.now-entry.feed.rejectedAt < outdatedSignersInterval && entry.feed.isWatched && batch.IsSameSource(entry.feed.descriptor, group.descriptor)
+// mayHaveOutdatedSigners reports whether other peers have lately sent records of f's source that this one could not verify.
+func (p *Peer) mayHaveOutdatedSigners(f *feed) bool {
+	return f.descriptor.Proof != nil && !p.isBuyingAlone(f) && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return p.now-entry.feed.rejectedAt < outdatedSignersInterval && entry.feed.isWatched && batch.IsSameSource(entry.feed.descriptor, f.descriptor)
 	})
 }
