@@ -69,7 +69,7 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 	selected := &batchRequest{source: source.id, share: p.getElectionShare(group)}
 	selected.items = table.Select(&batch.Request{
 		SentAt: p.now, ArrivesAt: p.now + p.getLead(group), Share: selected.share, Limit: group.descriptor.Batch.Limit,
-		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group),
+		UnseenCount: p.countUnseenRequests(group), IsIrregular: p.isRoundIrregular(group), IsInDebt: p.isGroupInDebt(group),
 	})
 	for _, item := range selected.items {
 		selected.descriptors = append(selected.descriptors, descriptors[item.Feed])
@@ -139,6 +139,7 @@ func getTags(r *wire.Reader) (tags []batch.Tag) {
 // startBatch counts q in the peer's own ledger, and returns it as the driver gets it.
 func (p *Peer) startBatch(q *request) FetchRequest {
 	q.feed.election.group.ownLedger.AddRequest(q.ledgerID, p.now, 1)
+	p.endFirstRequests(q.feed)
 	fetch := FetchRequest{ID: q.id, Feed: q.batch.source}
 	for _, item := range q.batch.items {
 		fetch.Items = append(fetch.Items, FetchItem{Feed: item.Feed, Parameter: item.Parameter})

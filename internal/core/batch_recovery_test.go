@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 var batchedContracts = map[string]Contract{
@@ -227,23 +226,24 @@ func TestFeedsThatFitOnlyInTwoRequestsStayLive(t *testing.T) {
 
 func TestHealthyFeedLoadsBesideQuietOrUnknownOnes(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "ledger-11", "has no value", func(t *testing.T) {
-		runBatchedCases(t, 6, func(t *testing.T, contract Contract, seed uint64) {
-			n := newSeededTestNetwork(t, seed, 3)
-			s := newBatchedSource(n, contract, 6)
-			s.isMissing = func(index int) bool { return seed%2 == 1 && index < 5 }
-			for feeds := range slices.Chunk(s.feeds[:5], 1) {
-				feeds[0].stoppedAt = n.now
-				s.subscribeFeeds(n.tabs[0], feeds)
-				n.run(10 * time.Second)
-			}
-			n.run(100 * time.Second)
-			s.subscribeFeeds(n.tabs[2], s.feeds[5:])
-			if n.run(FreshnessBound); countOutdatedFeeds(n.tabs[2], s.feeds[5:], 1000) > 0 {
-				t.Errorf("the healthy feed has no value %v after its subscription", FreshnessBound)
-			}
-			s.checkVersionLimits(t)
-		})
+	runBatchedCases(t, 6, func(t *testing.T, contract Contract, seed uint64) {
+		n := newSeededTestNetwork(t, seed, 3)
+		s := newBatchedSource(n, contract, 6)
+		s.isMissing = func(index int) bool { return seed%2 == 1 && index < 5 }
+		for feeds := range slices.Chunk(s.feeds[:5], 1) {
+			feeds[0].stoppedAt = n.now
+			s.subscribeFeeds(n.tabs[0], feeds)
+			n.run(10 * time.Second)
+		}
+		n.run(100 * time.Second)
+		s.subscribeFeeds(n.tabs[2], s.feeds[5:])
+		if n.run(FreshnessBound); countOutdatedFeeds(n.tabs[2], s.feeds[5:], 1000) > 0 {
+			t.Errorf("the healthy feed has no value %v after its subscription", FreshnessBound)
+		}
+		if delay := n.measureLongestDelay(n.tabs[2], s.feeds[5:], 3*time.Minute); delay > 15*time.Second {
+			t.Errorf("an update of the healthy feed took %v, expected at most 15s", delay)
+		}
+		s.checkVersionLimits(t)
 	})
 }
 
@@ -297,4 +297,26 @@ func TestUpdatesFollowSoonAfterTheOnlyWatcherReloads(t *testing.T) {
 			t.Errorf("an update took %v, expected at most 20s", delay)
 		}
 	})
+}
+
+func TestHealthyFeedsStayLiveBesideSeveralRefusedOnes(t *testing.T) {
+	t.Parallel()
+	for seed, refusedCount := range []int{2, 5, 10} {
+		n := newSeededTestNetwork(t, uint64(seed), 3)
+		s := newBatchedSource(n, countedContracts["declared"], 20)
+		s.hasClock = true
+		s.subscribeFeeds(n.tabs[0], s.feeds[:refusedCount])
+		s.subscribeFeeds(n.tabs[1], s.feeds[refusedCount:])
+		n.run(time.Minute)
+		s.isRefused = func(items []FetchItem) bool {
+			return slices.ContainsFunc(items, func(item FetchItem) bool {
+				index, _ := strconv.Atoi(item.Parameter)
+				return index < refusedCount
+			})
+		}
+		n.run(2 * time.Minute)
+		if fraction := n.measureLiveFraction(n.tabs[1], time.Minute); fraction < 0.95 {
+			t.Errorf("%d refused feeds: the others are live for %.2f of the time, expected at least 0.95", refusedCount, fraction)
+		}
+	}
 }

@@ -185,7 +185,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	case item == nil && isFirstHolder && level < batch.MaxLevel:
 		p.sendEnrollment(descriptor, id, level+1, treeState)
 	case item != nil && isFirstHolder:
-		p.sendItemMessage(group, id, itemMessage{})
+		p.sendItemMessage(group, id, p.buildEnrollmentReply(group, item))
 	}
 	if item != nil && len(state.Bytes) > 0 {
 		lastLevel, count := state.GetByte(), batch.Count{RequestCount: state.GetByte(), At: m.stamp - max(state.GetDuration(), 0)}

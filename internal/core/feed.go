@@ -46,6 +46,8 @@ type feed struct {
 	// resolveItem is set on a watched, batched feed, and localGroup while the peer buys that feed alone.
 	resolveItem func(parameter string) *Descriptor
 	localGroup  *feed
+	// wasRequested means that this peer has made a request for a group that listed the feed.
+	wasRequested bool
 	// credentialsID is SubscribeOptions.CredentialsID, of a private feed and of its group.
 	credentialsID uint32
 }

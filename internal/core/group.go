@@ -183,10 +183,14 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 		}
 		return allowedAt
 	}
+	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, share)
+	if hasFirstRequest {
+		allowedAt = p.now
+	}
 	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance && !f.lacksTable() {
 		allowedAt = max(allowedAt, dueAt-p.getLead(f))
 	}
-	if f.membership != nil {
+	if f.membership != nil && !hasOwnFirstRequest {
 		allowedAt = max(allowedAt, e.group.ownLedger.GetNextRequestTime(p.now, contract, 1))
 	}
 	return allowedAt

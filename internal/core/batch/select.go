@@ -33,6 +33,11 @@ func (i *Item) getDueTime(share float64) wire.Time {
 	return max(dueAt, i.getLimitEnd(share), i.getReserveEnd(share))
 }
 
+// IsFirstRequestDue reports whether the feed calls for a request, and the table knows of none for it so far.
+func (i *Item) IsFirstRequestDue(now wire.Time, share float64) bool {
+	return i.requestID == 0 && i.isActive() && i.Ledger.CountUnsettled() == 0 && i.getDueTime(share) <= now
+}
+
 // GetDueTime returns when the group's next request should reach the provider: when half of its
 // feeds are due, or one is and spacing has passed since the last request. It is at most IdleInterval after now.
 func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) wire.Time {
@@ -92,6 +97,8 @@ type Request struct {
 	UnseenCount int
 	// IsIrregular means that the member is not first, is late, or lacks the outcome of a request. Any other member may then be paying too.
 	IsIrregular bool
+	// IsInDebt means that only a feed's first request is allowed.
+	IsInDebt bool
 }
 
 // mayName reports whether the feed is ready, and its version has a request to spare or is due to be replaced.
@@ -120,6 +127,10 @@ func (t *Table) Select(r *Request) []*Item {
 		if i.dueAt <= r.ArrivesAt+TimeTolerance && (first == nil || (first.suspectLimit > 0 && i.suspectLimit == 0 && r.ArrivesAt-first.dueAt < lease.FreshnessBound)) {
 			first = i
 		}
+	}
+	if index := slices.IndexFunc(items, func(i *Item) bool { return i.IsFirstRequestDue(r.SentAt, r.Share) }); r.IsInDebt && index >= 0 {
+		first = items[index]
+		items = slices.Insert(slices.Delete(items, index, index+1), 0, first)
 	}
 	if first == nil {
 		return nil

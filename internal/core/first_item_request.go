@@ -1,0 +1,48 @@
+package core
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/election"
+)
+
+// A new batched feed's first request comes from that feed's allowance, so the debt of the group's other feeds does not delay it.
+// A tab's own ledger yields only to a feed that the tab itself watches, and only once, because any peer can enroll feeds.
+
+// findFirstRequests reports whether some feed of group is due for its first request, and whether this tab's own ledger yields to one.
+func (p *Peer) findFirstRequests(group *feed, share float64) (hasAny, hasOwn bool) {
+	if share < batch.SplitShare || group.lacksTable() {
+		return false, false
+	}
+	for _, item := range group.getTable().ListItems() {
+		if item.IsFirstRequestDue(p.now, share) {
+			f := p.feeds.find(item.Feed, group.isPrivate)
+			hasAny, hasOwn = true, hasOwn || (f != nil && f.isWatched && !f.wasRequested)
+		}
+	}
+	return hasAny, hasOwn
+}
+
+// isGroupInDebt reports whether the group's ledger or this tab's own refuses a request now.
+func (p *Peer) isGroupInDebt(group *feed) bool {
+	e, contract := group.election, &group.descriptor.Contract
+	return max(e.ledger.GetNextRequestTime(p.now, contract, p.getElectionShare(group)), e.group.ownLedger.GetNextRequestTime(p.now, contract, 1)) > p.now
+}
+
+// endFirstRequests follows each of this peer's requests. It includes the feeds that the request omits, which a forged table could arrange.
+func (p *Peer) endFirstRequests(group *feed) {
+	for _, item := range group.getTable().ListItems() {
+		if f := p.feeds.find(item.Feed, group.isPrivate); f != nil {
+			f.wasRequested = true
+		}
+	}
+}
+
+// buildEnrollmentReply calls for volunteers among a new feed's watchers if the group is in debt, as its members then may be too.
+func (p *Peer) buildEnrollmentReply(group *feed, item *batch.Item) itemMessage {
+	e, share := group.election, p.getElectionShare(group)
+	if !item.IsFirstRequestDue(p.now, share) || share < batch.SplitShare || !p.isGroupInDebt(group) {
+		return itemMessage{}
+	}
+	memberCount := e.shortlist.CountAvailable(p.now)
+	return itemMessage{isCall: memberCount < election.ShortlistSize, memberCount: min(memberCount, minGroupMemberCount-1)}
+}
