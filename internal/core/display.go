@@ -229,6 +229,9 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	case p.isRestoredAhead(f):
 		// The next update is renumbered.
 		return false
+	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f):
+		// The version is only the time of the request, which a lagging replica has answered.
+		return false
 	case f.record.Version > f.displayed.Version || f.record.Compare(f.displayed) > 0:
 		return true
 	case p.now-s.reviewedAt < floorReviewInterval:
