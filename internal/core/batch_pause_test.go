@@ -1,0 +1,60 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// pauseBlindBatch runs 20 blind feeds of one source, which all publish nothing while duringPause runs.
+func pauseBlindBatch(n *testNetwork, duringPause func()) *batchedSource {
+	s := newBatchedSource(n, countedContracts["blind"], 20)
+	s.hasClock = true
+	for _, feed := range s.feeds {
+		s.randomizeIntervals(feed)
+	}
+	for _, tab := range n.tabs {
+		s.subscribeFeeds(tab, s.feeds)
+	}
+	n.run(time.Minute)
+	for _, feed := range s.feeds {
+		feed.stoppedAt = n.now
+	}
+	duringPause()
+	for _, feed := range s.feeds {
+		feed.stoppedAt = never
+	}
+	return s
+}
+
+// checkResumption fails unless each feed shows a new version within 5 minutes, and the time of one request, after its pause.
+func (s *batchedSource) checkResumption(t *testing.T) {
+	t.Helper()
+	const limit = 5*time.Minute + FreshnessBound
+	if delay := s.network.measureLongestDelay(s.network.tabs[0], s.feeds, limit+time.Minute); delay > limit {
+		t.Errorf("an update took %v after the pause, expected at most %v", delay, limit)
+	}
+	s.checkVersionLimits(t)
+}
+
+func TestBlindBatchResumesWithinFiveMinutesAfterAPauseOfItsProvider(t *testing.T) {
+	t.Parallel()
+	for seed, pause := range []time.Duration{8 * time.Second, 100 * time.Second, 330 * time.Second} {
+		n := newSeededTestNetwork(t, uint64(seed), 3)
+		pauseBlindBatch(n, func() { n.run(pause) }).checkResumption(t)
+	}
+}
+
+func TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K19 (split)", "after the pause", func(t *testing.T) {
+		n := newTestNetwork(t, 6)
+		pauseBlindBatch(n, func() {
+			n.isCut = func(from, to *testTab) bool { return (from.index < 4) != (to.index < 4) }
+			n.run(time.Minute)
+			n.isCut = nil
+			n.run(40 * time.Second)
+		}).checkResumption(t)
+	})
+}
