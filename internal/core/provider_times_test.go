@@ -203,7 +203,10 @@ func TestHintThatIsAheadFreezesNoFeed(t *testing.T) {
 		"no longest interval":       {contract: unbounded, interval: interval, fields: "pan", editResult: wrongHint, minFinalLive: 0.95},
 		"as_of 300 ms behind":       {contract: hintContract, interval: 9 * time.Second, fields: "pan", editResult: func(_ time.Duration, result *FetchResult) { result.AsOf -= 300 }, minFinalLive: 0.99},
 		"publish times 1.5 s ahead": {contract: hintContract, interval: 12 * time.Second, fields: "pan", editResult: shiftPublishTime(returnAlways(1500 * time.Millisecond)), minFinalLive: 0.99},
-		"true hints of 5 minutes":   {contract: unbounded, interval: 5 * time.Minute, fields: "pan", minFinalLive: 0.95},
+		"a lead in the first response": {
+			contract: hintContract, interval: 12 * time.Second, fields: "pan", getDelay: returnAlways(9 * time.Second), editResult: shiftPublishTime(returnAlways(2 * time.Second)), minFinalLive: 0.99,
+		},
+		"true hints of 5 minutes": {contract: unbounded, interval: 5 * time.Minute, fields: "pan", minFinalLive: 0.95},
 	}, "unsigned", "signed", "batched", "private")
 }
 

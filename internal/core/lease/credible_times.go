@@ -21,7 +21,7 @@ const (
 // credibility is what earlier responses and the calendar say of the times in the known record.
 type credibility struct {
 	// refutedPublishedAt is the last publish time that its own response refuted. It stays refuted when AsOf has passed it.
-	// isRefutationInherited means that only its predecessor was: a wrong time that is first seen after it has passed looks right.
+	// isRefutationInherited means that only its predecessor was, or may have been: a wrong time that is first seen after it has passed looks right.
 	refutedPublishedAt    int64
 	isRefutationInherited bool
 	// maxNextAt replaces a later hint, or is zero. isHintRefuted means that no part of the hint counts.
@@ -95,10 +95,10 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 		known = replaceTimes(known, known.PublishedAt, 0)
 	}
 	switch {
-	case isPublishTimeRefuted(fetched) || (getPublishLead(fetched) > 0 && (known == nil || (e.refutedPublishedAt != 0 && !e.isRefutationInherited))):
+	case isPublishTimeRefuted(fetched):
 		e.refutedPublishedAt, e.isRefutationInherited = fetched.PublishedAt, false
 	case fetched.PublishedAt == e.refutedPublishedAt:
-	case e.refutedPublishedAt != 0 && fetched.PublishedAt > e.refutedPublishedAt && !e.isRefutationInherited:
+	case (known == nil && getPublishLead(fetched) > 0) || (e.refutedPublishedAt != 0 && fetched.PublishedAt > e.refutedPublishedAt && !e.isRefutationInherited):
 		e.refutedPublishedAt, e.isRefutationInherited = fetched.PublishedAt, true
 	default:
 		e.refutedPublishedAt, e.isRefutationInherited = 0, false

@@ -37,7 +37,7 @@ export function dropRefutedTimes(contract: Contract, sample: Sample): Sample {
 export class Credibility {
   /** The last publish time that its own response refuted. It stays refuted when `asOf` has passed it. */
   private refutedPublishedAt = 0;
-  /** Set if only its predecessor was: a wrong time that is first seen after it has passed looks right. */
+  /** Set if only its predecessor was, or may have been: a wrong time that is first seen after it has passed looks right. */
   private isRefutationInherited = false;
   /** Replaces a later hint. It is zero if no part of the hint counts. */
   private maxNextAt = Infinity;
@@ -56,10 +56,11 @@ export class Credibility {
     const credibleKnown = known && this.getCredibleSample(contract, known);
     // A version before a hint that was not relied on is not early.
     if (credibleKnown && this.maxNextAt !== Infinity) credibleKnown.nextAt = 0;
-    if (isPublishTimeRefuted(fetched) || (getPublishLead(fetched) > 0 && (!known || (this.refutedPublishedAt !== 0 && !this.isRefutationInherited)))) {
+    if (isPublishTimeRefuted(fetched)) {
       [this.refutedPublishedAt, this.isRefutationInherited] = [fetched.publishedAt, false];
     } else if (fetched.publishedAt !== this.refutedPublishedAt) {
-      this.isRefutationInherited = this.refutedPublishedAt !== 0 && fetched.publishedAt > this.refutedPublishedAt && !this.isRefutationInherited;
+      this.isRefutationInherited =
+        (!known && getPublishLead(fetched) > 0) || (this.refutedPublishedAt !== 0 && fetched.publishedAt > this.refutedPublishedAt && !this.isRefutationInherited);
       this.refutedPublishedAt = this.isRefutationInherited ? fetched.publishedAt : 0;
     }
     this.maxNextAt = Infinity;
