@@ -1,0 +1,71 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/proof"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// TestHolderDoesNotReturnItsOwnRecordOfRemovedSigners requires the opposite, for a key that has leaked. A fix must tell the two removals apart.
+func TestSavedVersionIsRetrievedAfterItsSignersAreRemoved(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "operations-4", "returned no record after the removal", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		descriptor := n.serveOracle(0)
+		n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		tab, version := n.tabs[0], n.listSaved()[0].Version
+		requireRecord := func(phase string) {
+			var request RequestID
+			tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, version) })
+			if n.run(GetTimeout); tab.gets[request] == nil {
+				t.Fatalf("Get of the saved version %d returned no record %s", version, phase)
+			}
+		}
+		requireRecord("before the removal")
+		tab.peer.options.Proofs.SetRotations([]proof.Rotation{{Source: descriptor.Source, Sets: []proof.SignerSet{{Threshold: 1, Keys: []string{string(make([]byte, 32))}}}}})
+		requireRecord("after the removal")
+	})
+}
+
+// TestOneRestartedHolderServesEverySavedVersion requires the opposite of the last holder. Here the other holders keep running.
+func TestReceiveOnlyPeerWithStoredVersionsHoldsNone(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "operations-12", "the receive-only peer reports that it holds", func(t *testing.T) {
+		n, _, id := newDiskNetwork(t, 1, 6)
+		holder := n.listClosestTabs(id)[1]
+		holder.isStopped = true
+		disk := getDisk(holder)
+		disk.start(n, Options{IsReceiveOnly: true})
+		n.run(time.Minute)
+		if index := slices.IndexFunc(disk.tab.events, func(event Event) bool { return event.Kind == EventHeld }); index >= 0 {
+			t.Errorf("the receive-only peer reports that it holds version %d, expected none", disk.tab.events[index].Version)
+		}
+	})
+}
+
+func TestVersionsSavedByPeersWithoutStorageSurviveTheirRestart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "C14", "returned no record after the restart", func(t *testing.T) {
+		n, descriptor := newTestNetwork(t, 3), newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		saved := n.listSaved()
+		for _, tab := range n.tabs {
+			tab.isStopped = true
+		}
+		n.grow(3)
+		// Reporting no version as saved would also keep the promise.
+		tab := n.listRunning()[0]
+		for _, event := range saved {
+			var request RequestID
+			tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, event.Version) })
+			if n.run(GetTimeout); tab.gets[request] == nil {
+				t.Fatalf("Get of the saved version %d returned no record after the restart", event.Version)
+			}
+		}
+	})
+}
