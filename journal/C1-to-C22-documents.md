@@ -31,3 +31,5 @@
 | C22 | The package is no longer 0.1.0 |
 
 **Test.** None: no test compares prose with code. C11, C16 and C20 remain differences between the two APIs, because aligning them would break working programs or need the WebAssembly module at declaration.
+
+The behavior behind two entries has tests that are expected to fail: `TestSourceCapOfZeroIsTheSameInGoAndInADocument` (C11) and `TestVersionsSavedByPeersWithoutStorageSurviveTheirRestart` (C14).

@@ -16,3 +16,5 @@ A wrong guess: that a refutation need only last for its own version. A provider 
 Tests: `TestHintThatIsAheadFreezesNoFeed`, `TestPublishTimeThatIsAheadFreezesNoFeed` (unsigned, signed, batched, private), and four shared cases.
 Cost: a provider whose publish times are always ahead is live for 15% (period 12 s) to 45% (4 s) of the time (simulated). Its future times are still held back once, which doubles its requests.
 `freshness-6-9-publish-time-after-as-of.md` has two later corrections.
+
+`TestWrongHintWithoutMaxIntervalMakesNoMarkLate` is expected to fail for a wrong hint without a longest interval.

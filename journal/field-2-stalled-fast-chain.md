@@ -20,3 +20,5 @@ Cost: a chain that makes blocks on demand is stale in its first gap (`freshness-
 | --- | --- | --- | --- |
 | no `Date` | The node is current, and the device's clock is 10 minutes fast. | The device is right, and the node has always been 10 minutes behind. | Live once blocks advance. `TestNodeThatAlwaysLagsWithoutDateIsNotLive` is expected to fail. |
 | a sampled HTTP source without `maxIntervalMs` | The market has closed. | The provider has stalled. | Live, until a later publish time refutes it. |
+
+`TestStalledSampledSourceWithoutMaxIntervalIsNotLive` is expected to fail for the second row.

@@ -8,3 +8,5 @@ Each fetcher had seen the version for the first time, so both records had revisi
 Every record now has the time of its request as its revision; see `record-order.md`, which also has the cost.
 
 Tests: `TestLateResponseNeverReplacesLaterContent/reorgs` and `TestLaterForkWinsAfterAPartition`.
+
+Expected to fail, for the two limits in `replica-1-lagging-fork.md`: `TestLaggingForkWithoutTimesDoesNotReplaceAStoredFork` and `TestGetFollowsAnUnseenReorgToAnEarlierPublishTime`.

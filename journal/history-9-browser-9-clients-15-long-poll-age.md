@@ -19,3 +19,5 @@ Tests: `TestDelayedReplyToALongPollIsAsOldAsItsDelay`, `TestBacklogOfALongPollIs
 Cost: a provider whose heartbeats are over 3 s apart is stale until its second one.
 
 What remains: with neither times, heartbeats nor a longest interval, a version that was published after 9 s and one that was published after 1 s and delayed by 8 s are the same bytes at the same time.
+
+`TestDelayedReplyWithoutTimesHeartbeatsOrMaxIntervalIsNotLive` is expected to fail for that case.

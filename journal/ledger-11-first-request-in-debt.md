@@ -13,3 +13,5 @@
 **Test.** `TestHealthyFeedLoadsBesideQuietOrUnknownOnes`.
 
 **Limits.** Until the debt is repaid, the feed is requested about every 10 s. The first value still waits if the shortlist is full, or the watcher is receive-only, and all members' own ledgers are in debt.
+
+`TestHealthyFeedOfAReceiveOnlyWatcherLoadsBesideQuietOnes` is expected to fail: the first value takes 61 s.

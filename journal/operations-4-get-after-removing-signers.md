@@ -9,3 +9,5 @@ The second half was a bug: a caller took its own record without verifying it aga
 The first half has no fix in the protocol. Removing a set is the only remedy for a leaked key, and whoever has that key can sign any time. A caller that accepted a removed set for earlier times
 would return forged content, and one that has started since does not know the set. So the procedure was wrong: it now keeps the old set for the retention, unless its key has leaked.
 The tester's script removes the set at once, and therefore still fails.
+
+`TestSavedVersionIsRetrievedAfterItsSignersAreRemoved` is expected to fail for the first half.
