@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,6 +117,16 @@ func TestNoVersionIsFetchedOverEightTimesWhenFetchersCrashAndTheFeedStops(t *tes
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K15", "requests for one version", func(t *testing.T) {
 		checkVersionLimit(t, (*world).losesRequestsWhileStopped)
+	})
+}
+
+func TestNoVersionIsReportedOverEightTimesWhenFetchersCrashAndTheFeedStops(t *testing.T) {
+	t.Parallel()
+	runFaultyWorlds((*world).losesRequestsWhileStopped, func(seed uint64, w *world, result *trace) {
+		result.requests = slices.DeleteFunc(result.requests, func(r paidRequest) bool { return !r.isReported })
+		if count := result.countMaxPerVersion(); count > MaxRequestsPerVersion {
+			t.Errorf("seed %d: %d answers with one version in %+v", seed, count, w)
+		}
 	})
 }
 
