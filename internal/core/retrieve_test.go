@@ -8,6 +8,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // storeOnlyCopy makes holder the only tab with version 1. It sends no inventory afterwards.
@@ -270,6 +271,15 @@ func TestGetCrossesAChainOfLinksThatNoRouteFollows(t *testing.T) {
 }
 
 func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
+	t.Run("settled root", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, true, 3*time.Second) })
+	t.Run("new holder", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 10*time.Second) })
+	t.Run("new holder, speed target", func(t *testing.T) {
+		// A holder that may have missed a replacement waits before it answers.
+		knownbug.ExpectFailure(t, "K12", "Get", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 3*time.Second) })
+	})
+}
+
+func checkLargeAnswerIsPassedOn(t *testing.T, isHolderSettled bool, timeLimit time.Duration) {
 	n := newTestNetwork(t, 100)
 	n.loss, n.contentBytes = 0, 64<<10
 	descriptor := newTestDescriptor("eth")
@@ -277,10 +287,12 @@ func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
 	closest := n.listClosestTabs(id)
 	holder := closest[0]
 	n.storeOnlyCopy(holder, descriptor)
-	holder.peer.feeds.get(id).holding.requestInventory(holder.peer.now)
-	holder.peer.scheduleFeed(holder.peer.feeds.get(id))
-	// By then the holder is a root that is caught up, and its replicas leave the answer to it.
-	n.run(2 * currentHolderInterval)
+	if isHolderSettled {
+		holder.peer.feeds.get(id).holding.requestInventory(holder.peer.now)
+		holder.peer.scheduleFeed(holder.peer.feeds.get(id))
+		// By then the holder is a root that is caught up, and its replicas leave the answer to it.
+		n.run(2 * currentHolderInterval)
+	}
 	// The answer to a neighbor of the holder needs no relay.
 	closest = slices.DeleteFunc(closest, func(tab *testTab) bool { return tab.peer.links.getByPeer(holder.peer.id) != nil })
 	requester := closest[len(closest)-1]
@@ -294,7 +306,7 @@ func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
 			}
 		}
 	}
-	n.requireGet(requester, descriptor, 1, 3*time.Second)
+	n.requireGet(requester, descriptor, 1, timeLimit)
 	if relayStartAt == 0 || relayStartAt >= holderEndAt {
 		t.Errorf("the first relay started at %v, expected before the holder's last fragment at %v", relayStartAt, holderEndAt)
 	}

@@ -2,15 +2,22 @@ import { execFileSync } from 'node:child_process';
 import { readFileSync } from 'node:fs';
 import { promisify } from 'node:util';
 import { brotliCompress } from 'node:zlib';
-import { expect, test } from 'vitest';
+import { beforeAll, describe, expect, test } from 'vitest';
 
 const root = new URL('../../', import.meta.url);
 
-// The target is missed: docs/performance.md has the size.
-test.fails('the download is at most 1,000 KB with brotli', { timeout: 120_000 }, async () => {
-  const names = ['index.js', 'react.js', 'worker.js', 'fetchmesh.wasm'];
-  const compressed = await Promise.all(names.map((name) => promisify(brotliCompress)(readFileSync(new URL(`dist/${name}`, root)))));
-  expect(compressed.reduce((total, { length }) => total + length, 0)).toBeLessThanOrEqual(1_000_000);
+describe('the download', () => {
+  let compressedBytes = 0;
+  beforeAll(async () => {
+    const names = ['index.js', 'react.js', 'worker.js', 'fetchmesh.wasm'];
+    const compressed = await Promise.all(names.map((name) => promisify(brotliCompress)(readFileSync(new URL(`dist/${name}`, root)))));
+    compressedBytes = compressed.reduce((total, { length }) => total + length, 0);
+  }, 120_000);
+
+  // The target is missed: docs/integration.md has the size.
+  test.fails('is at most 1,000 KB with brotli', () => {
+    expect(compressedBytes).toBeLessThanOrEqual(1_000_000);
+  });
 });
 
 test('a server renders the loading state and then exits by itself', { timeout: 60_000 }, () => {
