@@ -2,8 +2,8 @@ package core
 
 import "testing"
 
-// liveFloorsByTest lists the tests whose live-time target is expected to fail, because meeting it took over 1.5 requests
-// per evident update. Each value is the fraction that the test still requires. See journal/excess.md.
+// liveFloorsByTest lists the tests whose live-time target is expected to fail. Three had met it with over 1.5 requests per
+// update, and the others by counting every overtaken version. Each value is the fraction that the test still requires. See journal/excess.md.
 var liveFloorsByTest = map[string]float64{
 	"TestCachesAndLaggingReplicasDoNotExtendLeases/node_one_version_behind":                                                   0.6,
 	"TestEarlyPublicationShortensLaterLeases/as_of_true":                                                                      0.6,
@@ -19,8 +19,12 @@ var liveFloorsByTest = map[string]float64{
 func isLiveEnough(t *testing.T, liveFraction, target float64) bool {
 	t.Helper()
 	floor, isMissExpected := liveFloorsByTest[t.Name()]
-	if liveFraction >= target || !isMissExpected {
+	if !isMissExpected {
 		return liveFraction >= target
+	}
+	if liveFraction >= target {
+		t.Errorf("the live fraction of %.3f meets the target of %v: remove the test from liveFloorsByTest", liveFraction, target)
+		return true
 	}
 	t.Logf("expected failure: the live fraction is %.3f, and the target %v", liveFraction, target)
 	return liveFraction >= floor

@@ -76,6 +76,10 @@ func runFaultyWorlds(isSelected func(w *world) bool, check func(seed uint64, w *
 		if isSelected(&w) {
 			check(seed, &w, w.run(seed))
 		}
+		// Several checks leave out failures during a pause, so these worlds also run without it.
+		if unpaused := w.with(func(w *world) { w.quiet = span{} }); w.isAlwaysWoken && w.hasPause() && isSelected(&unpaused) {
+			check(seed, &unpaused, unpaused.run(seed))
+		}
 	}
 }
 
