@@ -17,6 +17,8 @@ Test: `TestOlderItemsOfABatchRefuteItsUnchangedOnes`. A polling tab judges its i
 | chain, a tenth one block behind, device 5 s slow | 11 of 200 |
 | chain, half behind, correct device | 62 of 200 |
 
+docs/promises.md had said 3 of 300, which `leases.md` measured at 5 s on older code. With seeds 0 to 299, 002b095 has 0 at 5 s and 5 at 2 s. The page now gives both periods; its 4 of 300 is no regression.
+
 - **A request at the earliest hit's phase**, which `leases.md` proposed, could at best lift the limit of 3 s on that hit's correction. With the limit removed the same four seeds failed, by the same amounts.
   In two the first two answers of the run lagged. In the others two answers in a row lagged just after the located phase was lost.
 - **Ending leases by the calendar once lag is proven** took the last row from 31 to 15 of 100 runs. With a tenth behind, where no run is late, it took live time from 93 to 86% and requests from 1.27 to 1.34, and it did nothing for the slow device. We left it out.
