@@ -4,6 +4,8 @@ import type { CommonSourceOptions, FeedDefinition } from './sources/feed-definit
 /** This many new `fetch` functions, each within BURST_GAP_MS of the previous one, come from a parent's renders and not from changes of user. */
 const BURST_COUNT = 5;
 const BURST_GAP_MS = 2000;
+/** Only these may count as made by rendering because they change with the feed's state. A refreshed token changes in the same way. */
+const PER_REQUEST_NAME = /^fetch$|^header (?!.*(auth|token|session|user)).*(time|date|nonce|request|trace|sign)/i;
 
 type FetchFunction = CommonSourceOptions['fetch'];
 /** The options that may identify a user, by a name such as `header Authorization`. */
@@ -48,7 +50,7 @@ function updateTracking(previous: Tracking, feed: FeedDefinition | undefined, ha
   const isFetchOnly = changedNames.join() === 'fetch' && feed?.options.fetch !== undefined;
   const burstCount = !isFetchOnly ? 0 : changedAt - previous.changedAt < BURST_GAP_MS ? previous.burstCount + 1 : 1;
   if (burstCount > BURST_COUNT) return { ...previous, credentials, burstCount, changedAt };
-  const suspectNames = hasNewState() ? changedNames : [];
+  const suspectNames = hasNewState() ? changedNames.filter((name) => PER_REQUEST_NAME.test(name)) : [];
   const volatileNames = [...previous.volatileNames, ...suspectNames.filter((name) => previous.suspectNames.includes(name))];
   return { ...previous, credentials, generation, isProbing: true, volatileNames, suspectNames, burstCount, changedAt };
 }

@@ -162,3 +162,19 @@ test('a header that each render computes does not hide a change of another one',
   await act(() => advance(100));
   expect(result.current).toBe('bob');
 });
+
+test('recheck-1: tokens that change with the state of the feed do not hide a later change of user', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  let token = 'alice';
+  vi.stubGlobal('fetch', (_: string, init: RequestInit) => Promise.resolve(Response.json(`${new Headers(init.headers).get('Authorization')} at ${Date.now()}`)));
+  const { result, rerender } = renderHook(() => useFeed(mesh, declareAccount('cookie', '', { headers: { Authorization: token } })).data);
+  for (const refreshed of ['alice 2', 'alice 3', 'alice 4']) {
+    await act(() => advance(100));
+    token = refreshed;
+    await act(() => advance(10_000));
+  }
+  token = 'bob';
+  rerender();
+  await act(() => advance(100));
+  expect(result.current).toMatch(/^bob /);
+});
