@@ -12,3 +12,4 @@ Test: `TestLagThatBeginsIsNoCorrectionOfTheClock`, and two shared cases.
 Cost: a provider whose clock steps back from the right time to a wrong one stays stale, unless a higher version with an earlier `as_of` proves it. About 7 bytes per round with `as_of`.
 
 What remains: on an unversioned feed whose devices are all slow by the lag, an abrupt switch to a lagging replica gives the responses of a corrected clock, and shows live.
+`TestAbruptLagOfAnUnversionedFeedIsNotLiveOnSlowDevices` shows it, and is expected to fail. The fix of ledger-3 added this case; undoing it for such feeds would leave them stale for hours after a real correction, and has not been tried.
