@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestRestartedFetcherWithoutVersionsShowsNoEarlierPublication(t *testing.T) {
@@ -31,4 +32,23 @@ func TestRestartedFetcherWithoutVersionsShowsNoEarlierPublication(t *testing.T) 
 	if shown := n.listRunning()[0].values[id].Record; shown == nil || shown.PublishedAt <= shownAt {
 		t.Error("the replica has caught up, and its content is not shown")
 	}
+}
+
+func TestWithdrawnPublicationWithoutVersionsIsReplaced(t *testing.T) {
+	knownbug.ExpectFailure(t, "recheck-2", "the withdrawn content is still shown", func(t *testing.T) {
+		n := newTestNetwork(t, 1)
+		descriptor := &Descriptor{Source: "price", Contract: Contract{Timing: record.TimingSampled, Period: time.Second, IsUnversioned: true}}
+		content, publishedAt := "withdrawn", int64(testEpoch)
+		n.respond = func(*Descriptor) FetchResult {
+			return FetchResult{Content: []byte(content), PublishedAt: publishedAt, AsOf: testEpoch + n.now.Milliseconds()}
+		}
+		id := n.subscribeAll(descriptor)
+		n.run(time.Minute)
+		content, publishedAt = "previous", testEpoch-60_000
+		n.restartWatchers(descriptor)
+		n.run(3 * time.Minute)
+		if shown := n.listRunning()[0].values[id].Record; shown != nil && string(shown.Content) == "withdrawn" {
+			t.Error("the withdrawn content is still shown after 3 minutes of current responses")
+		}
+	})
 }
