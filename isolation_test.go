@@ -68,7 +68,9 @@ func TestFeedsOfOneEthCallDoNotAffectEachOther(t *testing.T) {
 			t.Errorf("%s: got %+v for a call that uses up the gas, expected a batch to be halved", multicall, result)
 		}
 	}
-	if content := string(requestBatch(multicall3Address, caller, counter).Items[0].Content); !strings.Contains(content, multicall3Address[2:]) {
-		t.Errorf("got %s, expected Multicall3 as the caller", content)
+	for _, hasOverrides = range []bool{true, false} { // recheck-3.
+		if content := string(requestBatch(multicall3Address, caller, counter).Items[0].Content); !strings.Contains(content, multicall3Address[2:]) {
+			t.Errorf("hasOverrides %t: got %s, expected Multicall3 as the caller", hasOverrides, content)
+		}
 	}
 }

@@ -226,7 +226,7 @@ func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader
 			err = itemError{err, core.ItemErrorReverted}
 		case f.joinCalls(feeds).hasIsolatedCalls() && f.lacksOverrides.Load() && outcome == core.OutcomeRejected: // A single feed needs no creation either.
 			err = itemError{err, core.ItemErrorInvalid}
-		case f.joinCalls(feeds).hasIsolatedCalls() && (failure.findText("code") == "-32602" || containsAny(text, "override argument param")):
+		case f.joinCalls(feeds).hasIsolatedCalls() && containsAny(text, "override argument param"):
 			f.lacksOverrides.Store(true)
 			outcome = core.OutcomeFailed
 		}

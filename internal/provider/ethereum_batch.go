@@ -42,6 +42,17 @@ func (f *ethereumFormat) joinCalls(feeds []*Feed) *callBatch {
 	return joined
 }
 
+// convertToCreation returns b for a node without state overrides. Isolated calls still go through Multicall3, so that their caller is the same.
+func (b *callBatch) convertToCreation() *callBatch {
+	converted := &callBatch{calls: slices.Clone(b.calls)}
+	for index, call := range b.calls {
+		if call.isolated != nil {
+			converted.calls[index].isolated = []contractCall{{to: b.contract, data: b.encodeAggregateOf(call.isolated)}}
+		}
+	}
+	return converted
+}
+
 func (b *callBatch) hasIsolatedCalls() bool {
 	return slices.ContainsFunc(b.calls, func(call contractCall) bool { return call.isolated != nil })
 }
@@ -68,8 +79,8 @@ func (f *ethereumFormat) encodeCall(feeds []*Feed) string {
 		return `"eth_getBlockByNumber","params":["` + f.blockTag + `",false]`
 	}
 	joined, overrides := f.joinCalls(feeds), ""
-	if joined.hasIsolatedCalls() && f.lacksOverrides.Load() {
-		joined.contract = nil
+	if joined.contract != nil && joined.hasIsolatedCalls() && f.lacksOverrides.Load() {
+		joined = joined.convertToCreation()
 	} else if joined.contract != nil && joined.hasIsolatedCalls() {
 		overrides = `,{"` + formatHexData(isolatorAddress) + `":{"code":"` + isolatorCode + `"}}`
 	}

@@ -182,17 +182,26 @@ func (b *callBatch) decodeOutput(encoded []byte) (batchOutput, bool) {
 	chainState := [...]*uint64{&output.blockNumber, &output.timestamp, &output.chainID}
 	// Isolated calls are sent as a creation to a node without state overrides. Its output starts with a block's number and time.
 	if b.contract == nil || b.hasIsolatedCalls() && (r.getInteger(0) != wordBytes || r.getInteger(wordBytes) != uint64(len(chainState)+len(b.calls)+1)) {
-		offset, count := uint64(0), 1
+		offset := uint64(0)
 		for _, target := range chainState {
 			*target, offset = r.getInteger(offset), offset+wordBytes
 		}
-		for _, call := range b.calls {
-			count += max(len(call.isolated), 1)
-		}
-		for range count {
+		readResult := func() callResult {
 			header := r.getInteger(offset)
 			result := callResult{isSuccess: header%2 == 1, data: r.getRaw(offset+wordBytes, header/2)}
-			output.results, offset = append(output.results, result), offset+wordBytes+uint64(len(result.data))
+			offset += wordBytes + uint64(len(result.data))
+			return result
+		}
+		for _, call := range append(slices.Clip(b.calls), arbBlockNumberCall) {
+			if b.contract != nil && call.isolated != nil {
+				inner := abiReader{data: readResult().data}
+				output.results = append(output.results, inner.getAggregateResults(len(call.isolated))...)
+				r.hasFailed = r.hasFailed || inner.hasFailed
+				continue
+			}
+			for range max(len(call.isolated), 1) {
+				output.results = append(output.results, readResult())
+			}
 		}
 	} else {
 		for index, result := range r.getAggregateResults(len(chainState) + len(b.calls) + 1) {

@@ -5,7 +5,7 @@ import { quote } from '../sources/section.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
-import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, MissingIsolatorError, padAddress, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
+import { decodeOutput, describeRevert, encodeAggregate, encodeCreationCode, ISOLATOR_OVERRIDE, MissingIsolatorError, padAddress, wrapIsolatedCalls, type BatchOutput, type BatchStep, type ContractCall } from './multicall.ts';
 import { ProviderError, type FailureKind } from './provider-error.ts';
 import { redactCredentials } from './redact.ts';
 
@@ -74,7 +74,7 @@ function parseRpcResult(options: EthereumOptions, body: Uint8Array, hasIsolatedC
     // A single feed needs neither a state override nor a creation.
     const isCreationRefused = hasIsolatedCalls && kind === 'rejected' && urlsWithoutOverrides.has(options.url);
     const isDivisible = isCreationRefused || (kind !== 'throttled' && DIVISIBLE_MESSAGE.test(text));
-    const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && (findNode(failure, ['code'])?.text === '-32602' || /override|argument|param/i.test(text));
+    const lacksOverrides = hasIsolatedCalls && kind !== 'throttled' && !isDivisible && /override|argument|param/i.test(text);
     if (lacksOverrides) urlsWithoutOverrides.add(options.url);
     throw new ProviderError(`node returned the error ${quote(redactCredentials(options, text))}`, lacksOverrides ? 'failed' : kind, 0, isDivisible);
   }
@@ -125,7 +125,7 @@ export class EthereumFormat implements DirectFormat {
     const { url, batch, blockTag = 'latest' } = this.options;
     const calls = this.joinCalls(formats);
     const contract = calls.some(Array.isArray) && urlsWithoutOverrides.has(url) ? undefined : this.contract;
-    const data = `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(calls)}`;
+    const data = `0x${contract ? encodeAggregate(contract.slice(2), calls) : encodeCreationCode(this.contract ? wrapIsolatedCalls(this.contract.slice(2), calls) : calls)}`;
     const gas = batch && `0x${(batch.gasLimit ?? DEFAULT_GAS_LIMIT).toString(16)}`;
     return this.buildRpcRequest('eth_call', [{ to: contract, data, gas }, blockTag, ...(contract && calls.some(Array.isArray) ? [ISOLATOR_OVERRIDE] : [])]);
   }

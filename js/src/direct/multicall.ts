@@ -56,6 +56,11 @@ function encodeAggregateOf(contract: string, steps: BatchStep[]): string {
   return head + tail;
 }
 
+/** Returns `steps` for a creation on a node without state overrides. Isolated calls still go through Multicall3, so that their caller is the same. */
+export function wrapIsolatedCalls(contract: string, steps: BatchStep[]): BatchStep[] {
+  return steps.map((step) => (Array.isArray(step) ? [{ to: contract, data: encodeAggregateOf(contract, step) }] : step));
+}
+
 /** Returns a program that eth_call runs as a contract creation, so that the chain needs no contract. */
 export function encodeCreationCode(steps: BatchStep[]): string {
   const chainState = `600043${STORE_WORD}42${STORE_WORD}46${STORE_WORD}`; // PUSH1 0, then NUMBER, TIMESTAMP, CHAINID
@@ -135,12 +140,12 @@ export class MissingIsolatorError extends Error {}
 export function decodeOutput(encoded: string, steps: BatchStep[], isDeployless: boolean): BatchOutput {
   const stateCount = CHAIN_STATE_SELECTORS.length;
   // Isolated calls are sent as a creation to a node without state overrides. Its output starts with a block's number and time.
-  const isCreation = isDeployless || (steps.some(Array.isArray) && !encoded.startsWith(formatInteger(WORD_BYTES) + formatInteger(stateCount + steps.length + 1)));
-  const results = isCreation
+  const isCreation = steps.some(Array.isArray) && !encoded.startsWith(formatInteger(WORD_BYTES) + formatInteger(stateCount + steps.length + 1));
+  const results = isDeployless
     ? decodeCreationOutput(encoded, stateCount + steps.flat().length + 1)
-    : decodeAggregate(encoded, stateCount + steps.length + 1).flatMap((result, index) => {
+    : (isCreation ? decodeCreationOutput : decodeAggregate)(encoded, stateCount + steps.length + 1).flatMap((result, index) => {
         const step = steps[index - stateCount];
-        if (Array.isArray(step) && result.isSuccess) throw new MissingIsolatorError('node ignores state overrides, so the next request is deployless');
+        if (Array.isArray(step) && result.isSuccess && !isCreation) throw new MissingIsolatorError('node ignores state overrides, so the next request is deployless');
         return Array.isArray(step) ? decodeAggregate(result.data, step.length) : [result];
       });
   const [evmNumber = 0, timestamp = 0, chainId = 0] = results.splice(0, stateCount).map(({ data }) => new AbiReader(data).readInteger(0));
