@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/mockprovider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/workload"
@@ -117,20 +117,7 @@ events:
 	}
 }
 
-// findPortPair returns a port that is free, as is the next one.
-func findPortPair(t *testing.T) uint16 {
-	for {
-		first, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		port := netip.MustParseAddrPort(first.Addr().String()).Port()
-		second, err := net.Listen("tcp", netip.AddrPortFrom(loopback, port+1).String())
-		if _ = first.Close(); err == nil && second.Close() == nil && port != 65535 {
-			return port
-		}
-	}
-}
+func findPortPair(t *testing.T) uint16 { return meshtest.FindPortPair(t, 20_000) }
 
 func TestHostsFormOneMeshAndTheirTracesMerge(t *testing.T) {
 	t.Parallel()

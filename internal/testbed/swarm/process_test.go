@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/check"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/scenario"
 )
 
@@ -61,17 +61,7 @@ func runChild(encoded string) error {
 
 // findFreeAddress returns a loopback address whose port is free for both TCP and UDP.
 func findFreeAddress(t *testing.T) netip.AddrPort {
-	for {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		socket, err := net.ListenPacket("udp", listener.Addr().String())
-		if listener.Close(); err == nil {
-			socket.Close()
-			return netip.MustParseAddrPort(listener.Addr().String())
-		}
-	}
+	return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), meshtest.FindPortPair(t, 22_000))
 }
 
 // startChild starts host 1 after changeOptions, and returns the arguments of host 0.

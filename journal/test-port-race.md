@@ -1,0 +1,7 @@
+# A cluster test failed when another test took its port
+
+**Found by** a CI run: `TestRestartedHostReloadsItsTabs` could not bind its time server's UDP port.
+
+**Cause.** The test asked the kernel for a free TCP port, closed it, and later bound that number for UDP too. It was an ephemeral port, which a WebRTC socket of a parallel test had or got. The swarm's tests had the same gap between choosing and binding.
+
+**Fix.** Both take their ports from a range of their own below the ephemeral ones, checked for TCP and UDP. No limit, timing, workload or seed changed.
