@@ -15,7 +15,9 @@ import type { ManagedProcess } from './harness/process.ts';
 const BROWSER_COUNT = 3;
 const TABS_PER_BROWSER = 2;
 const NATIVE_PEER_COUNT = 4;
-const MEASURED_UPDATE_COUNT = 8;
+const MEASURED_UPDATE_COUNT = 24;
+/** Each wait has a timeout of its own. */
+const UPDATES_PER_WAIT = 8;
 const MAX_REQUESTS_PER_UPDATE = 1.5;
 
 interface Baseline {
@@ -52,7 +54,7 @@ async function runBaseline(context: TestContext, baseline: Baseline): Promise<vo
   await context.test("the provider's count shows the sharing", async (subtest) => {
     const startTime = Date.now();
     const [versionSumBefore, requestCountBefore] = [await sumVersions(), await baseline.countRequests()];
-    await waitForAllFeeds(MEASURED_UPDATE_COUNT);
+    for (let count = 0; count < MEASURED_UPDATE_COUNT; count += UPDATES_PER_WAIT) await waitForAllFeeds(UPDATES_PER_WAIT);
     const updateCount = (await sumVersions()) - versionSumBefore;
     const requestCount = (await baseline.countRequests()) - requestCountBefore;
     const summary = `${requestCount} requests for ${updateCount} updates`;

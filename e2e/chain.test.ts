@@ -13,7 +13,7 @@ import { Deployment } from './harness/deployment.ts';
 import type { Peer } from './harness/peers.ts';
 import type { SourceDocument } from './page/types.ts';
 
-const DURATION_MS = Number(process.env.FETCHMESH_E2E_CHAIN_SECONDS ?? 60) * 1000;
+const DURATION_MS = Number(process.env.FETCHMESH_E2E_CHAIN_SECONDS ?? 180) * 1000;
 const SEED = process.env.FETCHMESH_E2E_SEED ?? '1';
 const MAX_REQUESTS_PER_BLOCK = 1.3;
 const BEHIND_FRACTION = 0.1;

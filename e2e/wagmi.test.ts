@@ -18,7 +18,7 @@ import { createTemporaryDirectory, type Scope } from './harness/scope.ts';
 import { waitUntil } from './harness/wait.ts';
 
 const BLOCK_TIME_MS = Number(process.env.FETCHMESH_E2E_WAGMI_BLOCK_SECONDS ?? 3) * 1000;
-const MEASURED_BLOCK_COUNT = Number(process.env.FETCHMESH_E2E_WAGMI_BLOCKS ?? 10);
+const MEASURED_BLOCK_COUNT = Number(process.env.FETCHMESH_E2E_WAGMI_BLOCKS ?? 20);
 const TIMEOUT_MS = 60_000 + 5 * BLOCK_TIME_MS;
 /** The mean that the mesh promises for one feed. */
 const MAX_REQUESTS_PER_BLOCK = 1.3;

@@ -1,9 +1,12 @@
-# T2: the simulator's limit of 8 leaves out failed requests, and its warmup is not billed (open)
+# T2: the simulator's limit of 8 left out failed requests, and its warmup was not billed
 
 **Found by** reading the checker.
 
-**Cause.** `max_fetches_per_version` counts the requests that the provider answered with a version. An abandoned or failed request has none, and both cost keys start at the measurement.
+**Cause.** `max_fetches_per_version` counted the requests that the provider answered with a version. An abandoned or failed request has none, and both cost keys started at the measurement.
 
-**Not tried yet.** Counting every failure toward the current version would fail each outage of over a minute, in which a feed retries every 5 to 10 s. A request that the provider answered and the tab abandoned should count; the trace would need its version.
+**Fix.** A request without a version counts for the version that was current when it arrived, as in the audit. The limit of 8 covers the warmup, and `warmup_excess_requests` bills the warmup against the average and the 8 requests of each new feed.
 
-**Test.** `TestFailedRequestsCountTowardTheLimitPerVersion`, expected to fail.
+**Wrong guesses.** We had expected every outage of over a minute to fail the stricter limit. The provider goes on publishing in an outage, so the retries spread over its versions.
+The first bill of the warmup used `updates`, which is only counted with pairs and so was 0: eleven of twelve scenarios failed it. It now counts the versions between a feed's first and last request.
+
+**Tests.** `TestFailedRequestsCountTowardTheLimitPerVersion`, `TestWarmupIsBilled`. `TestCostKeys` had expected that its 429s did not count.

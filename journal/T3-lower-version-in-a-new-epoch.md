@@ -1,4 +1,4 @@
-# T3: the checkers accepted any lower version if the epoch rose (partly open)
+# T3: the checkers accepted any lower version if the epoch rose
 
 **Found by** reading the checkers.
 
@@ -8,6 +8,6 @@
 
 `assertMonotonicVersions` of the browser tests now rejects every change of epoch, except away from a value that the test names as withdrawn. It also rejects a return to such a value, and an earlier `publishedAt` under a higher version.
 
-**Open.** Neither checker sees older content under a higher number of a source without versions or publish times.
+Without `publishedAt` it rejects the return of content that the peer had replaced. The observer needs no such rule: its provider numbers every version, so older content under a higher number is a `hash_mismatch`. The audit compares the order of publication.
 
-**Test.** "lower version in a new epoch" in `TestViolations` expected no violation, and now expects one. `js/test/e2e-checks.test.ts` has the cases of the browser tests' check, and the open one is expected to fail.
+**Test.** "lower version in a new epoch" in `TestViolations` expected no violation, and now expects one. `js/test/e2e-checks.test.ts` has the cases of the browser tests' check.

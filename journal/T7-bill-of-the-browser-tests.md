@@ -1,4 +1,4 @@
-# T7: the browser tests let 2.1 to 3 requests per update pass (partly open)
+# T7: the browser tests let 2.1 to 3 requests per update pass
 
 **Found by** reading the tests.
 
@@ -6,7 +6,7 @@
 
 **Fix.** All three call `assertBill`: the mean, plus 8 per feed only in a run of under 10 minutes. The baseline's mean is now 1.5, which lowers its limit from 48 to 40 requests for 16 updates.
 
-**Open.** At their default lengths the three still pass a steady 2 requests per update. Without the allowance they would fail a correct product on a busy machine, and a whole window adds 10 minutes to each.
-`FETCHMESH_E2E_CHAIN_SECONDS=600` and `FETCHMESH_E2E_WAGMI_BLOCKS=200` measure one.
+That still passed a steady 2 requests per update. Without the allowance the tests would fail a correct product on a busy machine, and a whole window adds 10 minutes to each.
+So `assertBill` now refuses a bill with too few updates to show 2 per update, and the three tests measure 48, 14 and 20.
 
-**Test.** The T7 cases of `js/test/e2e-checks.test.ts`, of which three are expected to fail.
+**Test.** The T7 cases of `js/test/e2e-checks.test.ts`.

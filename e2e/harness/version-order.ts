@@ -12,10 +12,12 @@ export interface OrderedState {
 
 /**
  * Asserts that no source's version decreases, that its epoch is constant, and that no higher version has an earlier `publishedAt`.
+ * Without `publishedAt`, content that was replaced must not return: no provider of these tests publishes it again.
  * The one exception is a step into a higher epoch, from a state for which `isWithdrawn` returns true to one for which it does not.
  */
 export function assertMonotonicVersions(name: string, states: OrderedState[], isWithdrawn: (state: OrderedState) => boolean = () => false): void {
   const lastStates = new Map<string, OrderedState>();
+  const replacedVersions = new Map<string, number>();
   for (const state of states) {
     const { key, epoch = 0, version, publishedAt } = state;
     if (version === undefined) continue;
@@ -27,5 +29,9 @@ export function assertMonotonicVersions(name: string, states: OrderedState[], is
     assert.ok(epoch === lastEpoch && version >= lastVersion, message);
     assert.ok(isWithdrawn(last) || !isWithdrawn(state), `${message}, and the provider has withdrawn its content`);
     assert.ok(version === lastVersion || !publishedAt || publishedAt >= lastPublishedAt, `${message}, with publishedAt ${publishedAt} after ${lastPublishedAt}`);
+    if (publishedAt || state.content === last.content) continue;
+    const replacedVersion = replacedVersions.get(`${key} ${state.content}`);
+    assert.ok(replacedVersion === undefined, `${message}, with the content of version ${replacedVersion}`);
+    replacedVersions.set(`${key} ${last.content}`, lastVersion);
   }
 }

@@ -25,21 +25,18 @@ test('T3: the order check accepts a new epoch after a withdrawal, and states wit
   expect(() => checkOrder({}, { version: 5, content: 'withdrawn' }, {}, { epoch: 1, version: 1 }, { epoch: 1, version: 2 })).not.toThrow();
 });
 
-// Without publishedAt, the check would need the provider's publications to tell this from content that the provider repeats.
-test.fails('T3: the order check rejects older content under a higher version without publishedAt', () => {
-  expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'second' }, { version: 3, content: 'first' })).toThrow();
+test('T3: the order check rejects older content under a higher version without publishedAt', () => {
+  expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'second' }, { version: 3, content: 'first' })).toThrow('with the content of version 1');
+  expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'first' }, { version: 3, content: 'second' })).not.toThrow();
 });
 
 test('T7: the bill check allows 8 requests per feed beyond the mean, and none in a whole window', () => {
-  const bill = { updateCount: 16, feedCount: 2, durationMs: 16_000 };
-  expect(() => assertBill({ ...bill, requestCount: 40 }, 1.5)).not.toThrow();
-  expect(() => assertBill({ ...bill, requestCount: 41 }, 1.5)).toThrow('expected at most 40');
-  expect(() => assertBill({ ...bill, requestCount: 25, durationMs: 600_000 }, 1.5)).toThrow('expected at most 24');
+  const bill = { updateCount: 48, feedCount: 2, durationMs: 48_000 };
+  expect(() => assertBill({ ...bill, requestCount: 88 }, 1.5)).not.toThrow();
+  expect(() => assertBill({ ...bill, requestCount: 89 }, 1.5)).toThrow('expected at most 88');
+  expect(() => assertBill({ ...bill, requestCount: 73, durationMs: 600_000 }, 1.5)).toThrow('expected at most 72');
 });
 
-// These are the default lengths of baseline.test.ts, chain.test.ts and wagmi.test.ts, in which the allowance hides a steady excess.
-for (const [updateCount, maxRequestsPerUpdate] of [[8, 1.5], [4, 1.3], [10, 1.3]] as const) {
-  test.fails(`T7: the bill check rejects a steady 2 requests per update over ${updateCount} updates`, () => {
-    expect(() => assertBill({ requestCount: 2 * updateCount, updateCount, feedCount: 1, durationMs: 60_000 }, maxRequestsPerUpdate)).toThrow();
-  });
-}
+test.for([[8, 1.5], [4, 1.3], [10, 1.3], [24, 1.5], [14, 1.3]] as const)('T7: the bill check rejects a steady 2 requests per update over %i updates', ([updateCount, maxRequestsPerUpdate]) => {
+  expect(() => assertBill({ requestCount: 2 * updateCount, updateCount, feedCount: 1, durationMs: 60_000 }, maxRequestsPerUpdate)).toThrow();
+});

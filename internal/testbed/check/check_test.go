@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func toTime(seconds float64) time.Duration {
@@ -200,15 +199,47 @@ func TestTraceHasTheVerdictOfOverdueProbes(t *testing.T) {
 }
 
 func TestFailedRequestsCountTowardTheLimitPerVersion(t *testing.T) {
-	knownbug.ExpectFailure(t, "T2", "max_fetches_per_version is 0", func(t *testing.T) {
+	for _, status := range []int{429, 499, 503} {
 		var events []Event
 		for index := range 9 {
-			events = append(events, editEvent(newEvent(float64(index+1), KindRequest, 1, 1), func(e *Event) { e.HTTPStatus = 499 }))
+			events = append(events, editEvent(newEvent(float64(index+1), KindRequest, 1, 0), func(e *Event) { e.HTTPStatus = status }))
 		}
 		if report, _ := runEvents(60, events...); report.MaxFetchesPerVersion != 9 {
-			t.Errorf("max_fetches_per_version is %d, expected 9", report.MaxFetchesPerVersion)
+			t.Errorf("status %d: max_fetches_per_version is %d, expected 9", status, report.MaxFetchesPerVersion)
 		}
-	})
+		if report, _ := runEvents(60, append(events, newEvent(5.5, KindPublish, 0, 2))...); report.MaxFetchesPerVersion != 5 {
+			t.Errorf("status %d with a second version: max_fetches_per_version is %d, expected 5", status, report.MaxFetchesPerVersion)
+		}
+	}
+}
+
+func TestWarmupIsBilled(t *testing.T) {
+	for name, test := range map[string]struct {
+		versionCount, requestsPerVersion int
+		expectedExcess                   float64
+		expectedHeld                     bool
+	}{
+		"within both limits":    {4, 3, 0, true},
+		"9 for one version":     {1, 9, 1, false},
+		"a steady 2 per update": {20, 2, 3.5, false},
+	} {
+		var events []Event
+		for index := range test.versionCount {
+			version := uint64(index + 2)
+			events = append(events, newEvent(float64(version), KindPublish, 0, version), newEvent(float64(version)+0.5, KindDisplay, 1, version))
+			for range test.requestsPerVersion {
+				events = append(events, editEvent(newEvent(float64(version)+0.2, KindRequest, 1, version), func(e *Event) { e.HTTPStatus = 200 }))
+			}
+		}
+		report, _ := runEvents(60, append(events, newEvent(30, KindMeasureStart, 0, 0))...)
+		if report.PaidRequests != 0 || report.WarmupExcessRequests != test.expectedExcess || report.PromisesHeld != test.expectedHeld {
+			t.Errorf("%s: paid_requests is %d, warmup_excess_requests %v and promises_held %t, expected 0, %v and %t",
+				name, report.PaidRequests, report.WarmupExcessRequests, report.PromisesHeld, test.expectedExcess, test.expectedHeld)
+		}
+		if report.MaxFetchesPerVersion != test.requestsPerVersion {
+			t.Errorf("%s: max_fetches_per_version is %d, expected %d", name, report.MaxFetchesPerVersion, test.requestsPerVersion)
+		}
+	}
 }
 
 func TestReloadedHolderCountsOnceItIsConnected(t *testing.T) {
@@ -325,7 +356,7 @@ func TestCostKeys(t *testing.T) {
 		}
 	}
 	report, _ := runEvents(1200, events...)
-	if expected := (Cost{Updates: 120, PaidRequests: 180, FetchesPerUpdate: 2, MaxFetchesPerVersion: 1, PeakRequestsPerSecond: 2}); report.Cost != expected || report.PromisesHeld {
+	if expected := (Cost{Updates: 120, PaidRequests: 180, FetchesPerUpdate: 2, MaxFetchesPerVersion: 2, PeakRequestsPerSecond: 2}); report.Cost != expected || report.PromisesHeld {
 		t.Errorf("got %+v and promises_held %t, expected %+v and false", report.Cost, report.PromisesHeld, expected)
 	}
 }

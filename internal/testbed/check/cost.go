@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 )
@@ -17,9 +18,51 @@ func (f *feed) listRequests(span interval) []request {
 	return f.requests[findIndex(span.from):findIndex(span.until)]
 }
 
-// computeCost returns the cost of feeds in span. It adds the versions that
-// were fetched too often to overfetched, unless that is nil.
-func (o *Observer) computeCost(feeds []int, span interval, overfetched *violationLog) Cost {
+// prepareRequests sorts the requests of f by time, and assigns each that was not answered with a
+// version to the version that was current when it arrived.
+func (f *feed) prepareRequests() {
+	slices.SortStableFunc(f.requests, func(a, b request) int { return cmp.Compare(a.TimeMicroseconds, b.TimeMicroseconds) })
+	for index := range f.requests {
+		r := &f.requests[index]
+		if publishedCount := f.countPublished(r.TimeMicroseconds); r.version == 0 && publishedCount > 0 {
+			r.version = f.versions[publishedCount-1].number
+		}
+	}
+}
+
+// computeWarmupExcess returns the requests before the measurement that exceed MaxFetchesPerUpdate per update.
+// Every feed is new in the warmup, so each that was requested is allowed MaxFetchesPerVersion more.
+func (o *Observer) computeWarmupExcess(feeds []int) float64 {
+	var excess float64
+	for _, index := range feeds {
+		f := &o.feeds[index]
+		requests := f.listRequests(interval{math.MinInt64, o.start})
+		if len(requests) == 0 {
+			continue
+		}
+		// The warmup has no pairs, so its updates are the versions that were published between the feed's first and last request.
+		updateCount := f.countPublished(requests[len(requests)-1].TimeMicroseconds) - f.countPublished(requests[0].TimeMicroseconds)
+		excess -= MaxFetchesPerVersion + MaxFetchesPerUpdate*float64(updateCount)
+		for _, r := range requests {
+			if !r.isBatchPart {
+				excess++
+			}
+		}
+	}
+	return max(excess, 0)
+}
+
+// findMaxFetchesOfRun returns the most requests for one version of feeds in any costWindow, the warmup included.
+// It adds the versions that were fetched too often to overfetched.
+func (o *Observer) findMaxFetchesOfRun(feeds []int, overfetched *violationLog) (maxCount int) {
+	for _, index := range feeds {
+		maxCount = max(maxCount, findMaxFetches(index, o.feeds[index].listRequests(interval{math.MinInt64, o.end + 1}), overfetched))
+	}
+	return maxCount
+}
+
+// computeCost returns the cost of feeds in span.
+func (o *Observer) computeCost(feeds []int, span interval) Cost {
 	var cost Cost
 	// The counts are by second and sparse, because a trace may span any time.
 	requestCounts, updateCounts := map[int64]int64{}, map[int64]int64{}
@@ -38,7 +81,7 @@ func (o *Observer) computeCost(feeds []int, span interval, overfetched *violatio
 				requestCounts[(r.TimeMicroseconds-span.from)/second]++
 			}
 		}
-		cost.MaxFetchesPerVersion = max(cost.MaxFetchesPerVersion, findMaxFetches(index, requests, overfetched))
+		cost.MaxFetchesPerVersion = max(cost.MaxFetchesPerVersion, findMaxFetches(index, requests, nil))
 	}
 	var requestCount, updateCount int64
 	const windowLength = costWindow / second
@@ -57,7 +100,8 @@ func (o *Observer) computeCost(feeds []int, span interval, overfetched *violatio
 	return cost
 }
 
-// findMaxFetches returns the most requests answered with one version in any costWindow.
+// findMaxFetches returns the most requests for one version in any costWindow. It adds the
+// versions that were fetched too often to overfetched, unless that is nil.
 func findMaxFetches(feed int, requests []request, overfetched *violationLog) (maxCount int) {
 	requests = slices.DeleteFunc(slices.Clone(requests), func(r request) bool { return r.version == 0 })
 	slices.SortStableFunc(requests, func(a, b request) int { return cmp.Compare(a.version, b.version) })

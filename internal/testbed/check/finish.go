@@ -32,7 +32,7 @@ func (o *Observer) Finish() *Report {
 		all.merge(&merged.classes[index])
 	}
 	for index := range o.feeds {
-		slices.SortStableFunc(o.feeds[index].requests, func(a, b request) int { return cmp.Compare(a.TimeMicroseconds, b.TimeMicroseconds) })
+		o.feeds[index].prepareRequests()
 	}
 
 	var overfetched violationLog
@@ -40,7 +40,7 @@ func (o *Observer) Finish() *Report {
 	o.fillDeciles(&all.displayTotals, feeds, merged.feedLatencies)
 	report := &Report{
 		MeasuredSeconds: divide(o.end-o.start, second, 0),
-		Cost:            o.computeCost(feeds, span, &overfetched),
+		Cost:            o.computeCost(feeds, span),
 		Display:         all.summarize(),
 		Violations: Violations{
 			HashMismatch: violations[hashMismatch].count, VersionRegression: violations[versionRegression].count,
@@ -61,6 +61,8 @@ func (o *Observer) Finish() *Report {
 		Classes:               map[string]ClassReport{},
 		Timeline:              o.buildTimeline(&merged),
 	}
+	report.MaxFetchesPerVersion = o.findMaxFetchesOfRun(feeds, &overfetched)
+	report.WarmupExcessRequests = o.computeWarmupExcess(feeds)
 	report.PromisesHeld = !slices.ContainsFunc(report.ListVerdicts(), func(verdict Verdict) bool { return !verdict.IsHeld() })
 	o.fillSaves(report)
 	if report.NetworkLoad != nil {
@@ -78,7 +80,7 @@ func (o *Observer) Finish() *Report {
 		if group, members := getElement(&merged.groups, index), o.listFeeds(index); name != "" {
 			o.fillDeciles(&group.displayTotals, members, merged.feedLatencies)
 			report.Groups[name] = GroupReport{
-				Cost: o.computeCost(members, span, nil), Display: group.summarize(), Fetchers: o.computeFetchers(members, span),
+				Cost: o.computeCost(members, span), Display: group.summarize(), Fetchers: o.computeFetchers(members, span),
 				PublishToFetchedMilliseconds: group.publishToFetched.summarize(), FetchedToDisplayMilliseconds: group.fetchedToDisplay.summarize(),
 			}
 		}
@@ -120,7 +122,7 @@ func (o *Observer) buildTimeline(merged *totals) []IntervalReport {
 		}
 		entry := IntervalReport{
 			StartSeconds: divide(from-o.start, second, 0),
-			Cost:         o.computeCost(feeds, span, nil),
+			Cost:         o.computeCost(feeds, span),
 			Display:      getElement(&merged.timeline, index).summarize(),
 		}
 		if counts := getElement(&o.estimates, index); counts.tabCount > 0 {

@@ -34,5 +34,6 @@ func (r *Report) ListVerdicts() []Verdict {
 		buildVerdict("Freshness", violationNames[unmarkedStale], "values shown as live over 5 s after a newer one", float64(v.UnmarkedStale), 0),
 		buildVerdict("Cost", "fetches_per_update", "requests per update in the worst 10 minutes", r.FetchesPerUpdate, MaxFetchesPerUpdate),
 		buildVerdict("Cost", "max_fetches_per_version", "most requests for one version", float64(r.MaxFetchesPerVersion), MaxFetchesPerVersion),
+		buildVerdict("Cost", "warmup_excess_requests", "requests in the warmup beyond the average and 8 per feed", r.WarmupExcessRequests, 0),
 	}
 }

@@ -15,6 +15,8 @@ type Report struct {
 	PromisesHeld    bool    `json:"promises_held"`
 	MeasuredSeconds float64 `json:"measured_seconds"`
 	Cost
+	// WarmupExcessRequests is what the warmup cost beyond the average and the allowance of new feeds.
+	WarmupExcessRequests float64 `json:"warmup_excess_requests"`
 	Display
 	Violations Violations `json:"violations"`
 	// EpochChanges counts the displays with a higher epoch than the tab's previous one. Those are exempt from version_regression.
