@@ -120,7 +120,7 @@ func (s *feedSet) sumRelayBytes() (size int) {
 
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
-	p.store.SetWallClock(p.getWallClock())
+	p.store.WriteRunAges(p.now)
 	if s := &p.fetcher; len(s.connections) > maxConnectionCount {
 		s.connections = slices.DeleteFunc(s.connections, func(c connection) bool { return c.usedAt == 0 })
 	}

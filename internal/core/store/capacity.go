@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -29,31 +28,12 @@ const (
 type usage struct {
 	// newestAt is the highest StoredAt so far. usedAt is that, or the last time of MarkUsed if it is later.
 	newestAt, usedAt wire.Time
-	// hasNewVersion means that a version was added that was not restored.
-	hasNewVersion bool
-	// fetchedAt is the latest Unix millisecond at which a version can have been fetched, by its own times.
-	fetchedAt uint64
 	// refused is the first version that the empty history has refused, or zero.
 	refused ID
 }
 
 func (u *usage) noteVersion(v *Version) {
-	u.newestAt, u.usedAt, u.hasNewVersion = max(u.newestAt, v.StoredAt), max(u.usedAt, v.StoredAt), u.hasNewVersion || !v.IsRestored
-	// A publish time says nothing about when the version was fetched.
-	fetchedAt := max(uint64(v.Record.AsOf), v.Record.Revision)
-	if fetchedAt < minTimedRevision {
-		fetchedAt = math.MaxUint64
-	}
-	u.fetchedAt = max(u.fetchedAt, fetchedAt)
-}
-
-// minTimedRevision is below the Unix milliseconds of any request. Earlier releases counted revisions from zero.
-const minTimedRevision = 1 << 40
-
-// SetWallClock takes the time in Unix milliseconds. A restored history is outdated if its records were all fetched over the retention before it.
-// The last versions of every earlier run are restored as new, so a storage whose runs are all short would otherwise never have room again.
-func (s *Store) SetWallClock(wallClock int64) {
-	s.outdatedBefore = uint64(max(wallClock-(s.retention+record.WallClockTolerance).Milliseconds(), 0))
+	u.newestAt, u.usedAt = max(u.newestAt, v.StoredAt), max(u.usedAt, v.StoredAt)
 }
 
 // MarkUsed makes h the last idle history to give way, because its feed is watched.
@@ -114,29 +94,19 @@ func (s *Store) admitSize(h *History, size int, age time.Duration, hasChanged bo
 	return s.size+size <= maxBytes && (!isEmpty || s.feedCount < maxCount)
 }
 
-// makeRoom empties histories other than h, the least recently used first, until size more bytes are within maxBytes and an empty h
-// is within MaxIdleFeedCount, or none can give way. Idle ones can. So can outdated ones, but a wall clock may be wrong, so only while the restored ones exceed the limits of idle ones.
+// makeRoom empties idle histories other than h, the least recently used first, until size more bytes are within maxBytes
+// and an empty h is within MaxIdleFeedCount, or none is left.
 func (s *Store) makeRoom(h *History, size, maxBytes int, now wire.Time) {
 	for {
 		lacksBytes, lacksEntry := s.size+size > maxBytes, len(h.versions) == 0 && s.feedCount >= MaxIdleFeedCount
 		if !lacksBytes && !lacksEntry {
 			return
 		}
-		var idle, restored *History
-		restoredBytes, restoredCount := 0, 0
+		var idle *History
 		for _, other := range s.histories {
-			switch {
-			case other == h || len(other.versions) == 0:
-			case other.IsIdle(now):
+			if other != h && len(other.versions) > 0 && other.IsIdle(now) {
 				idle = selectLeastUsed(idle, other)
-			case !other.hasNewVersion:
-				if restoredBytes, restoredCount = restoredBytes+other.size, restoredCount+1; other.fetchedAt < s.outdatedBefore {
-					restored = selectLeastUsed(restored, other)
-				}
 			}
-		}
-		if idle == nil && ((lacksBytes && restoredBytes > sharedBytes) || (lacksEntry && restoredCount > MaxIdleFeedCount)) {
-			idle = restored
 		}
 		if idle == nil {
 			return

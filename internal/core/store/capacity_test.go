@@ -93,30 +93,6 @@ func TestIdleFeedsGiveWayToNewVersionsButNotToEachOther(t *testing.T) {
 	}
 }
 
-func TestRestoredFeedsGiveWayOnlyIfTheirOwnTimesAreOld(t *testing.T) {
-	const wallClock = int64(1_800_000_000_000)
-	recentAt, oldAt := wallClock-time.Minute.Milliseconds(), wallClock-time.Hour.Milliseconds()
-	for _, c := range []struct {
-		asOf, revision int64
-		isOld          bool
-	}{{oldAt, 0, true}, {0, oldAt, true}, {recentAt, 0, false}, {oldAt, recentAt, false}, {0, 1, false}} {
-		for template, count := range map[*record.Record]int{smallRecord: MaxFeedCount, largeRecord: MaxBytes / len(largeRecord.Encoded)} {
-			s, now, restored := New(Options{Retention: testRetention}), time.Hour, *template
-			restored.PublishedAt, restored.AsOf, restored.Revision = oldAt, c.asOf, uint64(c.revision)
-			for feed := range count {
-				s.Open(wire.FeedID(feed), nil).insert(Version{Record: &restored, StoredAt: now, IsRestored: true, state: stateDurable})
-			}
-			s.SetWallClock(wallClock)
-			if takenCount := len(fillWithFeeds(s, template, now, 10)); (takenCount == 10) != c.isOld || (!c.isOld && s.feedCount != count) {
-				t.Errorf("%+v: %d of 10 new feeds were taken, and the store has %d after %d were restored", c, takenCount, s.feedCount, count)
-			}
-			if fillWithFeeds(s, template, now, 500); len(s.histories[count-min(count*6/7, MaxIdleFeedCount)].versions) == 0 {
-				t.Errorf("%+v: restored feeds have given way below the limits of idle ones", c)
-			}
-		}
-	}
-}
-
 func TestFullStoreTakesAReplacementFromItsOwnFeed(t *testing.T) {
 	s, now := New(Options{Retention: testRetention}), time.Hour
 	h := s.Open(0, nil)

@@ -73,17 +73,26 @@ func decodeEntry(entry Entry) (decoded decodedEntry, isIntact bool) {
 // Restore holds the entries that earlier runs wrote, in any order and in any number of calls, and deletes the damaged ones.
 // openHistory returns the history of a feed from its id and encoded descriptor, or nil to delete the entry.
 //
-// A version's age is the time from it to the last entry of the same run. That is a lower bound
-// whatever the wall clock has done, so the time that the peer was stopped never counts.
+// A version's age is the time from it to the last entry of the same run, plus what later runs have recorded with WriteRunAges.
+// That is a lower bound whatever the wall clock has done, so the time that the peer was stopped never counts.
 func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wire.FeedID, descriptor []byte) *History) {
 	intact := make([]decodedEntry, 0, len(entries))
-	lastTimes := map[uint64]wire.Time{}
+	var aged []runAge
 	for _, entry := range entries {
-		if decoded, isIntact := decodeEntry(entry); isIntact {
+		if age, isAge := decodeRunAge(entry, now); isAge {
+			aged = append(aged, age)
+		} else if decoded, isIntact := decodeEntry(entry); isIntact {
 			intact = append(intact, decoded)
-			lastTimes[decoded.run] = max(lastTimes[decoded.run], decoded.storedAt)
+			s.mergeRunAge(runAge{run: decoded.run, lastTime: decoded.storedAt, reachedAt: now})
 		} else {
 			s.deletes = append(s.deletes, entry.Key)
+		}
+	}
+	for _, age := range aged {
+		if s.findRunAge(age.run) == nil {
+			s.queueDeletes(buildRunAgeKey(age.run))
+		} else {
+			s.mergeRunAge(age)
 		}
 	}
 	for _, entry := range intact {
@@ -93,7 +102,8 @@ func (s *Store) Restore(now wire.Time, entries []Entry, openHistory func(feed wi
 			s.queueDeletes(entry.key)
 			continue
 		}
-		storedAt := now - min(lastTimes[entry.run]-entry.storedAt, s.retention)
+		age := s.findRunAge(entry.run)
+		storedAt := max(age.reachedAt-min(age.lastTime-entry.storedAt, s.retention), now-s.retention)
 		v := Version{Record: entry.record, StoredAt: storedAt, IsRestored: true, state: stateDurable}
 		if entry.key != buildKey(entry.feed, id) {
 			v.replaced = []Key{entry.key}

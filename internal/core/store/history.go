@@ -307,8 +307,7 @@ type Store struct {
 	size      int
 	// feedCount is the number of histories that are not empty.
 	feedCount int
-	// outdatedBefore is set by SetWallClock.
-	outdatedBefore uint64
+	runAges
 	// sequence counts the records that have been added.
 	sequence uint64
 	writer

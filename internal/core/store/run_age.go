@@ -1,0 +1,92 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// The last versions of every earlier run are restored as new, so a full storage whose runs are all shorter than the retention would
+// never have room again. No wall clock may decide that a saved version is old. Instead each run records how long it has
+// held the entries of earlier ones, and the next continues from there. Concurrent runs overwrite each other's times, and never add them.
+
+const runAgeInterval = 15 * time.Second
+
+// runAge relates an earlier run's clock to this one's.
+type runAge struct {
+	run uint64
+	// lastTime is on the clock of run, which had reached it by reachedAt on this run's clock.
+	lastTime, reachedAt wire.Time
+	// storedAge is the age that storage has for lastTime.
+	storedAge time.Duration
+}
+
+type runAges struct {
+	ages      []runAge // Ascending by run.
+	agesDueAt wire.Time
+}
+
+// buildRunAgeKey returns a key that no version has.
+func buildRunAgeKey(run uint64) Key {
+	key := Key(bytes.Repeat([]byte{0xfe}, len(Key{})))
+	binary.BigEndian.PutUint64(key[:], run)
+	return key
+}
+
+func (a *runAge) encodeEntry() Entry {
+	key, w := buildRunAgeKey(a.run), wire.Writer{}
+	w.PutUint64(uint64(a.lastTime))
+	w.PutUint64(uint64(a.storedAge))
+	sum := sha256.Sum256(slices.Concat(key[:], w.Bytes))
+	return Entry{key, append(w.Bytes, sum[:checksumBytes]...)}
+}
+
+func decodeRunAge(entry Entry, now wire.Time) (age runAge, isIntact bool) {
+	if age.run = binary.BigEndian.Uint64(entry.Key[:]); entry.Key != buildRunAgeKey(age.run) {
+		return age, false
+	}
+	r := wire.Reader{Bytes: entry.Value}
+	age.lastTime, age.storedAge = wire.Time(r.GetUint64()), time.Duration(r.GetUint64())
+	age.reachedAt = now - age.storedAge
+	return age, bytes.Equal(age.encodeEntry().Value, entry.Value)
+}
+
+func (r *runAges) searchRunAge(run uint64) (int, bool) {
+	return slices.BinarySearchFunc(r.ages, run, func(a runAge, run uint64) int { return cmp.Compare(a.run, run) })
+}
+
+// findRunAge returns nil if no entry of run was restored.
+func (r *runAges) findRunAge(run uint64) *runAge {
+	if index, isFound := r.searchRunAge(run); isFound {
+		return &r.ages[index]
+	}
+	return nil
+}
+
+// mergeRunAge keeps the latest lastTime of a run, because an age says nothing about later entries.
+func (r *runAges) mergeRunAge(age runAge) {
+	if index, isFound := r.searchRunAge(age.run); !isFound {
+		r.ages = slices.Insert(r.ages, index, age)
+	} else if known := &r.ages[index]; age.lastTime > known.lastTime || (age.lastTime == known.lastTime && age.reachedAt < known.reachedAt) {
+		*known = age
+	}
+}
+
+// WriteRunAges records the age of the restored entries when that is due. Only a store that is nearly full needs it.
+func (s *Store) WriteRunAges(now wire.Time) {
+	if now < s.agesDueAt || (s.size <= sharedBytes-largeHistoryBytes && s.feedCount < MaxIdleFeedCount) {
+		return
+	}
+	s.agesDueAt = now + runAgeInterval
+	for index := range s.ages {
+		if a := &s.ages[index]; a.storedAge < s.retention && now-a.reachedAt >= a.storedAge+runAgeInterval {
+			a.storedAge = now - a.reachedAt
+			s.PutEntry(a.encodeEntry())
+		}
+	}
+}
