@@ -89,7 +89,7 @@ type Options struct {
 	// the whole budget; see journal/joining.md.
 	HasDirectFallback bool
 	// Storage keeps held versions across restarts. Without it the peer holds them in
-	// memory and acknowledges them at once, and a restart ends it as their holder.
+	// memory and serves them, but does not count toward EventSaved.
 	Storage Storage
 	// VerifyRecord replaces the function of that name, so that peers in one
 	// process can share the results of identical checks. It may be nil.

@@ -46,26 +46,3 @@ func TestReceiveOnlyPeerWithStoredVersionsHoldsNone(t *testing.T) {
 		}
 	})
 }
-
-func TestVersionsSavedByPeersWithoutStorageSurviveTheirRestart(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "C14", "returned no record after the restart", func(t *testing.T) {
-		n, descriptor := newTestNetwork(t, 3), newTestDescriptor("eth")
-		n.subscribeAll(descriptor)
-		n.run(20 * time.Second)
-		saved := n.listSaved()
-		for _, tab := range n.tabs {
-			tab.isStopped = true
-		}
-		n.grow(3)
-		// Reporting no version as saved would also keep the promise.
-		tab := n.listRunning()[0]
-		for _, event := range saved {
-			var request RequestID
-			tab.call(func(now Time) { request, _ = tab.peer.Get(now, descriptor, event.Version) })
-			if n.run(GetTimeout); tab.gets[request] == nil {
-				t.Fatalf("Get of the saved version %d returned no record after the restart", event.Version)
-			}
-		}
-	})
-}

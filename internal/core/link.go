@@ -55,6 +55,8 @@ type link struct {
 	isMobile      bool
 	isOfferer     bool
 	isFromTracker bool
+	// isVolatile is the neighbor's Peer.isVolatile.
+	isVolatile bool
 	// isSpare and isRemoteSpare say that a side does not need the link. It is closed when both hold.
 	isSpare, isRemoteSpare bool
 	spareSince             Time
@@ -258,7 +260,7 @@ func (p *Peer) sendHello(l *link) {
 	l.helloCount++
 	w.PutUvarint(uint64(l.helloCount))
 	w.PutFlags(l.isSpare, p.role == roleRouter && p.now-p.roles.changedAt > establishedAge, p.table.isFull, p.options.IsMobile,
-		!p.isCutOff(), l.isEvicting, p.now < l.invitedUntil)
+		!p.isCutOff(), l.isEvicting, p.now < l.invitedUntil, p.isVolatile)
 	p.encodeLoad(&w)
 	p.encodeShare(&w)
 	if l.state != linkReady {
@@ -270,8 +272,8 @@ func (p *Peer) sendHello(l *link) {
 func (p *Peer) handleHello(l *link, r *wire.Reader) {
 	version, peer, remoteRole, device := r.GetByte(), PeerID(r.GetUint64()), role(r.GetByte()), r.GetUint32()
 	count := uint32(r.GetUvarint())
-	var isSpare, isEstablished, isFull, isMobile, hasRouter, isAskedToMove, isInvited bool
-	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile, &hasRouter, &isAskedToMove, &isInvited)
+	var isSpare, isEstablished, isFull, isMobile, hasRouter, isAskedToMove, isInvited, isVolatile bool
+	r.GetFlags(&isSpare, &isEstablished, &isFull, &isMobile, &hasRouter, &isAskedToMove, &isInvited, &isVolatile)
 	loadReport := decodeLoadReport(r)
 	if r.HasFailed || version != ProtocolVersion || peer != l.peer || remoteRole > roleRouter {
 		p.closeLink(l)
@@ -284,7 +286,7 @@ func (p *Peer) handleHello(l *link, r *wire.Reader) {
 		p.sendHello(l)
 	}
 	if count > l.remoteHelloCount {
-		l.hasInvitation = isInvited
+		l.hasInvitation, l.isVolatile = isInvited, isVolatile
 		wasRouter := l.hasHello && l.role == roleRouter
 		l.remoteHelloCount, l.hasHello = count, true
 		l.declaredRole, l.device, l.isRemoteSpare, l.isEstablished = remoteRole, device, isSpare, isEstablished

@@ -65,6 +65,8 @@ type testNetwork struct {
 	keepsStoppedTabs bool
 	// allowsNewEpochs lets a displayed version go down, together with a rise of its epoch.
 	allowsNewEpochs bool
+	// hasVolatileTabs leaves a new tab without Options.Storage volatile. Otherwise its memory stands for a storage without delay.
+	hasVolatileTabs bool
 }
 
 type testEnd struct {
@@ -125,7 +127,7 @@ func (n *testNetwork) addTab(options Options) *testTab {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	tab.peer = peer
+	tab.peer, peer.isVolatile = peer, peer.isVolatile && n.hasVolatileTabs
 	n.tabs = append(n.tabs, tab)
 	tab.call(peer.HandleTimer)
 	return tab

@@ -81,6 +81,8 @@ type Peer struct {
 	signingKey         ed25519.PrivateKey // Derived on first use.
 	startedAt          Time
 	options            Options
+	// isVolatile means that the peer has no storage, and so does not count toward a saved version.
+	isVolatile bool
 }
 
 // NewPeer returns a peer that starts to join the mesh at its first deadline. It calls no Host method.
@@ -95,7 +97,7 @@ func NewPeer(now Time, options Options, host Host) (*Peer, error) {
 	p.id = PeerID(binary.BigEndian.Uint64(entropy[:]) | 1)
 	p.random.Seed(binary.BigEndian.Uint64(entropy[8:]), binary.BigEndian.Uint64(entropy[16:]))
 	p.store = store.New(store.Options{Retention: options.Config.Retention + retentionSlack, HasStorage: options.Storage != nil, Run: uint64(p.id)})
-	p.getAt = never
+	p.getAt, p.isVolatile = never, options.Storage == nil
 	p.transport.Init((*transportHandler)(p), now)
 	p.table.maintainAt = never
 	p.feeds.deadline = never

@@ -60,7 +60,7 @@ func (p *Peer) repairReplica(f *feed, r *replica, replicas []*replica, isSpare b
 		return
 	}
 	ids := p.listOverdue(f.holding, func(v *store.Version) bool {
-		return !r.hasAcknowledged(v) && (!isSpare || countHolders(v, replicas) < HolderCount)
+		return !r.hasAcknowledged(v) && (!isSpare || p.countDurableHolders(v, replicas) < HolderCount)
 	})
 	needsInventory := !isSpare && !r.hasReported && p.now-r.selectedAt >= holderWatchInterval
 	if len(ids) == 0 && !needsInventory {

@@ -11,6 +11,7 @@ import (
 
 // The root counts the holders of each version: itself and its replicas, each only once that
 // content is in its storage. While one of them fails to store, a spare replica takes its part.
+// So it does for a volatile peer, which has no storage: that one holds and serves like any other, but makes no version saved.
 const (
 	replicaCount         = HolderCount - 1
 	maxSpareCount        = 2
@@ -54,6 +55,24 @@ func countHolders(v *store.Version, replicas []*replica) int {
 	return count
 }
 
+// countDurableHolders is countHolders without the volatile peers.
+func (p *Peer) countDurableHolders(v *store.Version, replicas []*replica) int {
+	count := compareBools(v.IsDurable() && !p.isVolatile, false)
+	for _, r := range replicas {
+		count += compareBools(r.hasAcknowledged(v) && !r.link.isVolatile, false)
+	}
+	return count
+}
+
+// countVolatileHolders counts among this root and its replicas. No spare is volatile.
+func (p *Peer) countVolatileHolders(f *feed) int {
+	count := compareBools(p.isVolatile, false)
+	for _, r := range f.root.replicas {
+		count += compareBools(r.link != nil && r.link.isVolatile, false)
+	}
+	return count
+}
+
 // replication is what a holder keeps about the saving of new versions.
 type replication struct {
 	// newest is the version that a holder received last. A provider that restarts its numbering can put it before others.
@@ -75,7 +94,12 @@ func estimateTransferTime(held *Record) time.Duration {
 func (p *Peer) isReplicaLink(l *link) bool {
 	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
 		root := entry.feed.root
-		return root != nil && (root.replicas[0].link == l || root.replicas[1].link == l)
+		if root == nil {
+			return false
+		}
+		needsSpares := entry.feed.holding != nil && p.countVolatileHolders(entry.feed) > 0
+		return root.replicas[0].link == l || root.replicas[1].link == l ||
+			(needsSpares && slices.ContainsFunc(entry.feed.holding.spares, func(r replica) bool { return r.link == l }))
 	})
 }
 
@@ -93,10 +117,10 @@ func (f *feed) listReplicas() []*replica {
 }
 
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
-func (p *Peer) listReplicaCandidates(f *feed, count int) (links []*link) {
+func (p *Peer) listReplicaCandidates(f *feed, count int, allowsVolatile bool) (links []*link) {
 	devices := []uint32{p.options.Device}
 	for _, r := range p.table.ListClosest(uint64(f.id), maxReplicaCandidates) {
-		if len(links) < count && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.now >= r.Link.distrustedUntil || !r.Link.hasForged) {
+		if len(links) < count && (allowsVolatile || !r.Link.isVolatile) && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.now >= r.Link.distrustedUntil || !r.Link.hasForged) {
 			links, devices = append(links, r.Link), append(devices, r.Link.device)
 		}
 	}
@@ -107,7 +131,7 @@ func (p *Peer) listReplicaCandidates(f *feed, count int) (links []*link) {
 func (p *Peer) selectReplicas(f *feed) (hasChanged bool) {
 	var links [replicaCount]*link
 	if !p.isBuyingAlone(f) {
-		copy(links[:], p.listReplicaCandidates(f, replicaCount))
+		copy(links[:], p.listReplicaCandidates(f, replicaCount, true))
 	}
 	previous := f.root.replicas
 	for index, l := range links {
@@ -202,16 +226,21 @@ func (p *Peer) sendStore(f *feed, r *replica, v *store.Version, class transport.
 }
 
 // reviewSpares takes one more spare while an overdue version lacks a holder, and releases the spares once the replicas keep up.
-// An older version counts only if storage fails or a replica makes no progress, because a new replica takes time to fill.
+// An older version counts only if storage fails or is missing, or a replica makes no progress, because a new replica takes time to fill.
 func (p *Peer) reviewSpares(f *feed) {
 	h := f.holding
 	if p.now < h.spareAt {
 		return
 	}
-	replicas := f.listReplicas()
-	isStalled := p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
+	volatileCount := p.countVolatileHolders(f)
+	if volatileCount > 0 {
+		// Such spares stay for good, so a lost one must not count.
+		h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
+	}
+	replicas, spareLimit := f.listReplicas(), maxSpareCount+volatileCount
+	isStalled := volatileCount > 0 || p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
 	overdue := p.listOverdue(h, func(v *store.Version) bool {
-		return (isStalled || (!v.IsSaved && !v.IsRestored && p.now-v.StoredAt < savedReportWindow)) && countHolders(v, replicas) < HolderCount
+		return (isStalled || (!v.IsSaved && !v.IsRestored && p.now-v.StoredAt < savedReportWindow)) && p.countDurableHolders(v, replicas) < HolderCount
 	})
 	if len(overdue) == 0 {
 		if v := h.history.Get(h.newest); len(h.spares) > 0 && !isStalled && v != nil && countHolders(v, replicas[:len(replicas)-len(h.spares)]) == HolderCount {
@@ -223,13 +252,13 @@ func (p *Peer) reviewSpares(f *feed) {
 		return
 	}
 	h.spareAt = p.now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)
-	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, maxSpareCount)), func(l *link) bool {
+	links := slices.DeleteFunc(p.listReplicaCandidates(f, replicaCount+min(len(h.spares)+1, spareLimit), false), func(l *link) bool {
 		return slices.ContainsFunc(replicas, func(r *replica) bool {
 			return r.link == l || (l.device != 0 && r.link.device == l.device)
 		})
 	})
 	h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
-	if len(links) > 0 && len(h.spares) < maxSpareCount && p.takeRepairToken() {
+	if len(links) > 0 && len(h.spares) < spareLimit && p.takeRepairToken() {
 		h.spares = append(h.spares, p.newReplica(f, links[0]))
 	}
 }
@@ -321,7 +350,7 @@ func (r *replica) countAck(h *holding, id store.ID) {
 		return
 	}
 	// The limit drops the acknowledgements of former replicas, or else causes one more query.
-	v.Holders = appendBounded(v.Holders, r.link.peer, replicaCount+maxSpareCount)
+	v.Holders = appendBounded(v.Holders, r.link.peer, replicaCount+max(maxSpareCount, len(h.spares)))
 	if id.CompareVersion(r.oldestQueried) == 0 {
 		r.queryAt, r.queryDelay = 0, 0
 	}
@@ -339,7 +368,7 @@ func (p *Peer) reportSaved(f *feed) {
 	versions := h.history.Versions()
 	for index := range versions {
 		v := &versions[index]
-		if v.IsSaved || v.IsRestored || v.StoredAt <= f.root.startedAt-savedReportWindow || countHolders(v, replicas) < HolderCount ||
+		if v.IsSaved || v.IsRestored || v.StoredAt <= f.root.startedAt-savedReportWindow || p.countDurableHolders(v, replicas) < HolderCount ||
 			h.history.GetExpiry(index) < p.now+p.options.Config.Retention+inventoryCutoff {
 			continue
 		}
@@ -348,11 +377,11 @@ func (p *Peer) reportSaved(f *feed) {
 			continue
 		}
 		holders := make([]PeerID, 0, 1+len(replicas))
-		if v.IsDurable() {
+		if v.IsDurable() && !p.isVolatile {
 			holders = append(holders, p.id)
 		}
 		for _, r := range replicas {
-			if r.hasAcknowledged(v) {
+			if r.hasAcknowledged(v) && !r.link.isVolatile {
 				holders = append(holders, r.link.peer)
 			}
 		}

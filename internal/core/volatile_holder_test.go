@@ -1,0 +1,72 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+)
+
+func TestPeersWithoutStorageDeliverAndServeButSaveNothing(t *testing.T) {
+	t.Parallel()
+	for _, delivery := range []Delivery{DeliveryAnnouncePull, DeliveryStandingPull} {
+		n, descriptor := newTestNetwork(t, 0), newTestDescriptor("eth")
+		n.hasVolatileTabs, n.config.Delivery = true, delivery
+		n.grow(6)
+		n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		n.requestTimes = nil
+		n.run(time.Minute)
+		n.requireLive(n.tabs, descriptor)
+		if saved := n.listSaved(); len(saved) > 0 || len(n.requestTimes) > 45 {
+			t.Errorf("%d versions were saved for %d requests, expected none for at most 45", len(saved), len(n.requestTimes))
+		}
+		n.requireGet(n.tabs[0], descriptor, n.getVersion(descriptor)-10, time.Second)
+	}
+}
+
+func TestVersionsSavedAmongPeersWithoutStorageSurviveTheirRestart(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n, descriptor := newSeededTestNetwork(t, seed, 0), newTestDescriptor("eth")
+			n.hasVolatileTabs = true
+			n.grow(8)
+			var disks []*testDisk
+			for index := range HolderCount {
+				disks = append(disks, &testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond})
+				disks[index].start(n, Options{})
+			}
+			n.run(20 * time.Second)
+			n.subscribeAll(descriptor)
+			n.run(10 * time.Second)
+			root := n.listRoots(descriptor.ComputeID("test"))[0]
+			if slices.ContainsFunc(disks, func(disk *testDisk) bool {
+				return disk.tab != root && root.peer.links.getByPeer(disk.tab.peer.id) == nil
+			}) {
+				// Only the root's neighbors can be spares.
+				if saved := n.listSaved(); len(saved) > 0 {
+					t.Errorf("%d versions were saved by a root that lacks a link to a disk, expected none", len(saved))
+				}
+				return
+			}
+			if savedCount, versionCount := n.countSavedVersions(descriptor, 20*time.Second); savedCount < versionCount {
+				t.Errorf("%d of %d versions were saved, expected all", savedCount, versionCount)
+			}
+			for _, event := range n.listSaved() {
+				if slices.ContainsFunc(disks, func(disk *testDisk) bool { return !disk.hasVersion(descriptor, event.Version) }) {
+					t.Fatalf("version %d was reported saved, but is not on all %d disks", event.Version, HolderCount)
+				}
+			}
+			for _, tab := range n.tabs {
+				tab.isStopped = true
+			}
+			n.grow(3)
+			disks[0].start(n, Options{})
+			n.run(10 * time.Second)
+			n.requireAllSaved(n.listRunning()[0], descriptor)
+		})
+	}
+}
