@@ -11,8 +11,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// The last versions of every earlier run are restored as new, so a full storage whose runs are all shorter than the retention would
-// never have room again. No wall clock may decide that a saved version is old. Instead each run records how long it has
+// The last versions of every earlier run are restored as new, so a storage whose runs are all shorter than the retention would
+// expire nothing and fill up. No wall clock may decide that a saved version is old. Instead each run records how long it has
 // held the entries of earlier ones, and the next continues from there. Concurrent runs overwrite each other's times, and never add them.
 
 const runAgeInterval = 15 * time.Second
@@ -77,9 +77,9 @@ func (r *runAges) mergeRunAge(age runAge) {
 	}
 }
 
-// WriteRunAges records the age of the restored entries when that is due. Only a store that is nearly full needs it.
+// WriteRunAges records the age of the restored entries when that is due. A small store does without those writes.
 func (s *Store) WriteRunAges(now wire.Time) {
-	if now < s.agesDueAt || (s.size <= sharedBytes-largeHistoryBytes && s.feedCount < MaxIdleFeedCount) {
+	if now < s.agesDueAt || (s.size <= largeHistoryBytes && s.feedCount < MaxIdleFeedCount/8) {
 		return
 	}
 	s.agesDueAt = now + runAgeInterval
