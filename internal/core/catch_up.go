@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,7 +10,10 @@ import (
 )
 
 // A replacement is saved without a holder only while another router is the root. So a router that has been the root, without
-// doubt, for long enough to hear from every holder, and has what they listed, knows the latest content. No other holder does.
+// doubt, for long enough to hear from every holder, and has what they listed, knows the latest content.
+//
+// A new root need not wait for that if it or one of its replicas is a witness: a holder that had everything of a caught-up root a
+// moment ago, and has since been one of the three closest routers, without a pause or a cut. Every later save has involved it or the two others.
 const (
 	// settleTime is the time in which every running holder reports to a new root.
 	settleTime = inventoryInterval + time.Second
@@ -18,6 +22,8 @@ const (
 	// awaitedLifetime allows for one lost inventory.
 	awaitedLifetime = 2*inventoryInterval + time.Second
 	maxAwaitedCount = 16
+	// witnessLifetime covers the time between two inventories of a replica.
+	witnessLifetime = neighborInventoryInterval + 2*holderWatchInterval
 )
 
 // awaitedRange bounds the version numbers of which a holder may have a record that the root lacks.
@@ -32,11 +38,17 @@ type catchUpState struct {
 	// unsettledAt is the last time at which the holding was opened, or the root may have been cut off.
 	unsettledAt Time
 	awaited     []awaitedRange
+	// witnessUntil is the time until which the peer is a witness, unless reviewWitness ends that.
+	witnessUntil Time
+}
+
+func (p *Peer) mayBeOnSmallSide() bool {
+	return p.getRecordedShare() < batch.SplitShare || p.hasManySilentLinks()
 }
 
 // mayBeCutOff reports whether another router may be the root of f now. A side with under a quarter of the share buys nothing.
 func (p *Peer) mayBeCutOff(f *feed) bool {
-	return p.getRecordedShare() < batch.SplitShare || p.hasManySilentLinks() || slices.ContainsFunc(f.root.replicas[:], func(r replica) bool {
+	return p.mayBeOnSmallSide() || slices.ContainsFunc(f.root.replicas[:], func(r replica) bool {
 		return r.link != nil && (r.link.IsSilent() || p.now-r.link.GetHeardTime() > maxReplicaSilence)
 	})
 }
@@ -48,8 +60,8 @@ func (p *Peer) reviewSettlement(f *feed) {
 	}
 }
 
-// isCaughtUp reports whether the peer is a root that has the latest saved content of version.
-func (p *Peer) isCaughtUp(f *feed, version uint64) bool {
+// isCaughtUp reports whether the peer is a root that has the latest saved content of the version numbers from first to last.
+func (p *Peer) isCaughtUp(f *feed, first, last uint64) bool {
 	h := f.holding
 	if f.root == nil || h == nil || p.selectNextHop(uint64(f.id), 0) != nil {
 		return false
@@ -58,7 +70,52 @@ func (p *Peer) isCaughtUp(f *feed, version uint64) bool {
 	// A replica reports only to the router that it takes for the root.
 	return p.now-max(h.unsettledAt, f.root.startedAt) >= settleTime &&
 		!slices.ContainsFunc(f.root.replicas[:], func(r replica) bool { return r.link != nil && !r.hasReported }) &&
-		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.first <= version && version <= a.last && p.now < a.expiresAt })
+		!slices.ContainsFunc(h.awaited, func(a awaitedRange) bool { return a.overlaps(first, last, p.now) })
+}
+
+func (a *awaitedRange) overlaps(first, last uint64, now Time) bool {
+	return a.first <= last && first <= a.last && now < a.expiresAt
+}
+
+// findReplica returns nil unless holder is one of the root's two replicas.
+func (r *rootState) findReplica(holder PeerID) *replica {
+	for index := range r.replicas {
+		if l := r.replicas[index].link; l != nil && l.peer == holder {
+			return &r.replicas[index]
+		}
+	}
+	return nil
+}
+
+// mayAskWitness reports whether a root that is not caught up can leave the confirmation of version to a witness.
+// The confirmation passes through the replicas, so only what other holders have listed is in doubt.
+func (p *Peer) mayAskWitness(f *feed, version uint64) bool {
+	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.selectNextHop(uint64(f.id), 0) != nil || p.mayBeOnSmallSide() {
+		return false
+	}
+	return f.holding == nil || !slices.ContainsFunc(f.holding.awaited, func(a awaitedRange) bool {
+		return a.overlaps(version, version, p.now) && f.root.findReplica(a.holder) == nil
+	})
+}
+
+// isReplicaCaughtUp reports whether this root is caught up, and holder is a replica that has all it has.
+func (p *Peer) isReplicaCaughtUp(f *feed, holder PeerID) bool {
+	r := f.root.findReplica(holder)
+	return r != nil && p.isCaughtUp(f, 0, math.MaxUint64) &&
+		len(p.listOverdue(f.holding, func(v *store.Version) bool { return !r.hasAcknowledged(v) })) == 0
+}
+
+// reviewWitness reports whether the peer is a witness of f, which may be nil. It must run at least once per holderWatchInterval.
+func (p *Peer) reviewWitness(f *feed) bool {
+	if f == nil || f.holding == nil || p.now >= f.holding.witnessUntil {
+		return false
+	}
+	closest, key := p.table.ListClosest(uint64(f.id), HolderCount), uint64(f.id)
+	if p.role != roleRouter || p.mayBeOnSmallSide() || len(closest) < replicaCount ||
+		(len(closest) == HolderCount && uint64(closest[HolderCount-1].Peer)^key < uint64(p.id)^key) {
+		f.holding.witnessUntil = 0
+	}
+	return f.holding.witnessUntil != 0
 }
 
 // noteInventory records which versions the root awaits from holder: the requested ones, or any if the inventory is
@@ -79,10 +136,9 @@ func (p *Peer) noteInventory(f *feed, holder PeerID, received *inventory, reques
 		}
 		h.awaited = appendBounded(h.awaited, awaited, maxAwaitedCount)
 	}
-	for index := range f.root.replicas {
-		if r := &f.root.replicas[index]; r.link != nil && r.link.peer == holder {
-			r.hasReported, isReplica = r.hasReported || isUsable, true
-		}
+	r := f.root.findReplica(holder)
+	if r != nil {
+		r.hasReported = r.hasReported || isUsable
 	}
-	return isReplica
+	return r != nil
 }

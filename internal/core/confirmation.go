@@ -1,16 +1,20 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// confirmation tells the caller of a Get that one content is the latest. A root that is caught up starts it, and each replica
+// confirmation tells the caller of a Get that one content is the latest. The root starts it, and each replica
 // must agree: a version can be saved without the root during a pause or a cut that is too short for the root to notice.
 type confirmation struct {
+	// digest is zero until a peer on the way has the version.
 	digest uint64
+	// isWitnessed means that the root is caught up, or that a witness with that content has agreed.
+	isWitnessed bool
 	// replicas are those that have yet to agree.
 	replicas []PeerID
 	// closest has the root, and its neighbors that are no further from the feed than its replicas.
@@ -19,21 +23,29 @@ type confirmation struct {
 
 func (c *confirmation) encode(w *wire.Writer) {
 	w.PutUint64(c.digest)
+	w.PutFlags(c.isWitnessed)
 	w.PutPeers(c.replicas)
 	w.PutPeers(c.closest)
 }
 
 func decodeConfirmation(r *wire.Reader) *confirmation {
-	return &confirmation{digest: r.GetUint64(), replicas: r.GetPeers(replicaCount), closest: r.GetPeers(1 + maxReplicaCandidates)}
+	c := &confirmation{digest: r.GetUint64()}
+	r.GetFlags(&c.isWitnessed)
+	c.replicas, c.closest = r.GetPeers(replicaCount), r.GetPeers(1+maxReplicaCandidates)
+	return c
 }
 
-// startConfirmation reports whether the peer is a root that is caught up. It must have a record of q's version.
-func (p *Peer) startConfirmation(m *routed, q getQuery) bool {
+// startConfirmation reports whether the peer is a root that has q's version and is caught up. Another root may still find a witness.
+func (p *Peer) startConfirmation(m *routed, q getQuery) (isCaughtUp bool) {
 	f := p.feeds.getPublic(m.feed)
-	if !p.isCaughtUp(f, q.version) {
+	own := f.findVersion(q.version)
+	if isCaughtUp = own != nil && p.isCaughtUp(f, q.version, q.version); !isCaughtUp && (m.mode != routeToKey || !p.mayAskWitness(f, q.version)) {
 		return false
 	}
-	c := &confirmation{digest: store.GetID(f.findVersion(q.version)).GetDigest(), closest: []PeerID{p.id}}
+	c := &confirmation{closest: []PeerID{p.id}}
+	if own != nil {
+		c.digest, c.isWitnessed = store.GetID(own).GetDigest(), isCaughtUp || p.reviewWitness(f)
+	}
 	var maxDistance uint64
 	for _, r := range f.root.replicas {
 		if r.link != nil {
@@ -47,7 +59,7 @@ func (p *Peer) startConfirmation(m *routed, q getQuery) bool {
 	}
 	q.confirmation, q.reached = c, nil
 	p.passConfirmation(m, q)
-	return true
+	return isCaughtUp
 }
 
 // reviewConfirmation passes a confirmation on, unless this replica has other content or knows a closer router that the root does not.
@@ -57,10 +69,14 @@ func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 	if len(c.replicas) == 0 || c.replicas[0] != p.id {
 		return
 	}
-	if own := p.feeds.getPublic(m.feed).findVersion(q.version); own != nil && store.GetID(own).GetDigest() != c.digest {
-		q.confirmation = nil
-		p.answerGet(m, q)
-		return
+	f := p.feeds.getPublic(m.feed)
+	if own := f.findVersion(q.version); own != nil {
+		if c.digest = cmp.Or(c.digest, store.GetID(own).GetDigest()); store.GetID(own).GetDigest() != c.digest {
+			q.confirmation = nil
+			p.answerGet(m, q)
+			return
+		}
+		c.isWitnessed = c.isWitnessed || p.reviewWitness(f)
 	}
 	for _, r := range p.table.ListClosest(uint64(m.feed), maxReplicaCandidates) {
 		if uint64(r.Peer)^uint64(m.feed) < uint64(p.id)^uint64(m.feed) && !r.Link.IsSilent() && !slices.Contains(c.closest, r.Peer) {
@@ -77,8 +93,9 @@ func (p *Peer) reviewConfirmation(m *routed, q getQuery) {
 func (p *Peer) passConfirmation(m *routed, q getQuery) {
 	c := q.confirmation
 	if len(c.replicas) == 0 {
-		c.closest = nil
-		p.sendAnswer(m, q, nil, true)
+		if c.closest = nil; c.isWitnessed {
+			p.sendAnswer(m, q, nil, true)
+		}
 		return
 	}
 	next := *m

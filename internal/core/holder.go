@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -127,6 +128,10 @@ func (p *Peer) maintainHolding(f *feed) {
 		watchInterval *= 2
 	}
 	h.maintainAt = p.now + p.addJitter(holderWatchInterval)
+	if p.isCaughtUp(f, 0, math.MaxUint64) {
+		h.witnessUntil = p.now + witnessLifetime
+	}
+	p.reviewWitness(f)
 	if p.isBuyingAlone(f) || h.getLatest() == nil || p.join.joinedAt == 0 {
 		return
 	}

@@ -189,7 +189,7 @@ func (p *Peer) handleInventory(m *routed) {
 	isBehind := !isReplica && h.history.Supersedes(&received.Inventory)
 	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || (isBehind && !received.isSuperseded) {
 		w := newWriter()
-		w.PutFlags(isBehind, isUsable)
+		w.PutFlags(isBehind, isUsable, p.isReplicaCaughtUp(f, m.origin.Peer))
 		w.PutUint64(h.token)
 		w.PutUvarint(received.Sequence)
 		store.PutIDs(&w, requested[max(0, len(requested)-maxCopyCount):])
@@ -203,8 +203,8 @@ func (p *Peer) handleInventory(m *routed) {
 
 // handleWant takes the root's answer to an inventory.
 func (p *Peer) handleWant(m *routed, r *wire.Reader) {
-	var isBehind, isUsable bool
-	r.GetFlags(&isBehind, &isUsable)
+	var isBehind, isUsable, isCaughtUp bool
+	r.GetFlags(&isBehind, &isUsable, &isCaughtUp)
 	token, sequence := r.GetUint64(), r.GetUvarint()
 	requested := store.ReadIDs(r, maxCopyCount)
 	f := p.feeds.getPublic(m.feed)
@@ -214,6 +214,10 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	h := f.holding
 	if isBehind {
 		h.history.MarkSuperseded(p.now)
+	}
+	// An answer that has waited through a pause or a cut says nothing about that time.
+	if isCaughtUp && p.now-m.stamp < holderWatchInterval {
+		h.witnessUntil = m.stamp + witnessLifetime
 	}
 	if h.lastRoot != m.origin.Peer {
 		h.lastRoot, h.inventoryDelay = m.origin.Peer, holderWatchInterval

@@ -230,7 +230,9 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.table.hasChanged, p.table.nearLostAt = true, p.now
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
-		f.root = nil
+		if f.root = nil; f.holding != nil {
+			f.holding.witnessUntil = 0
+		}
 		p.suspendMembership(f)
 		p.scheduleFeed(f)
 	}

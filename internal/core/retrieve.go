@@ -468,7 +468,7 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	isFound := p.answerGet(m, q)
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
-	isAnswered := isFound && p.startConfirmation(m, q)
+	isAnswered := p.startConfirmation(m, q)
 	if m.mode != routeToKey {
 		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
