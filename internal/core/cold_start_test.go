@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -18,7 +19,7 @@ func requireFastColdStart(t *testing.T, receiveOnlyCount int) {
 			n.run(90 * time.Millisecond)
 		}
 		if n.run(3 * time.Second); slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.join.joinedAt == 0 }) {
-			t.Errorf("seed %d: a tab has no link to a mesh 3 s after the last one started", seed)
+			t.Errorf("seed %d, %d receive-only tabs: a tab has no link to a mesh 3 s after the last one started", seed, receiveOnlyCount)
 		}
 	}
 }
@@ -30,5 +31,12 @@ func TestColdStartIsFastIfTheFirstTabIsReceiveOnly(t *testing.T) {
 
 func TestColdStartIsFastIfSeveralFirstTabsAreReceiveOnly(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K11", "has no link to a mesh", func(t *testing.T) { requireFastColdStart(t, 3) })
+	for count := 2; count <= bootstrap.FirstOfferCount; count++ {
+		requireFastColdStart(t, count)
+	}
+}
+
+func TestColdStartIsFastIfMoreFirstTabsAreReceiveOnlyThanAnAttemptHasOffers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K11", "has no link to a mesh", func(t *testing.T) { requireFastColdStart(t, 5) })
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/bootstrap"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
@@ -120,6 +121,10 @@ func (p *Peer) acceptTrackerOffer(offer trackerOffer) {
 		p.answerTrackerOffer(offer)
 		return
 	}
+	if j := &p.join; p.options.IsReceiveOnly && !offer.isFromReceiveOnly && len(j.heldOffers) < maxHeldOffers && j.tracker.GetMemberCount() <= bootstrap.MaxOfferCount {
+		// The other tab would take this one for a tab that may found the mesh, and wait for it.
+		p.host.AnswerThroughTracker(Signal{Peer: offer.peer, OfferID: offer.id, Payload: p.encodeSignal(0, nil)})
+	}
 	offer.description = slices.Clone(offer.description)
 	p.join.heldOffers = appendBounded(p.join.heldOffers, offer, maxHeldOffers)
 }
@@ -202,6 +207,11 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 		}
 	case header.isFromRouter:
 		p.closeLink(l)
+	case header.isFromReceiveOnly && p.join.joinedAt == 0:
+		// The offer stays open, because that tab answers it once it has a mesh.
+		if p.join.attempts.NoteReceiveOnly(p.join.tracker.GetMemberCount()) && p.mayFoundMesh() {
+			p.foundMesh()
+		}
 	}
 	p.finishCall()
 }

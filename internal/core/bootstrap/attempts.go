@@ -25,6 +25,8 @@ type Attempts struct {
 	count, sentOfferCount, answerCount int
 	// candidateOfferCount counts the offers from tabs that may found a mesh.
 	candidateOfferCount int
+	// receiveOnlyCount counts the members that answered the first attempt, and can neither give a link nor found a mesh.
+	receiveOnlyCount int
 }
 
 // NoteAttempt counts one announce with offerCount offers.
@@ -37,6 +39,16 @@ func (a *Attempts) NoteAnswer() { a.answerCount++ }
 
 // NoteCandidateOffer counts an offer from a tab that is not receive-only.
 func (a *Attempts) NoteCandidateOffer() { a.candidateOfferCount++ }
+
+// NoteReceiveOnly counts the refusal of a receive-only tab without a mesh, and reports whether all other members have sent one.
+// Only the offers of one announce go to different members.
+func (a *Attempts) NoteReceiveOnly(memberCount int) bool {
+	if a.count != 1 {
+		return false
+	}
+	a.receiveOnlyCount++
+	return a.receiveOnlyCount == memberCount-1
+}
 
 // HasOffered reports whether any attempt had an offer.
 func (a *Attempts) HasOffered() bool { return a.sentOfferCount > 0 }
@@ -84,6 +96,9 @@ func (a *Attempts) DrawFounder(memberCount int, drawFraction func() float64) boo
 	}
 	// The tracker also counts sleeping and receive-only tabs. Every other member answers offers or sends as many as this one.
 	otherCount := float64(memberCount - 1)
+	if a.count == 1 {
+		otherCount = max(otherCount-float64(a.receiveOnlyCount), 0)
+	}
 	deliveredCount := min(float64(a.sentOfferCount), float64(a.count)*otherCount)
 	candidateCount := 1 + otherCount*min(1, float64(a.candidateOfferCount+a.answerCount)/max(deliveredCount, 1))
 	hasWaited := a.count > 2 || (a.answerCount == 0 && candidateCount <= fewCandidateCount && deliveredCount >= otherCount)
