@@ -244,7 +244,7 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return 0, errors.New("the peer already watches its limit of " + strconv.Itoa(maxFeedCount) + " feeds")
 	case f == nil:
 		if options.IsPrivate {
-			p.dropFormerPublicVersions(id)
+			p.removeStoredLedger(id)
 		}
 		if f = p.addFeed(id, descriptor, options.IsPrivate); f.isPrivate {
 			f.credentialsID = options.CredentialsID

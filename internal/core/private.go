@@ -1,25 +1,10 @@
 package core
 
-import (
-	"slices"
-
-	"github.com/fetchmesh/fetchmesh/internal/core/store"
-)
+import "slices"
 
 // A private feed is an entry of its own in the feedSet, beside any public feed with its id, which the peer relays and holds
 // as if it had no private one. Messages find only public entries. A private entry has no link, no holder and no other member,
 // so only a message that is routed by its id could leave the peer, and forwardRouted drops those of newFeedMessage.
-
-// dropFormerPublicVersions precedes a private subscription. Versions that are all restored are from a run in which
-// the source was public. Any that has arrived since shows that other peers still use it so, and count on this holder.
-func (p *Peer) dropFormerPublicVersions(id FeedID) {
-	p.removeStoredLedger(id)
-	if public := p.feeds.getPublic(id); public != nil && !public.isCarried() && public.holding != nil &&
-		!slices.ContainsFunc(public.holding.history.Versions(), func(v store.Version) bool { return !v.IsRestored }) {
-		p.dropHolding(public)
-		p.scheduleFeed(public)
-	}
-}
 
 // removePrivateFeed follows the end of a private subscription to f, and its removal from group, which may be nil.
 // The next subscription may have other credentials, so it gets no record, response, version history or backoff of this one.

@@ -252,12 +252,20 @@ func TestPrivateFeedNeverReachesStorage(t *testing.T) {
 	}
 	// The application has made the source private since the disk was written.
 	disk := getDisk(n.tabs[0])
+	expected := maps.Clone(disk.entries)
 	disk.start(n, Options{})
 	disk.tab.subscribe(descriptor, SubscribeOptions{IsPrivate: true})
 	n.run(30 * time.Second)
-	if value := disk.tab.values[id]; value.Status != StatusLive || len(disk.entries) > 0 {
-		t.Errorf("the feed is %v and the disk has %d entries, expected live and none", value.Status, len(disk.entries))
+	if status := disk.tab.values[id].Status; status != StatusLive {
+		t.Errorf("the feed is %v, expected live", status)
 	}
+	delete(expected, buildLedgerKey(id))
+	if !maps.EqualFunc(disk.entries, expected, bytes.Equal) {
+		t.Errorf("the disk has %d entries, expected only the %d public versions from before", len(disk.entries), len(expected))
+	}
+	// Other peers may still use the source as public.
+	n.grow(1)
+	n.requireAllSaved(n.listRunning()[1], descriptor)
 }
 
 func TestRestoredVersionIsReportedHeldBeforeItIsAcknowledged(t *testing.T) {
