@@ -40,7 +40,8 @@ type Event struct {
 
 // Stats is a snapshot of a peer's counters and gauges.
 type Stats struct {
-	// IsJoined means that the peer is in a component of the mesh that may pay.
+	// IsJoined means that the peer is in a component of the mesh that may pay. It is false on
+	// a side of a split that cannot reach the tracker, because Get cannot reach the holders on the other sides.
 	IsJoined bool
 	// Share is the fraction of the request budget that the component may spend. It is 1 unless the mesh has split.
 	Share    float64

@@ -1,39 +1,63 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-func TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) {
-		n := newTestNetwork(t, 12)
-		descriptor := newTestDescriptor("eth")
-		id := descriptor.ComputeID("test")
-		for _, tab := range n.tabs[4:] {
-			tab.subscribe(descriptor, SubscribeOptions{})
-		}
-		n.run(20 * time.Second)
-		n.stopTracker()
-		n.partition(func(tab *testTab) int { return compareBools(tab.index < 4, false) })
-		n.run(45 * time.Second)
-		version := n.tabs[4].values[id].Record.Version - 2
-		n.isCut = nil
-		// The driver fails a link that has been silent for that long.
-		for _, tab := range n.tabs {
-			for link, remote := range tab.remotes {
-				if (tab.index < 4) != (remote.tab.index < 4) {
-					delete(tab.remotes, link)
-				}
+// requireGetAfterAPartitionWithoutTracker cuts callerCount of 16 tabs from the holders. The partition ends while the tracker is down.
+func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int) {
+	n := newTestNetwork(t, 16)
+	descriptor := newTestDescriptor("eth")
+	id := descriptor.ComputeID("test")
+	closest := n.listClosestTabs(id)
+	others, callers := closest[:len(closest)-callerCount], closest[len(closest)-callerCount:]
+	for _, tab := range others {
+		tab.subscribe(descriptor, SubscribeOptions{})
+	}
+	n.run(20 * time.Second)
+	version := n.listSaved()[0].Version
+	n.stopTracker()
+	n.partition(func(tab *testTab) int { return compareBools(slices.Contains(callers, tab), false) })
+	n.run(45 * time.Second)
+	n.isCut = nil
+	// The driver fails a link that has been silent for that long.
+	for _, tab := range n.tabs {
+		for link, remote := range tab.remotes {
+			if slices.Contains(callers, tab) != slices.Contains(callers, remote.tab) {
+				delete(tab.remotes, link)
 			}
 		}
-		if n.run(35 * time.Second); n.tabs[0].peer.GetStats().IsJoined {
-			n.requireGet(n.tabs[0], descriptor, version, GetTimeout)
+	}
+	n.run(35 * time.Second)
+	for _, tab := range callers {
+		if tab.peer.GetStats().IsJoined {
+			n.requireGet(tab, descriptor, version, GetTimeout)
 		}
-	})
+	}
+	n.isTrackerDown = false
+	n.run(30 * time.Second)
+	for _, tab := range callers {
+		if !tab.peer.GetStats().IsJoined {
+			t.Errorf("tab %d is not joined 30 s after the tracker has returned", tab.index)
+		}
+		n.requireGet(tab, descriptor, version, getTimeLimit)
+	}
+}
+
+func TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
+	t.Parallel()
+	for _, callerCount := range []int{5, 8} {
+		requireGetAfterAPartitionWithoutTracker(t, callerCount)
+	}
+}
+
+func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13) })
 }
 
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
@@ -171,7 +172,9 @@ func (p *Peer) Close(now Time) {
 // GetStats returns a snapshot of the counters.
 func (p *Peer) GetStats() Stats {
 	stats := p.stats
-	stats.IsJoined, stats.Share = p.isJoined(), p.getShare()
+	// Only the tracker can link a side of a split to the holders on the others.
+	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.join.tracker.IsUnreachable()
+	stats.IsJoined, stats.Share = p.isJoined() && !cannotMerge, p.getShare()
 	stats.IsRouter = p.role == roleRouter
 	stats.PeerCountEstimate = p.estimatePeerCount()
 	for _, l := range p.links.all {
