@@ -41,12 +41,27 @@ No protocol can return a replacement to a caller that reaches none of its holder
 Our first version also waited 7 s after every change of replicas, and an unconfirmed call swept and flooded like an unanswered one. In `field.yaml` at 30 tabs (simulated, seed 77, 4 minutes) that was 126,000 `get` messages
 for 4,800 calls, against 4,500 before the fix. Now only a silent or a first replica restarts the wait, and a caller that has a record sweeps only if links have been lost: 37,000 messages.
 
+## Witnesses
+
+That fix made a call wait for up to 7 s after every change of the root, which in a mesh with churn is over 1% of calls. The guarantee does not need the wait if the knowledge of the former root survives.
+A caught-up root tells a replica so in the answer to its inventory, if that replica has acknowledged everything. Both are then **witnesses** for 18 s, while they stay among the three closest routers that they know, do not pause, and see no sign of a cut.
+A replacement in that time is saved on the witness or, during a fault too short to notice, on the two other holders and the next router. A confirmation passes through the three closest, so it misses that only if two of them have also left and two closer ones have joined.
+Any root now starts a confirmation, also without the record, and it counts if one of the three is a witness with that content. A version that another holder has listed and the root lacks still waits.
+
+| `peak.yaml --tabs 1000 --duration 90s`, seed 1, simulated | `get` p99 |
+| --- | --- |
+| only a caught-up root confirms | 2,557 ms |
+| with witnesses | 1,116 ms; 3 of 1,787 calls over 2 s |
+
+We also looked for feeds that need no confirmation. There are none with version numbers: a provider without reorgs can still restart its numbering.
+
 ## Tests
 
-`TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent` (pause, cut and restart, of each holder, signed and not), `TestSoleSurvivingHolderAnswersWithinTheTimeLimit` and `TestGetInASettledMeshDoesNotWait`.
+`TestHolderThatMissedAReplacementDoesNotAnswerWithTheWithdrawnContent` (pause, cut and restart, of each holder, signed and not), `TestSoleSurvivingHolderAnswersWithinTheTimeLimit` `TestGetInASettledMeshDoesNotWait`,
+`TestGetDoesNotWaitForANewRootToCatchUp` and `TestReplicaThatMissedAReplacementIsNoWitness`.
 
 ## Cost
 
-Every `Get` takes two more hops. It takes up to 7 s within 7 s of a change of the feed's root or of a replica's crash, during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
-In that run the slowest 1% of calls went from 0.7 to 7 s, and the mean upload, with all changes to storage, from 653 to 717 kbit/s.
+Every `Get` takes two more hops. It takes up to 7 s after a change of holders that leaves no witness (a feed without a new version for 18 s has none but its root), during a split, and for a version that only former holders have. Before, it took one round trip in most of these cases.
+In that run, before there were witnesses, the slowest 1% of calls went from 0.7 to 7 s, and the mean upload, with all changes to storage, from 653 to 717 kbit/s.
 Small content now always comes from the root. A peer on the route still sends large content, and the root only confirms it.

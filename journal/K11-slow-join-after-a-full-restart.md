@@ -16,7 +16,11 @@ Test: `TestColdStartIsFastIfTheFirstTabIsReceiveOnly`. Two such tabs can found a
 
 We first keyed this on a later, higher count of the tracker. That changed nothing: a tab learns the count only when it announces.
 
+With two receive-only tabs first, 5 of 10 seeds were still slow, and with three all, at 11 to 20 s: a later tab could not tell that nobody before it can found a mesh.
+A receive-only tab without a mesh now says so in an empty answer to the first six offers, if it counted at most 10 members. A tab that has that answer from every other member founds the mesh at once.
+All 20 runs with two or three such tabs then have every link 3 s after the last start (`TestColdStartIsFastIfSeveralFirstTabsAreReceiveOnly`).
+
 ## What remains
 
-With two receive-only tabs first, 5 of 10 seeds are still slow, and with three all are, at 11 to 20 s. A later tab cannot tell that nobody before it can found a mesh. A receive-only tab could say so in an answer, which is the next thing to try.
-`TestColdStartIsFastIfSeveralFirstTabsAreReceiveOnly` is expected to fail. The calls after a power loss were not examined.
+The first attempt has three offers, so with four such tabs first 3 of 10 seeds are slow, and with five 6. Founding as soon as all three offers are refused would let most tabs found a mesh where most are receive-only, so we did not.
+`TestColdStartIsFastIfMoreFirstTabsAreReceiveOnlyThanAnAttemptHasOffers` is expected to fail. No caller is joined in that time. The calls after a power loss were not examined.

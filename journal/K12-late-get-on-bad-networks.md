@@ -21,3 +21,6 @@ A peer that has lost all but six neighbors now asks them at once (`TestFirstAtte
 
 Unconfirmed calls also repeat their attempts, which took a twentieth of the uplink, and other changes of the same days are in these figures. A call that has a record now retries every 2 s from its third attempt; seed 29 then had 31 late calls.
 Sending the root's queries during congestion too changed nothing beyond the noise. We kept the wait, because the alternative is a withdrawn value.
+
+The wait of 7 s after a change of the root is gone in most cases; see the [witnesses](K1-holder-that-missed-a-replacement.md#witnesses). They do not help a holder whose neighbors have all left.
+It gets the same packets as one that was cut off while the others saved a replacement, and the routers that it hears on the tracker may have that replacement, so that wait stays.

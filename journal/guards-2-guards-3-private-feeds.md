@@ -20,7 +20,7 @@ operations-3 (`Subscribe` fails, or shows a peer's content) and clients-16 (a pu
 - A private entry ends with its subscription. It used to stay until the next tick, or for 11 minutes in a tab's own group, so the next subscription got the
   previous one's record, its open request and its version history. That was the core's form of browser-1 and browser-7.
 
-A private subscription also dropped the public versions that the peer held under its id, although the root had counted them. It now drops them only if all are from an earlier run.
+A private subscription also dropped the public versions that the peer held under its id, although the root had counted them. It now [keeps them](tooling-1-private-subscription-deletes-saved-versions.md).
 
 **Options.** A secret id for private feeds would have let the routing layer filter by id alone. Every call to and from the driver would then need a translation,
 and a missed one fails silently. Filtering by the public id would also drop the replies that a peer without the private feed sends, which reveals it.

@@ -6,10 +6,15 @@
 
 **Cause.** Restored feeds beyond 84 MiB gave way whatever their age, so that a full directory would have room at once. That was judged to need an attacker, but six large feeds are enough, and every holder picks the same victim.
 
-**Fix.** A restored feed gives way only if, besides, every record's `as_of` and request time is over 12 minutes behind the wall clock. A record with neither counts as new.
+**First fix.** A restored feed gave way only if, besides, every record's `as_of` and request time was over 12 minutes behind the wall clock. A holder that restarted with a clock that fast still dropped
+a version that was saved a moment ago, and so would all three if its fetcher's clock was slow. `TestFullHolderThatRestartsWithAFastClockDropsNoVersion` shows the first.
 
-**Options.** Without any such rule, a browser whose tabs all close within 11 minutes would stay full for good. A clock that continues from run to run would need no wall clock, but tabs share one storage and would each advance it.
+**Fix.** No wall clock takes part. The rule existed because the time between runs does not count, so a storage whose runs all end within 11 minutes expired nothing and stayed full; the tooling tester (a model) suspected the same of holders that restart every 2 minutes.
+Every 15 s a store of over 6 MiB or 1,024 feeds now writes one entry per earlier run (`store/run_age.go`): that run's last time, and how long ago it was at least. The next run continues from there.
 
-**Test.** `TestRestoredFeedsGiveWayOnlyIfTheirOwnTimesAreOld`. It replaces a test that required the eviction.
+**Wrong guess.** We had rejected a clock that continues from run to run, because tabs that share a storage would each advance it. An age per earlier run has no such fault: each tab overwrites it with a valid lower bound.
+It applies only up to the time that it names, because that run may be a sibling tab that still writes.
 
-**Cost.** A directory whose last runs filled it with records without such times saves nothing new for 11 minutes after a start. A restarted holder with over 84 MiB whose clock is over 12 minutes fast can still drop a recent version.
+**Tests.** The one above, `TestRestoredFeedsGiveWayOnlyAfterRunsThatAddUpToTheRetention` and `TestRunAgeDoesNotApplyToLaterEntriesOfThatRun`. They replace `TestRestoredFeedsGiveWayOnlyIfTheirOwnTimesAreOld`, which required the eviction.
+
+**Cost.** A directory that its last runs filled within their last 11 minutes takes no new feed until it has been open for 11 minutes in all, however old it is. Spares take its part meanwhile. Earlier releases delete the new entries as damaged.
