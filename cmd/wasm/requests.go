@@ -21,6 +21,8 @@ type request struct {
 	// items is set for a batch, and checkedIndexes has those of its items that the page is checking.
 	items          []*provider.Feed
 	checkedIndexes []int
+	// afterCheck is set while the request checks the node's chain. It sends the feed's own request.
+	afterCheck func()
 }
 
 // Preconnect implements core.Host.
@@ -39,6 +41,9 @@ func (d *driver) Fetch(fetch core.FetchRequest) {
 	r := &request{feed: s.feed, items: s.feed.ResolveItems(fetch)}
 	if d.requests[fetch.ID] = r; len(r.items) > 0 {
 		sendRequest(uint32(fetch.ID), s.handle, provider.BuildBatchRequest(r.items, fetch))
+	} else if check, isNeeded := s.feed.BuildChainRequest(); isNeeded {
+		r.afterCheck = func() { sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch)) }
+		sendRequest(uint32(fetch.ID), s.handle, check)
 	} else {
 		sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch))
 	}
@@ -90,11 +95,35 @@ func HandleResponse(nowMs float64, id, status uint32) {
 	if r := d.requests[core.RequestID(id)]; r != nil && len(r.items) > 0 {
 		d.handleBatchResponse(id, r, response)
 		return
+	} else if r != nil && r.afterCheck != nil {
+		d.handleChainResponse(id, r, response)
+		return
 	}
 	d.advanceRequest(id, func(r *request) (core.FetchResult, error) {
 		result, err := r.feed.ParseResponse(response)
 		return verifyProof(r.feed, result, err)
 	})
+}
+
+// handleChainResponse is HandleResponse for a check of the chain.
+func (d *driver) handleChainResponse(id uint32, r *request, response provider.Response) {
+	if result, err := r.feed.ParseChainResponse(response); err != nil {
+		d.finishRequest(id, result, err.Error())
+		return
+	}
+	if !d.peer.AdmitExtraRequest(d.now, core.RequestID(id)) {
+		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, "the check of chainId has used the last request of maxRequestsPerMinute")
+		return
+	}
+	r.afterCheck()
+	r.afterCheck = nil
+}
+
+// CountRedirect enters the hop of a redirect in the feed's ledger. A browser hides the number of hops.
+//
+//go:wasmexport countRedirect
+func CountRedirect(nowMs float64, id uint32) {
+	beginCall(nowMs).peer.CountExtraRequest(core.RequestID(id))
 }
 
 // HandleStreamLine takes the arguments headers and line. An empty line is the end of the body.

@@ -83,6 +83,7 @@ func getVerdict(contract *Contract, previous, current *Record, o *observation) r
 func (p *Peer) planRequest(f *feed, ledger *schedule.Ledger, previous *round, current *Record, o *observation) (schedule.Plan, schedule.Pool) {
 	next, observed := previous.plan, p.buildPlanObservation(f, previous, current, o)
 	ledger.AddRequest(o.requestID, o.sentAt, observed.Share)
+	ledger.PaceExtraRequests(&f.descriptor.Contract, o.requestID, o.extraCount)
 	pooled := next.Observe(&f.descriptor.Contract, ledger, o.requestID, &observed)
 	return next, pooled
 }
@@ -134,11 +135,14 @@ func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedu
 func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *observation) {
 	switch ledger := &f.election.ledger; {
 	case o.hasTimedOut:
+		ledger.AddExtraRequests(o.requestID, o.extraCount)
 	case o.hasFailed():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
+		ledger.AddExtraRequests(o.requestID, o.extraCount)
 		ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
 	case f.isGroup():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
+		ledger.AddExtraRequests(o.requestID, o.extraCount)
 		if ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
 			ledger.ExpectConfirmation()
 		}

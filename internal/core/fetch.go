@@ -15,6 +15,8 @@ const (
 	connectionSetupTime = 700 * time.Millisecond
 	// initialWindowBytes of a response fit TCP's initial window of 10 segments, and itemEnvelopeBytes estimates the fields around one content of a batch.
 	initialWindowBytes, itemEnvelopeBytes = 11_000, 200
+	// maxExtraRequestCount is a browser's limit on redirects.
+	maxExtraRequestCount = 20
 )
 
 type request struct {
@@ -29,6 +31,8 @@ type request struct {
 	// isOvertaken means that another member's result ended the round first.
 	isOvertaken bool
 	hasTimedOut bool
+	// extraCount is the number of calls of CountExtraRequest.
+	extraCount int
 	// permittedAt is the earliest time for the request by the ranking and the ledger, for CheckInvariants.
 	permittedAt Time
 	batch       *batchRequest // Nil unless feed is a group.
@@ -160,6 +164,29 @@ func (p *Peer) expireFetches() {
 			p.completeFetch(q, &FetchResult{Outcome: OutcomeFailed})
 		}
 	}
+}
+
+// CountExtraRequest takes in that the open request id has needed a further HTTP request, such as the hop of a redirect.
+// Its result then charges the ledgers of all members for that. ChargeRequest charges the caps.
+func (p *Peer) CountExtraRequest(id RequestID) {
+	for _, q := range p.fetcher.requests {
+		if q.id == id {
+			q.extraCount = min(q.extraCount+1, maxExtraRequestCount)
+		}
+	}
+}
+
+// AdmitExtraRequest is CountExtraRequest for a request that the driver has not sent yet. It reports whether the caps allow that, and charges them.
+func (p *Peer) AdmitExtraRequest(now Time, id RequestID) (isAllowed bool) {
+	if !p.beginCall(now) {
+		return false
+	}
+	if isAllowed = slices.ContainsFunc(p.fetcher.requests, func(q *request) bool { return q.id == id && p.takeRequestToken(q.feed) }); isAllowed {
+		p.stats.PaidRequestCount++
+		p.CountExtraRequest(id)
+	}
+	p.finishCall()
+	return isAllowed
 }
 
 // HandleFetchResult passes in a response or a heartbeat.

@@ -3,7 +3,7 @@ package core
 import "github.com/fetchmesh/fetchmesh/internal/core/wire"
 
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
-const ProtocolVersion = 5
+const ProtocolVersion = 6
 
 // message is a type and a body in two immutable parts, so that one record is
 // shared by the copies sent to all children.

@@ -24,6 +24,8 @@ type observation struct {
 	evidence lease.Evidence
 	// hasTimedOut means that the provider may have answered with a version.
 	hasTimedOut bool
+	// extraCount is the number of further HTTP requests that the request has needed. It is zero in a heartbeat.
+	extraCount int
 	// The provider answered between sentAt and servedAt, most likely at servedAt.
 	sentAt, servedAt Time
 	// readAt estimates when the provider read its clock, erring early.
@@ -51,7 +53,9 @@ func (o *observation) encode(w *wire.Writer, stamp Time) {
 	w.PutUint32(o.requestID)
 	w.PutByte(byte(o.outcome))
 	w.PutByte(byte(o.verdict))
-	w.PutFlags(o.isHeartbeat, o.hasTimedOut)
+	if w.PutFlags(o.isHeartbeat, o.hasTimedOut, o.extraCount > 0); o.extraCount > 0 {
+		w.PutUvarint(uint64(o.extraCount))
+	}
 	for _, duration := range [...]time.Duration{stamp - o.sentAt, stamp - o.servedAt, stamp - o.readAt, o.retryAfter, o.lead, o.responseTime} {
 		w.PutDuration(duration)
 	}
@@ -67,7 +71,10 @@ func getPastTime(r *wire.Reader, stamp Time) Time { return max(stamp-max(r.GetDu
 func decodeObservation(r *wire.Reader, stamp Time) observation {
 	o := observation{id: r.GetUint32(), requestID: r.GetUint32(), outcome: Outcome(r.GetByte())}
 	o.verdict = min(record.Verdict(r.GetByte()), record.VerdictHeld)
-	r.GetFlags(&o.isHeartbeat, &o.hasTimedOut)
+	var hasExtraRequests bool
+	if r.GetFlags(&o.isHeartbeat, &o.hasTimedOut, &hasExtraRequests); hasExtraRequests {
+		o.extraCount = r.GetCount(maxExtraRequestCount)
+	}
 	for _, t := range [...]*Time{&o.sentAt, &o.servedAt, &o.readAt} {
 		*t = getPastTime(r, stamp)
 	}
@@ -262,7 +269,9 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 		id: uint32(p.random.Uint64()) | 1, requestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, sentAt: q.sentAt, servedAt: p.now - oneWay,
 		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.roundTrip / 2,
 	}
-	o.readAt = o.servedAt
+	if o.readAt = o.servedAt; !result.IsHeartbeat {
+		o.extraCount = q.extraCount
+	}
 	if q.isWarm && !q.isLongPoll {
 		// A lost packet or a long download delays the response by an unknown time.
 		o.readAt = q.sentAt + oneWay

@@ -95,6 +95,13 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		}
 		return response, err
 	}}
+	probe.AdmitExtraRequest = func() bool {
+		isAllowed := c.caps.admitRequest(feed.Source)
+		if isAllowed {
+			c.PaidRequestCount++
+		}
+		return isAllowed
+	}
 	interval := options.SampleInterval
 	if limit := feed.Source.MaxRequestsPerMinute; limit > 0 {
 		// A cap may be a fraction so small that its interval would overflow.

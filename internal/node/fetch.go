@@ -36,6 +36,8 @@ type Feed struct {
 	CheckContent func(content []byte) error
 	// Proofs verifies the responses of an oracle. A Node sets it to that of its peer.
 	Proofs *proof.Verifier
+	// AdmitExtraRequest counts the request that follows a check of the chain, and reports whether the caps allow it.
+	AdmitExtraRequest func() bool
 }
 
 // NewHTTPRequest converts request.
@@ -80,12 +82,20 @@ func RemoveURL(err error) error {
 	return err
 }
 
-// Request sends one paid request with f.Fetch, which must be set, and passes each heartbeat
+// Request sends one paid request with f.Fetch, which must be set, after a check of the chain if one is due. It passes each heartbeat
 // to handleHeartbeat. The error explains an unsuccessful Outcome of the final result.
 func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartbeat func(core.FetchResult)) (core.FetchResult, error) {
 	if len(fetch.Items) > 0 {
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
+	}
+	if check, isNeeded := f.BuildChainRequest(); isNeeded {
+		if result, err := f.sendRequest(ctx, check, nil, f.ParseChainResponse); err != nil {
+			return result, err
+		}
+		if f.AdmitExtraRequest != nil && !f.AdmitExtraRequest() {
+			return core.FetchResult{Outcome: core.OutcomeFailed}, ErrRateLimited
+		}
 	}
 	result, err := f.sendRequest(ctx, f.BuildRequest(fetch), handleHeartbeat, f.ParseResponse)
 	if result.Outcome != core.OutcomeContent {
@@ -167,12 +177,48 @@ func readStream(stream *provider.Stream, body io.Reader, handleHeartbeat func(co
 	return stream.Finish()
 }
 
-func (n *Node) applyDefaultFetch(feed Feed) Feed {
+// applyDefaultFetch prepares feed for the core's request id or, if that is zero, for a FetchDirect.
+func (n *Node) applyDefaultFetch(feed Feed, id core.RequestID) Feed {
+	source := feed.Source
 	if feed.Fetch == nil {
-		feed.Fetch = n.buildDefaultFetch(feed.Source)
+		feed.Fetch = func(request *http.Request) (*http.Response, error) {
+			return n.transport.redirects.send(*n.transport.client, request, func() { n.countRedirect(source, id) })
+		}
 	}
-	feed.Proofs = n.options.Peer.Proofs
+	feed.Proofs, feed.AdmitExtraRequest = n.options.Peer.Proofs, func() bool { return n.admitExtraRequest(source, id) }
 	return feed
+}
+
+// countRedirect charges a hop of the request id, which the client sends whatever the caps allow.
+func (n *Node) countRedirect(source *provider.Source, id core.RequestID) {
+	n.call(func(now core.Time) {
+		n.countRequest(source, false)
+		n.directCount++
+		n.peer.ChargeRequest(now, source.GetCapKey(), !source.IsPrivate)
+		n.peer.CountExtraRequest(id)
+	})
+}
+
+// admitDirectRequest counts a request of FetchDirect, or returns why it must not be sent.
+func (n *Node) admitDirectRequest(source *provider.Source) error {
+	err := ErrClosed
+	n.call(func(now core.Time) {
+		if err = ErrRateLimited; n.countRequest(source, true) {
+			err = nil
+			n.directCount++
+			n.peer.ChargeRequest(now, source.GetCapKey(), false)
+		}
+	})
+	return err
+}
+
+// admitExtraRequest is Feed.AdmitExtraRequest for the request id.
+func (n *Node) admitExtraRequest(source *provider.Source, id core.RequestID) (isAllowed bool) {
+	if id == 0 {
+		return n.admitDirectRequest(source) == nil
+	}
+	n.call(func(now core.Time) { isAllowed = n.peer.AdmitExtraRequest(now, id) && n.countRequest(source, false) })
+	return isAllowed
 }
 
 // GetCapWindow returns a sliding window that keeps a cap: a cap under 1 allows one request in a longer window.
@@ -200,21 +246,13 @@ func (n *Node) countRequest(source *provider.Source, isOptional bool) bool {
 
 // FetchDirect sends one paid request, bypassing the mesh. The result has verified content.
 func (n *Node) FetchDirect(ctx context.Context, feed Feed) (core.FetchResult, error) {
-	err := ErrClosed
-	n.call(func(now core.Time) {
-		if err = ErrRateLimited; n.countRequest(feed.Source, true) {
-			err = nil
-			n.directCount++
-			n.peer.ChargeRequest(now, feed.Source.GetCapKey(), false)
-		}
-	})
-	if err != nil {
+	if err := n.admitDirectRequest(feed.Source); err != nil {
 		return core.FetchResult{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, directTimeout)
 	defer cancel()
 	defer context.AfterFunc(n.ctx, cancel)()
-	result, err := n.applyDefaultFetch(feed).Request(ctx, core.FetchRequest{}, nil)
+	result, err := n.applyDefaultFetch(feed, 0).Request(ctx, core.FetchRequest{}, nil)
 	if err == nil && result.Outcome != core.OutcomeContent {
 		err = errors.New("response has no content")
 	}
@@ -231,7 +269,7 @@ func (h host) Fetch(request core.FetchRequest) {
 	w := h.watches[request.Feed]
 	ctx, cancel := context.WithCancel(h.ctx)
 	h.fetches[request.ID] = cancel
-	feed := h.applyDefaultFetch(w.feed)
+	feed := h.applyDefaultFetch(w.feed, request.ID)
 	h.countRequest(feed.Source, false)
 	if len(request.Items) > 0 {
 		h.fetchBatch(ctx, feed, request)

@@ -9,9 +9,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/provider"
 )
 
 const (
@@ -108,17 +105,4 @@ func (r *redirectTargets) send(client http.Client, request *http.Request, charge
 		r.targets[key] = redirectTarget{moved.Path, moved.RawPath, time.Now().Add(redirectTargetLifetime)}
 	}
 	return response, nil
-}
-
-// buildDefaultFetch returns the function that sends the requests of source, and counts those that a redirect adds.
-func (n *Node) buildDefaultFetch(source *provider.Source) func(*http.Request) (*http.Response, error) {
-	return func(request *http.Request) (*http.Response, error) {
-		return n.transport.redirects.send(*n.transport.client, request, func() {
-			n.call(func(now core.Time) {
-				n.countRequest(source, false)
-				n.directCount++
-				n.peer.ChargeRequest(now, source.GetCapKey(), !source.IsPrivate)
-			})
-		})
-	}
 }

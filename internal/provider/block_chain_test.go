@@ -1,22 +1,41 @@
 package provider
 
 import (
-	"bytes"
+	"cmp"
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestBlockOfAnotherChainIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, "clients-12", "a block of chain 31337 was accepted", func(t *testing.T) {
-		feed := newTestFeed(t, ethereumBase+`"query":"block","chainId":1`)
-		body := `{"id":1,"result":{"number":"0x10","timestamp":"0x6b49d200","hash":"0x` + joinWords("ab") + `","parentHash":"0x` + joinWords("cd") + `"}}`
-		if bytes.Contains(feed.BuildRequest(core.FetchRequest{}).Body, []byte("eth_chainId")) {
-			body = `[` + body + `,{"id":2,"result":"0x7a69"}]`
+	cases := loadParsingCases(t)
+	for _, test := range cases.ChainChecks {
+		feed, err := cases.declareFeed(caseSource{"kind": []byte(`"ethereum"`)}, nil)
+		if err != nil {
+			t.Fatal(err)
 		}
-		if _, err := feed.ParseResponse(Response{Status: 200, Body: []byte(body)}); err == nil {
-			t.Error("a block of chain 31337 was accepted for chainId 1")
+		if request, _ := feed.BuildChainRequest(); string(request.Body) != `{"jsonrpc":"2.0","id":1,"method":"eth_chainId","params":[]}` {
+			t.Errorf("%s: got the request %s", test.Name, request.Body)
 		}
-	})
+		result, err := feed.ParseChainResponse(Response{Status: cmp.Or(test.Status, 200), Body: []byte(test.Body)})
+		if _, isNeeded := feed.BuildChainRequest(); isNeeded != (test.Expected.Failure != "") || isNeeded != (err != nil) {
+			t.Errorf("%s: got error %v, and the need for another check is %v", test.Name, err, isNeeded)
+		} else if isNeeded {
+			checkOutcome(t, test.Name, feed, result, err, test.Expected)
+		}
+	}
+}
+
+func TestBlockThatCannotFollowTheLastCallsForAnotherCheck(t *testing.T) {
+	feed := newTestFeed(t, ethereumBase+`"query":"block","chainId":1`)
+	if _, err := feed.ParseChainResponse(Response{Status: 200, Body: []byte(`{"result":"0x1"}`)}); err != nil {
+		t.Fatal(err)
+	}
+	// The second block is from a lagging replica, and the third from another chain.
+	for index, position := range []string{`"0x1000","timestamp":"0x6b49d200"`, `"0x800","timestamp":"0x6b49d000"`, `"0x10","timestamp":"0x6b49d00c"`} {
+		result, _ := parseRPCResult(feed, `{"number":`+position+`,"hash":"0x`+joinWords("ab")+`","parentHash":"0x`+joinWords("cd")+`"}`)
+		if _, isNeeded := feed.BuildChainRequest(); isNeeded != (index == 2) || isNeeded != (result.Outcome == core.OutcomeFailed) {
+			t.Errorf("block %s: got the outcome %v, and the need for a check is %v", position, result.Outcome, isNeeded)
+		}
+	}
 }

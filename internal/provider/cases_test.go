@@ -36,6 +36,11 @@ type parsingCases struct {
 		Parameters map[string]string
 		Message    string
 	}
+	ChainChecks []struct {
+		Name, Body string
+		Status     int
+		Expected   caseOutcome
+	}
 	SourcePairs []struct {
 		Name       string
 		IsSameFeed bool

@@ -51,13 +51,14 @@ type ethereumFormat struct {
 	batch     callBatch
 	// lacksOverrides is set once the node has refused or ignored a state override. The feeds built from this one share it.
 	lacksOverrides *atomic.Bool
+	chain          *chainCheck
 }
 
 func (s *Source) readEthereum(root section) *ethereumFormat {
 	if !root.has("query") {
 		root.fail("query", "is missing, expected one of: "+strings.Join(ethereumQueryNames, " "))
 	}
-	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: new(atomic.Bool)}
+	f := &ethereumFormat{query: ethereumQuery(root.getChoice("query", ethereumQueryNames...)), lacksOverrides: new(atomic.Bool), chain: new(chainCheck)}
 	root.checkKeys(commonKeys + "query chainId blockTimeMs blockTag multicall" + [...]string{"", " to data", " addresses token", " calls"}[f.query])
 	if f.chainID = root.getInteger("chainId", 0, 1<<53); f.chainID == 0 {
 		root.fail("chainId", "is missing: it keeps the feeds of different chains apart")
@@ -237,7 +238,7 @@ func (f *ethereumFormat) parseBody(response Response, feeds []*Feed) (itemReader
 		return nil, core.OutcomeFailed, errors.New("response has no JSON-RPC result")
 	}
 	if f.query == queryBlock {
-		return func(int) (core.FetchResult, error) { return f.describeTimestamp(parseBlock(value)) }, core.OutcomeContent, nil
+		return func(int) (core.FetchResult, error) { return f.describeTimestamp(f.parseBlock(value)) }, core.OutcomeContent, nil
 	}
 	return f.parseCallOutput(value, feeds)
 }
@@ -269,7 +270,7 @@ func buildBlockResult(numberKey string, number, timestamp uint64, members string
 }
 
 // parseBlock keeps a fixed set of fields, so that every node implementation gives the same content.
-func parseBlock(block *node) (core.FetchResult, error) {
+func (f *ethereumFormat) parseBlock(block *node) (core.FetchResult, error) {
 	number, numberErr := formatHex.parse(block.findText("number"))
 	timestamp, timestampErr := formatHex.parse(block.findText("timestamp"))
 	if numberErr != nil || timestampErr != nil {
@@ -291,7 +292,7 @@ func parseBlock(block *node) (core.FetchResult, error) {
 		}
 		members += `,"` + key + `":"` + text + `"`
 	}
-	return buildBlockResult("number", number, timestamp, members), nil
+	return buildBlockResult("number", number, timestamp, members), f.chain.acceptBlock(number, timestamp)
 }
 
 var errBatchLacksGas error = itemError{errors.New("a call of the batch may have run out of gas"), core.ItemErrorReverted}
@@ -313,7 +314,7 @@ func (f *ethereumFormat) parseCallOutput(value *node, feeds []*Feed) (itemReader
 		return nil, core.OutcomeFailed, errors.New("eth_call result is malformed")
 	}
 	if output.chainID != f.chainID {
-		return nil, core.OutcomeRejected, errors.New("node is on chain " + strconv.FormatUint(output.chainID, 10) + ", expected chainId " + strconv.FormatUint(f.chainID, 10))
+		return nil, core.OutcomeRejected, f.buildChainError(output.chainID)
 	}
 	outputs := splitOutput(output, feeds)
 	if mayLackGas(feeds, outputs) {

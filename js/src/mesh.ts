@@ -172,7 +172,7 @@ class PageMesh implements Mesh {
     const startedAt = performance.now();
     let error: Error | undefined;
     try {
-      const result = await fetchReading(client, definition, this.abortController.signal);
+      const result = await fetchReading(client, definition, this.abortController.signal, () => caps.takeDirectToken(definition));
       return deriveValue(feed, buildValue(buildEntry(result, this.getEpoch(definition)), result.data, 'provider'));
     } catch (thrown) {
       error = toError(thrown);

@@ -132,6 +132,12 @@ export class RequestCaps {
     for (const cap of caps) cap.charge(now);
   }
 
+  /** Counts the second request of a poll, or throws. */
+  takeExtraToken(feed: CappedFeed): void {
+    this.takeMeshToken(feed);
+    this.reportCharge(feed, true);
+  }
+
   /** Counts a request that has been sent without a token. */
   chargeRedirect(feed: CappedFeed): void {
     for (const cap of this.listCaps(feed)) cap.charge(performance.now());

@@ -31,6 +31,15 @@ test.for(PARSING_CASES.responses)('direct mode reads $name', async ({ source, pa
   expect(error.message).not.toContain('SECRET');
 });
 
+test.for(PARSING_CASES.chainChecks)('clients-12: the query block meets $name', async ({ status, body, expected }) => {
+  const hash = `0x${'ab'.repeat(32)}`;
+  const fetch = vi.fn(() => Promise.resolve(Response.json({ result: { number: '0x10', timestamp: '0x6b49d200', hash, parentHash: hash } })));
+  vi.stubGlobal('fetch', fetch.mockResolvedValueOnce(new Response(body, { status })));
+  const outcome = await fetchReading(new ProviderClient(), getDefinition(declareFeed({ kind: 'ethereum' })), new AbortController().signal).catch((error: unknown) => error);
+  expect(outcome).toMatchObject(expected.failure ? { kind: expected.failure, message: expect.stringContaining(expected.message ?? '') } : { data: { number: 16 } });
+  expect(fetch).toHaveBeenCalledTimes(expected.failure ? 1 : 2);
+});
+
 function checkOutcome(outcome: DirectResult<unknown> | ProviderError | undefined, expected: ResponseCase['expected'] | undefined): void {
   if (outcome instanceof Error) {
     expect([outcome.kind, outcome.message]).toEqual([expected?.failure, expect.stringContaining(expected?.message ?? '')]);

@@ -26,6 +26,8 @@ interface BatchCase extends Omit<ResponseCase, 'expected'> {
 export const PARSING_CASES = JSON.parse(readFileSync(new URL('../../testdata/parsing-cases.json', import.meta.url), 'utf8')) as {
   defaults: Record<'http' | 'ethereum', CaseSource>;
   batches: BatchCase[];
+  /** Responses to eth_chainId for the query `block` of chain 1. */
+  chainChecks: Omit<ResponseCase, 'source'>[];
   refusedSources: { source: CaseSource; parameters?: FeedParameters; message: string }[];
   sourcePairs: { name: string; isSameFeed: boolean; sources: CaseSource[] }[];
   responses: ResponseCase[];

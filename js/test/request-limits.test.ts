@@ -90,7 +90,7 @@ test('a redirect to another path is followed each time, counted and capped', asy
   expect(await countRedirectedRequests('/versions/1', 10)).toEqual([10, 10]);
 });
 
-test.fails('field-11: a redirect to another path costs at most 1.5 requests per sample', async () => {
+test('field-11: a redirect to another path costs at most 1.5 requests per sample', async () => {
   expect((await countRedirectedRequests('/v2/prices'))[0]).toBeLessThanOrEqual(45);
 });
 

@@ -34,7 +34,7 @@ interface Reply {
 
 type Outcome = { content: string; version?: bigint; publishedAt?: number } | { failure: string };
 
-async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = {} }: Reply): Promise<[unknown, Outcome]> {
+async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = {} }: Reply, chainId = '0x1'): Promise<[unknown, Outcome]> {
   const { document, parameters, isVersioned } = getDefinition(feed);
   const handle = nextHandle++;
   messages.length = 0;
@@ -42,7 +42,12 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
   try {
     await waitForTask();
     expect(findMessage('subscription_failed')).toBeUndefined();
-    const { request, httpRequest } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000, interval: 2 });
+    const first = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000, interval: 2 });
+    if (first.httpRequest.body?.includes('eth_chainId')) {
+      driver.handleMessage({ type: 'response', request: first.request, status: 200, headers: '', body: new TextEncoder().encode(JSON.stringify({ result: chainId })) });
+      await waitForTask();
+    }
+    const { request, httpRequest } = findMessage('fetch') ?? first;
     driver.handleMessage({ type: 'response', request, status, headers: Object.entries(headers).flat().join('\n'), body: new TextEncoder().encode(body) });
     await waitForTask();
     if (findMessage('check_content')) driver.handleMessage({ type: 'content_accepted', request });
@@ -55,6 +60,11 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
     driver.handleMessage({ type: 'unsubscribe', handle });
   }
 }
+
+test('clients-12: the module requests no block from a node of another chain', { timeout: 30_000 }, async () => {
+  const feed = declareFeed({ kind: 'ethereum', key: 'other-chain', scope: 'private' });
+  expect(await runInModule(feed, { body: '' }, '0x7a69')).toMatchObject([{ body: expect.stringContaining('eth_chainId') }, { failure: 'provider_rejected' }]);
+});
 
 test('the Worker sends a request relative to the page, and aborts it on unsubscribe', { timeout: 30_000 }, async () => {
   const fetch = vi.fn<(url: string, init: RequestInit) => Promise<Response>>(() => new Promise(() => undefined));

@@ -98,6 +98,8 @@ type Ledger struct {
 	removedAt wire.Time
 	// heartbeatAt is when a long poll last showed the current version, or zero.
 	heartbeatAt wire.Time
+	// extraRequestsPaidAt is the state of PaceExtraRequests, or zero.
+	extraRequestsPaidAt wire.Time
 	// recentCount is the number of requests since the current version was found.
 	recentCount int
 	// previousCount is the number of requests that may have returned the previous version.
@@ -289,6 +291,9 @@ func (l *Ledger) Merge(other *Ledger, now wire.Time) {
 		l.mergeEntry(e, now)
 	}
 	l.window.merge(completed, now, l.getInitialBucket())
+	if other.getExtraRequestEnd() > l.getExtraRequestEnd() {
+		l.extraRequestsPaidAt = other.extraRequestsPaidAt
+	}
 	l.previousCount, l.heartbeatAt = max(l.previousCount, other.previousCount), max(l.heartbeatAt, min(other.heartbeatAt, now))
 	l.isWoken, l.hasWokenRequest = l.isWoken && !other.hasWokenRequest, l.hasWokenRequest || other.hasWokenRequest
 }

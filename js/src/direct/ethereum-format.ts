@@ -1,7 +1,8 @@
 import { DEFAULT_GAS_LIMIT, MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import type { EthereumCall, EthereumOptions } from '../sources/ethereum.ts';
-import type { BatchFormat, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
+import type { BatchFormat, ChainRequest, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
+import { ChainCheck } from './chain-check.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
@@ -28,6 +29,17 @@ const MAX_CODE_BYTES = 48_000;
 const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas';
 /** The URLs of the nodes that have refused or ignored a state override. */
 const urlsWithoutOverrides = new Set<string>();
+/** The feeds of one call of `ethereum` share a check. */
+const chainChecks = new WeakMap<EthereumOptions, ChainCheck>();
+
+/** Reports whether `body` is the error of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer. */
+function isUnsupportedMethod(body: Uint8Array): boolean {
+  try {
+    return ['-32601', '-32004'].includes(findNode(parseTree(new TextDecoder().decode(body)), ['error', 'code'])?.text ?? '');
+  } catch {
+    return false; // The caller reports invalid JSON.
+  }
+}
 
 function classifyRpcError(failure: JsonNode): FailureKind {
   const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
@@ -43,7 +55,7 @@ function buildReading(numberKey: string, number: number, timestamp: number, memb
   return { version: BigInt(number), publishedAt: Math.max(timestamp * 1000, 1), content };
 }
 
-function parseBlock(block: JsonNode): Reading {
+function parseBlock(block: JsonNode, chain: ChainCheck): Reading {
   const readText = (key: string): string => findNode(block, [key])?.text.toLowerCase() ?? '';
   const readInteger = (key: string): number => Number(parseNumber(`result.${key}`, readText(key), 'hex'));
   const members: Record<string, string> = {};
@@ -54,6 +66,7 @@ function parseBlock(block: JsonNode): Reading {
   for (const key of ['gasUsed', 'gasLimit', 'baseFeePerGas']) {
     if (readText(key) !== '') members[key] = String(BigInt(readText(key)));
   }
+  chain.acceptBlock(readInteger('number'), readInteger('timestamp'));
   return buildReading('number', readInteger('number'), readInteger('timestamp'), members);
 }
 
@@ -88,6 +101,7 @@ export class EthereumFormat implements DirectFormat {
   private readonly options: EthereumOptions;
   private readonly query: EthereumQuery;
   private readonly calls: ContractCall[];
+  private readonly chain: ChainCheck;
   /** The address of Multicall3, or undefined for a deployless call. */
   private readonly contract: string | undefined;
 
@@ -95,6 +109,8 @@ export class EthereumFormat implements DirectFormat {
     this.options = options;
     this.query = query;
     this.calls = listCalls(query);
+    this.chain = chainChecks.get(options) ?? new ChainCheck();
+    chainChecks.set(options, this.chain);
     this.contract = options.multicall === 'deployless' ? undefined : options.multicall;
     if (query.query === 'block') return;
     const callBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
@@ -109,12 +125,30 @@ export class EthereumFormat implements DirectFormat {
     };
   }
 
+  getChainRequest(): ChainRequest | undefined {
+    if (this.batch || this.chain.isConfirmed) return undefined;
+    const confirmChain = (body: Uint8Array, isSuccess: boolean): boolean => {
+      // A node or a proxy that does not offer the method cannot be checked.
+      if (!isUnsupportedMethod(body)) {
+        if (!isSuccess) return false;
+        const [, digits] = /^(?:0x)?([0-9a-f]+)$/i.exec(parseRpcResult(this.options, body).text) ?? [];
+        if (digits) this.checkChainId(Number(`0x${digits}`));
+      }
+      return (this.chain.isConfirmed = true);
+    };
+    return { request: this.buildRpcRequest('eth_chainId', []), confirmChain };
+  }
+
   buildRequest(): HttpRequest {
     return this.batch ? this.buildCallRequest([this]) : this.buildRpcRequest('eth_getBlockByNumber', [this.options.blockTag ?? 'latest', false]);
   }
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
-    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body)), ...readCacheHeaders(headers) };
+    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body), this.chain), ...readCacheHeaders(headers) };
+  }
+
+  private checkChainId(chainId: number): void {
+    if (chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${chainId}, expected chainId ${this.options.chainId}`, 'rejected');
   }
 
   private buildRpcRequest(method: string, params: unknown[]): HttpRequest {
@@ -151,7 +185,7 @@ export class EthereumFormat implements DirectFormat {
       if (error instanceof MissingIsolatorError) urlsWithoutOverrides.add(this.options.url);
       throw hasIsolatedCalls && !(error instanceof MissingIsolatorError) ? new ProviderError(BATCH_LACKS_GAS, 'failed', 0, true) : error;
     }
-    if (output.chainId !== this.options.chainId) throw new ProviderError(`node is on chain ${output.chainId}, expected chainId ${this.options.chainId}`, 'rejected');
+    this.checkChainId(output.chainId);
     const outputs = formats.map(({ calls }) => ({ ...output, results: output.results.splice(0, calls.length) }));
     // A call that is not isolated fails with no data when earlier feeds have used the gas.
     const mayLackGas = outputs.some(({ results }, index) => index > 0 && formats[index]?.query.query === 'balances' && results.some(({ isSuccess, data }) => !isSuccess && data === ''));

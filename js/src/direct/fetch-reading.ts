@@ -21,6 +21,7 @@ export interface PolledResponse {
   wallClock: number;
   /** `sentAt` on both clocks. */
   sendTime: Deadline;
+  isRedirected?: boolean;
 }
 
 export interface DirectResult<T> extends PolledResponse {
@@ -30,14 +31,17 @@ export interface DirectResult<T> extends PolledResponse {
 const toProviderError = (error: unknown): ProviderError => (error instanceof ProviderError ? error : new ProviderError(toError(error).message, 'failed'));
 
 /** Sends one request for one feed without the mesh engine. The caller has a token of RequestCaps. */
-export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal): Promise<DirectResult<T>> {
-  const outcome = await (await fetchReadings(client, [feed], signal))[0];
+export async function fetchReading<T>(client: ProviderClient, feed: FeedDefinition<T>, signal: AbortSignal, takeToken?: () => void): Promise<DirectResult<T>> {
+  const outcome = await (await fetchReadings(client, [feed], signal, takeToken))[0];
   if (outcome instanceof Error) throw outcome;
   return outcome as DirectResult<T>;
 }
 
-/** Sends one request for `feeds`, which have one `BatchFormat.key` if there are several. Rejects if it fails as a whole. */
-export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefinition<T>[], signal: AbortSignal): Promise<Promise<DirectResult<T> | ProviderError>[]> {
+/**
+ * Sends one request for `feeds`, which have one `BatchFormat.key` if there are several. Rejects if it fails as a whole.
+ * If a check of the chain has used the caller's token, `takeToken` takes another, or throws.
+ */
+export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefinition<T>[], signal: AbortSignal, takeToken?: () => void): Promise<Promise<DirectResult<T> | ProviderError>[]> {
   const [first] = feeds as [FeedDefinition<T>];
   const formats = feeds.map(({ format }) => format);
   const { batch } = first.format;
@@ -50,19 +54,29 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
+    const check = first.format.getChainRequest?.();
+    if (check) {
+      response = await client.send(first, check.request, controller.signal);
+      let checkBody = new Uint8Array();
+      for await (checkBody of readBody(response, false));
+      if (!check.confirmChain(checkBody, response.ok)) throw classifyStatus(response, checkBody);
+      response = undefined;
+      controller.signal.throwIfAborted();
+      takeToken?.();
+    }
     const [sendTime, sentAt] = [Deadline.after(0), performance.now()];
     response = await client.send(first, batch?.buildRequest(formats) ?? first.format.buildRequest(), controller.signal);
     let body = new Uint8Array();
     if (response.ok || response.status === 403) for await (body of readBody(response, false));
     if (!response.ok) throw classifyStatus(response, body);
-    const [receivedAt, wallClock] = [performance.now(), Date.now()];
+    const [receivedAt, wallClock, isRedirected] = [performance.now(), Date.now(), response.redirected];
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
     const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
     const decodeItem = async (feed: FeedDefinition<T>, index: number): Promise<DirectResult<T>> => {
       const reading = readItem(index);
       const { length } = reading.content;
       if (length > MAX_CONTENT_BYTES) throw new ProviderError(`content has ${length} bytes, expected at most ${MAX_CONTENT_BYTES}`, 'rejected');
-      return { reading, sentAt, receivedAt, wallClock, sendTime, data: await feed.decode(reading.content) };
+      return { reading, sentAt, receivedAt, wallClock, sendTime, isRedirected, data: await feed.decode(reading.content) };
     };
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {

@@ -12,6 +12,8 @@ const MAX_BACKOFF_MS = 60_000;
 const WEIGHT_TOLERANCE = 1e-9;
 /** How long before the end of a lease the poll that renews it should be answered, and the least wait for that poll. */
 const RENEWAL_MARGIN_MS = 500;
+/** A redirected poll is two requests. This keeps them under 1.5 per interval, unless a lease needs an earlier poll. */
+const REDIRECT_INTERVAL_FACTOR = 1.4;
 
 export interface PollListener<T> {
   onResult(outcome: DirectResult<T> | ProviderError): void;
@@ -171,7 +173,7 @@ export class Poller<T> implements BisectionMember {
     let outcomes: Promise<DirectResult<unknown> | ProviderError>[];
     let error: ProviderError | undefined;
     try {
-      outcomes = await fetchReadings(this.context.client, members.map(({ feed }) => feed), abortController.signal);
+      outcomes = await fetchReadings(this.context.client, members.map(({ feed }) => feed), abortController.signal, () => this.context.caps.takeExtraToken(this.feed));
     } catch (thrown) {
       error = thrown as ProviderError;
       outcomes = members.map(() => Promise.resolve(thrown as ProviderError));
@@ -204,7 +206,7 @@ export class Poller<T> implements BisectionMember {
       this.schedule(Math.max(this.getBackoffMs(this.failureCount), this.failure.retryAfterMs) * backoffFactor);
     } else {
       this.lastDurationMs = performance.now() - startedAt;
-      this.schedule(startedAt + pollIntervalMs - performance.now());
+      this.schedule(startedAt + pollIntervalMs * ((outcome as DirectResult<T>).isRedirected ? REDIRECT_INTERVAL_FACTOR : 1) - performance.now());
     }
     this.isCapped = false;
     this.listener.onResult(outcome);

@@ -48,6 +48,7 @@ export type LinkCommand =
   | { type: 'close_channel' | 'close_link'; link: number };
 
 export type RequestReport =
+  | { type: 'redirected'; request: number }
   | { type: 'response'; request: number; status: number; headers: string; body: Bytes }
   | { type: 'stream_line'; request: number; headers: string; line: Bytes }
   | { type: 'content_accepted'; request: number }

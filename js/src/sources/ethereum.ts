@@ -1,3 +1,4 @@
+import { MAX_BLOCKS_PER_SECOND } from '../direct/chain-check.ts';
 import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direct/ethereum-format.ts';
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
@@ -68,7 +69,6 @@ export interface Ethereum {
   balances(addresses: readonly string[], options?: { token?: string }): Feed<EthereumBalances>;
 }
 
-const MAX_BLOCKS_PER_SECOND = 16;
 const MAINNET_BLOCK_TIME_MS = 12_000;
 
 /** The content of a feed with `T` as its data: integers that may exceed 2^53 are decimal strings. */

@@ -58,10 +58,19 @@ export interface Reading {
   date?: number;
 }
 
+/** The request for a node's chain id. */
+export interface ChainRequest {
+  request: HttpRequest;
+  /** Returns false for an HTTP error that says nothing about the method. Throws for another chain, or for an error inside a successful response. */
+  confirmChain(body: Uint8Array, isSuccess: boolean): boolean;
+}
+
 /** Builds requests and parses responses in the page, with the same results as internal/provider. */
 export interface DirectFormat {
   /** Loads what the other methods need. Only an oracle has it. */
   prepare?(): Promise<void>;
+  /** Returns the request that must succeed before that of `buildRequest`, if one is due. Only the query `block` has one. */
+  getChainRequest?(): ChainRequest | undefined;
   buildRequest(): HttpRequest;
   parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
   /** Set if the feed can share a request with others. */

@@ -31,6 +31,7 @@ export interface WasmCalls {
   subscribe: [handle: number, restoredEpoch: number];
   unsubscribe: [handle: number];
   get: [handle: number, version: bigint];
+  countRedirect: [request: number];
   handleResponse: [request: number, status: number];
   handleStreamLine: [request: number];
   acceptContent: [request: number];

@@ -93,6 +93,8 @@ export class Driver {
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
         return peer.call('get', [message.handle, message.version], message.document, message.parameters);
+      case 'redirected':
+        return peer.call('countRedirect', [message.request]);
       case 'response':
         return peer.call('handleResponse', [message.request, message.status], message.headers, message.body);
       case 'stream_line':

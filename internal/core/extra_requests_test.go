@@ -1,0 +1,67 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
+	t.Parallel()
+	const period, window = 4 * time.Second, 10 * time.Minute
+	for name, contract := range map[string]Contract{"declared": {Timing: record.TimingDeclared, Period: period}, "sampled": {Timing: record.TimingSampled, Period: period}, "none": {Timing: record.TimingNone}} {
+		minCost := 0.8
+		if contract.Timing == record.TimingNone {
+			minCost = 0.2 // Its mean interval grows with the delay of its requests.
+		}
+		for _, isBatched := range []bool{false, true} {
+			n := newTestNetwork(t, 8)
+			descriptor, source := newTestDescriptor("redirected"), newBatchedSource(n, contract, 1)
+			descriptor.Contract = contract
+			n.respond = func(*Descriptor) FetchResult {
+				return n.signResponse(descriptor, uint64(n.now/period)+1, n.now.Truncate(period))
+			}
+			for _, tab := range n.tabs {
+				tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+					for _, q := range tab.peer.fetcher.requests {
+						tab.peer.CountExtraRequest(q.id)
+					}
+					return result, 0
+				}
+				if isBatched {
+					source.subscribeFeeds(tab, source.feeds)
+				} else {
+					tab.subscribe(descriptor, SubscribeOptions{})
+				}
+			}
+			for index := range 3 {
+				n.requestTimes = nil
+				n.run(window)
+				cost := 2 * float64(len(n.requestTimes)) / float64(window/period)
+				if cost > 1.5 || cost < minCost {
+					t.Errorf("%s, isBatched %v: %.2f requests per update in window %d, expected %v to 1.5", name, isBatched, cost, index, minCost)
+				}
+			}
+		}
+	}
+}
+
+func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
+	n := newTestNetwork(t, 1)
+	tab, descriptor := n.tabs[0], newTestDescriptor("capped")
+	var verdicts []bool
+	tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+		tab.call(func(now Time) {
+			verdicts = append(verdicts, tab.peer.AdmitExtraRequest(now, tab.peer.fetcher.requests[0].id))
+		})
+		return result, 0
+	}
+	tab.call(func(now Time) { tab.peer.SetRequestCap(now, 3) })
+	tab.subscribe(descriptor, SubscribeOptions{})
+	n.run(50 * time.Second)
+	if !slices.Equal(verdicts, []bool{true, false}) {
+		t.Errorf("got the verdicts %v under a cap of 3, expected one extra request", verdicts)
+	}
+}

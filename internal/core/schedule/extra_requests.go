@@ -1,0 +1,46 @@
+package schedule
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// extraRequestRate is the most extra requests per update. A feed whose every request has one then costs twice that.
+	extraRequestRate = 0.7
+	// extraRequestBurst extra requests delay nothing, so that each member of a new shortlist can check its node's chain.
+	extraRequestBurst = 5
+	// maxExtraRequestDelay bounds a delay that another peer reports.
+	maxExtraRequestDelay = costWindow
+)
+
+// AddExtraRequests adds the cost of count further HTTP requests that request id has needed, such as the hops of a redirect.
+// They return no version, so they count only toward the average. It reports whether id is between AddRequest and Settle, and otherwise has no effect.
+func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
+	e := l.findEntry(id)
+	if e == nil || e.kind != unsettled {
+		return false
+	}
+	if count > 0 {
+		l.window.add(e.at, bucket{spending: cost(count) * e.cost})
+	}
+	return true
+}
+
+// PaceExtraRequests is AddExtraRequests for a feed that is not batched. The balance alone would not slow it, because
+// a ledger in debt still allows one request per update. So a leaky bucket keeps the extra requests to extraRequestRate.
+func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count int) {
+	if count > 0 && l.AddExtraRequests(id, count) {
+		e := l.findEntry(id)
+		interval := cmp.Or(contract.Period, getLongestInterval(contract), min(l.getMeanInterval(), maxCoveredDelay))
+		gap := time.Duration(float64(min(interval, costWindow)) / extraRequestRate)
+		paidAt := max(l.getExtraRequestEnd(), e.at-extraRequestBurst*gap) + gap*time.Duration(cost(count)*e.cost)/time.Duration(requestCost)
+		l.extraRequestsPaidAt = min(paidAt, e.at+maxExtraRequestDelay)
+	}
+}
+
+// getExtraRequestEnd returns the time from which the extra requests allow another request.
+func (l *Ledger) getExtraRequestEnd() wire.Time { return cmp.Or(l.extraRequestsPaidAt, -wire.Never) }
