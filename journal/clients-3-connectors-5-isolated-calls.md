@@ -15,8 +15,11 @@
 
 **Options not taken.** `STATICCALL` for every batch is shorter, but fails Uniswap's quoters, which write and then revert, and each such failure uses all the gas. Halving for every failure without data was written first: plain `require` without a message is common, and would have halved the batch of every peer.
 
-**Open.** The calls within one `calls` feed still share their gas. A shared viem read that ends with `INVALID` can make that whole feed fail, and the other reads then fail with `StaleReadError`. None gets a wrong value. The next thing to try is to divide the tab's set of reads when its feed runs out of gas; only the fetcher knows that cause today.
+**viem.** The calls within one `calls` feed share their gas, so a read that ended with `INVALID` failed the tab's other reads with `StaleReadError`. Only the fetcher knows why a feed fails,
+so a tab whose feed fails now also watches the feed without calls. If that has a later block, the failing feed's calls go to the provider for 10 minutes, and those that it answers return to the feed once.
+A result after a failure with no data is not used either, because a call that catches its own lack of gas returns a wrong value. Falling back at every failure was rejected: all tabs would pay during an outage.
+This costs one more feed per chain during a failure, and one request per tab and call to find the cause.
 
-**Tests.** `TestFeedsOfOneEthCallDoNotAffectEachOther` on anvil, cases in `testdata/parsing-cases.json`, and `connectors-5` in `js/test/viem.test.ts`, of which the second is expected to fail. The table's case for Multicall3 has the new request and response, encoded by viem; its expected results are unchanged.
+**Tests.** `TestFeedsOfOneEthCallDoNotAffectEachOther` on anvil, cases in `testdata/parsing-cases.json`, and `connectors-5` in `js/test/viem.test.ts`. The table's case for Multicall3 has the new request and response, encoded by viem; its expected results are unchanged.
 
 **Cost.** About 230 bytes more per `call` feed in the request and in the response. A deployless request has room for fewer feeds. On a node without state overrides each such feed gets its own request.

@@ -120,16 +120,23 @@ test.for<[string, boolean, (client: TestClient) => Promise<unknown>]>([
 
 test('a multicall keeps its order, and a revert fails only its own item', async () => {
   const { client } = openReads();
-  const walletBalance = { ...token, functionName: 'balanceOf', args: [WALLET] } as const;
-  const contracts = [walletBalance, supply, { ...token, functionName: 'getPrice' }, walletBalance] as const;
+  const contracts = [supply, { ...token, functionName: 'getPrice' }, decimals] as const;
   expect(await settle(client.multicall({ contracts }))).toMatchObject([
-    { status: 'success', result: PROVIDER_VALUE },
     { status: 'success', result: 100n },
     { status: 'failure', error: { cause: { name: 'ContractFunctionRevertedError', data: { errorName: 'NoPrice' } } } },
-    { status: 'success', result: PROVIDER_VALUE },
+    { status: 'success', result: 100n },
   ]);
-  expect(await settle(client.multicall({ contracts: [supply, walletBalance], allowFailure: false }))).toEqual([100n, PROVIDER_VALUE]);
+  expect(await settle(client.multicall({ contracts: [supply, decimals], allowFailure: false }))).toEqual([100n, 100n]);
   expect(await settle(client.multicall({ contracts, allowFailure: false }))).toMatchObject({ name: 'ContractFunctionExecutionError' });
+  expect(node.providerMethods).toEqual([]);
+});
+
+test.for([
+  ["the wallet's read", { ...token, functionName: 'balanceOf', args: [WALLET] }],
+  ['a call that continues off chain', { ...token, functionName: 'getRemote' }],
+] as const)('a multicall with %s comes from one request of the provider, and so from one block', async ([, other]) => {
+  const results = await settle(openReads().client.multicall({ contracts: [supply, other] }));
+  expect([(results as unknown[])[0], node.providerMethods]).toEqual([{ status: 'success', result: PROVIDER_VALUE }, ['eth_call']]);
   expect(node.feedRequests.join()).not.toContain(WALLET.slice(2));
 });
 
@@ -411,7 +418,7 @@ test.for(['reads', 'a block watcher'])('connectors-4: a call that fails its feed
   const oversizedData = encodeFunctionData(decimals).slice(2);
   const { client } = openReads({ fetch: (url, init) => ((init?.body as string).includes(oversizedData) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url as string, init as RequestInit)) });
   if (keeper === 'a block watcher') client.watchBlockNumber({ onBlockNumber: () => undefined });
-  expect(findStaleError(await settle(client.readContract(decimals)))).toBeInstanceOf(StaleReadError);
+  expect(await settle(client.readContract(decimals))).toBe(PROVIDER_VALUE);
   for (let index = 0; index < 8; index++) await settle<unknown>(keeper === 'reads' ? client.readContract(supply) : Promise.resolve(), 5000);
   expect(await settle(client.readContract(supply))).toBe(getHead());
 });
@@ -450,12 +457,51 @@ test('connectors-5: a shared call that fails with no data is repeated at the pro
   expect(await settle(read)).toBe(PROVIDER_VALUE);
 });
 
-test.fails("connectors-5: a read that uses up the feed's gas does not fail the others", async () => {
-  const invalidData = encodeFunctionData(decimals).slice(2);
-  const outOfGas = JSON.stringify({ error: { code: -32000, message: 'out of gas' } });
-  const { client } = openReads({ fetch: (url, init) => ((init?.body as string).includes(invalidData) ? Promise.resolve(new Response(outOfGas)) : answerFeed(url as string, init as RequestInit)) });
-  void client.readContract(decimals).catch(() => undefined);
-  expect(await settle(client.readContract(supply), READ_TIMEOUT_MS)).toBeTypeOf('bigint');
+test('connectors-5: the results after a failure with no data may have lacked gas, and the failing call leaves the set', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  const reads = Promise.all([client.readContract(supply), client.readContract(decimals)]);
+  await advance(100);
+  await getWorker().display(8, { blockNumber: 8, timestamp: 1, results: [{ isSuccess: false, data: '0x' }, { isSuccess: true, data: toWord(8) }] });
+  expect(await settle(reads)).toEqual([PROVIDER_VALUE, PROVIDER_VALUE]);
+  await getWorker().display(9, encodeResults(9, 1));
+  expect(await settle(client.readContract(decimals))).toBe(9n);
+});
+
+test.for([
+  ['from the start', 0, { message: 'out of gas' }],
+  ['later', 30_000, { message: 'out of gas' }],
+  ['as a revert', 0, { code: 3, message: 'execution reverted' }],
+] as const)("connectors-5: a read that uses up the feed's gas %s does not fail the others, which are shared again", async ([, delayMs, error]) => {
+  const isInvalid = (body: string): boolean => Date.now() >= node.startTime + delayMs && body.includes(encodeFunctionData(decimals).slice(2));
+  const fetch = (url: string, init: RequestInit): Promise<Response> => (isInvalid(init.body as string) ? Promise.resolve(Response.json({ error })) : answerFeed(url, init));
+  const request = (call: Parameters<typeof answerProvider>[0]): Promise<unknown> => (isInvalid(JSON.stringify(call)) ? Promise.reject(new Error('invalid opcode')) : answerProvider(call));
+  const client = openReads({ fetch }).reads.extend(createPublicClient({ chain: mainnet, transport: custom({ request }, { retryCount: 0 }) }));
+  const values: unknown[] = [];
+  for (let index = 0; index < 8; index++) {
+    void client.readContract(decimals).catch(() => undefined);
+    values.push(await settle(client.readContract(supply), BLOCK_TIME_MS));
+  }
+  expect(values.map((value) => typeof value)).toEqual(Array(8).fill('bigint'));
+  expect(values.filter((value) => value === PROVIDER_VALUE)).toHaveLength(1);
+  expect(await settle(client.readContract(decimals))).toMatchObject({ details: 'invalid opcode' });
+});
+
+test('connectors-5: reads that fit only by themselves go to the provider, and the block number stays shared', async () => {
+  const isOversized = (body: string): boolean => [supply, decimals].every((read) => body.includes(encodeFunctionData(read).slice(2)));
+  const { client } = openReads({ fetch: (url, init) => (isOversized(init.body as string) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url, init)) });
+  for (let index = 0; index < 4; index++) expect(await settle(Promise.all([client.readContract(supply), client.readContract(decimals)]), 2000)).toEqual([PROVIDER_VALUE, PROVIDER_VALUE]);
+  expect(await settle(client.getBlockNumber())).toBe(100n);
+});
+
+test('the end of an outage sends no shared read to the provider, although the feed without calls recovers first', async () => {
+  let isSetDown = false;
+  const { client } = openReads({ fetch: (url, init) => (isSetDown && (init.body as string).includes('18160ddd') ? Promise.resolve(new Response('', { status: 503 })) : answerFeed(url, init)) });
+  client.watchBlockNumber({ onBlockNumber: () => undefined, onError: () => undefined });
+  for (let second = 0; second < 180; second += 5) {
+    [node.status, isSetDown] = [second >= 10 && second < 50 ? 503 : 200, second >= 10 && second < 90];
+    await settle(client.readContract(supply), 5000);
+  }
+  expect([await settle(client.readContract(supply)), node.providerMethods]).toEqual([expect.any(BigInt), []]);
 });
 
 test("page-3: shared reads resume after a receipt although the application's transport fails", async () => {

@@ -2,7 +2,7 @@ import { RawContractError, type Abi, type Address, type BaseError, type Client, 
 import { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent } from 'viem/actions';
 import { decodeFunctionResult, encodeFunctionData, getAction, getContractError } from 'viem/utils';
 import type { EthereumCall } from '../sources/ethereum.ts';
-import { findReadOnlyFunction, type Allowlist, type ContractRead } from './allowlist.ts';
+import type { Allowlist, ContractRead } from './allowlist.ts';
 import type { CallAnswer, CallSet } from './call-set.ts';
 import type { ReceiptBarrier } from './receipt-barrier.ts';
 
@@ -10,6 +10,14 @@ import type { ReceiptBarrier } from './receipt-barrier.ts';
 const OFFCHAIN_LOOKUP_SELECTOR = '0x556f1830';
 /** How often a multicall reads its shared items to get them from one block, before it goes to the provider. */
 const MAX_MULTICALL_ATTEMPTS = 3;
+/** The result of a public read that only the provider can answer. */
+const UNANSWERED = Symbol('unanswered');
+
+interface SharedRead {
+  call: EthereumCall;
+  /** Returns the decoded result or UNANSWERED, and adds the answer's block to `blocks`. */
+  readFromFeed: (blocks?: Set<string>) => Promise<unknown>;
+}
 
 type ActionName =
   | 'getBalance'
@@ -70,12 +78,12 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
     return barrier.isBlocking() ? barrier.trackBypassedRead(readFromProvider()) : readFromFeed();
   }
 
-  function readCall(call: EthereumCall | undefined): Promise<CallAnswer> {
-    return barrier.runSharedRead(fetchHead, (minBlockNumber) => calls.read(call, timeoutMs, minBlockNumber));
+  function readCall(call: EthereumCall | undefined): Promise<CallAnswer | undefined> {
+    return calls.isExcluded(call) ? Promise.resolve(undefined) : barrier.runSharedRead(fetchHead, (minBlockNumber) => calls.read(call, timeoutMs, minBlockNumber));
   }
 
-  /** Returns the function that reads from the feed and adds the answer's block to `blockNumbers`, or undefined if the read is not public. */
-  function prepareSharedRead({ address, abi, functionName, args }: ContractRead): ((blockNumbers?: Set<number>) => Promise<unknown>) | undefined {
+  /** Returns undefined if the read is not public. */
+  function prepareSharedRead({ address, abi, functionName, args }: ContractRead): SharedRead | undefined {
     const read = { address: address as Address, abi: abi as Abi, functionName, args };
     let data: Hex;
     try {
@@ -84,42 +92,56 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
       return undefined; // The provider's action reports it in its own way.
     }
     if (client.account || !allowlist.hasCall(read, data)) return undefined;
-    return async (blockNumbers) => {
+    const call = { to: address, data };
+    async function readFromFeed(blocks?: Set<string>): Promise<unknown> {
       try {
-        const { blockNumber, result } = await readCall({ to: address, data });
-        blockNumbers?.add(blockNumber);
-        const output = result?.data as Hex;
-        if (result?.isSuccess) return decodeFunctionResult({ ...read, data: output });
-        // A failure without data may be for lack of gas, which the feed's other calls have used.
-        if (output !== '0x' && !output.startsWith(OFFCHAIN_LOOKUP_SELECTOR)) throw new RawContractError({ data: output });
+        const answer = await readCall(call);
+        if (!answer?.result) return UNANSWERED;
+        blocks?.add(`${answer.blockNumber} ${answer.timestamp}`);
+        const output = answer.result.data as Hex;
+        if (answer.result.isSuccess) return decodeFunctionResult({ ...read, data: output });
+        if (output.startsWith(OFFCHAIN_LOOKUP_SELECTOR)) return UNANSWERED;
+        throw new RawContractError({ data: output });
       } catch (error) {
         throw getContractError(error as BaseError, { ...read, docsPath: '/docs/contract/readContract' }) as Error;
       }
-      return provider.readContract(read);
-    };
+    }
+    return { call, readFromFeed };
   }
 
+  /** Reads `call` from its feed or, if that cannot answer it, from the provider. */
+  function routeCall(call: EthereumCall, readFromProvider: () => Promise<unknown>, readFromFeed: () => Promise<unknown>): Promise<unknown> {
+    return routeRead(readFromProvider, async () => {
+      const shared = await readFromFeed();
+      if (shared !== UNANSWERED) return shared;
+      const value = await readFromProvider();
+      calls.release(call);
+      return value;
+    });
+  }
+
+  /** The results are of one block, as plain viem's are, so a feed answers all items or none. */
   async function readContracts(parameters: MulticallParameters): Promise<unknown[]> {
     const { allowFailure = true, ...options } = parameters;
     const contracts = parameters.contracts as readonly ContractRead[];
-    // The items run in order on one state, so a write changes the later ones. The other options choose only how viem sends its own request.
-    const isPublic =
-      contracts.every(findReadOnlyFunction) &&
-      isShareable({ ...options, contracts: undefined, batchSize: undefined, deployless: undefined, multicallAddress: undefined } as object);
-    const sharedReads = contracts.map((contract) => (isPublic ? prepareSharedRead(contract) : undefined));
-    if (sharedReads.every((read) => !read)) return provider.multicall(parameters);
+    // The other options choose only how viem sends its own request.
+    const isPublic = isShareable({ ...options, contracts: undefined, batchSize: undefined, deployless: undefined, multicallAddress: undefined } as object);
+    const reads = isPublic ? contracts.flatMap((contract) => prepareSharedRead(contract) ?? []) : [];
+    if (reads.length === 0 || reads.length < contracts.length) return provider.multicall(parameters);
 
     async function readFromFeed(): Promise<unknown[]> {
-      const otherContracts = parameters.contracts.filter((_, index) => !sharedReads[index]);
-      const otherRequest = otherContracts.length > 0 ? provider.multicall({ ...parameters, contracts: otherContracts }) : Promise.resolve([]);
-      const [outcomes, otherResults] = await Promise.all([readFromOneBlock(sharedReads.filter((read) => read !== undefined)), otherRequest]);
+      const outcomes = reads.some(({ call }) => calls.isExcluded(call)) ? UNANSWERED : await readFromOneBlock(reads);
       if (!outcomes) return barrier.trackBypassedRead(provider.multicall(parameters));
-      const sharedResults = outcomes.map((outcome) => {
+      if (outcomes === UNANSWERED) {
+        const results = await provider.multicall(parameters);
+        for (const [index, { call }] of reads.entries()) if (!allowFailure || results[index]?.status === 'success') calls.release(call);
+        return results;
+      }
+      return outcomes.map((outcome) => {
         if (outcome.status === 'fulfilled') return allowFailure ? { result: outcome.value, status: 'success' } : outcome.value;
         if (!allowFailure) throw outcome.reason;
         return { error: outcome.reason as unknown, result: undefined, status: 'failure' };
       });
-      return sharedReads.map((read) => (read ? sharedResults : otherResults).shift());
     }
     return routeRead(() => provider.multicall(parameters), readFromFeed);
   }
@@ -128,16 +150,21 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
     ...provider,
     readContract: ((parameters: ReadContractParameters) => {
       const { address, abi, functionName, args, ...options } = parameters;
-      const readFromFeed = address && isShareable(options) && prepareSharedRead({ address, abi, functionName, args });
-      return readFromFeed ? routeRead(() => provider.readContract(parameters), readFromFeed) : provider.readContract(parameters);
+      const read = address && isShareable(options) && prepareSharedRead({ address, abi, functionName, args });
+      return read ? routeCall(read.call, () => provider.readContract(parameters), read.readFromFeed) : provider.readContract(parameters);
     }) as SharedActions['readContract'],
     multicall: readContracts as SharedActions['multicall'],
     getBalance(parameters) {
       const { address, ...options } = parameters;
       if (!allowlist.hasAddress(address) || !isShareable(options)) return provider.getBalance(parameters);
-      return routeRead(() => provider.getBalance(parameters), async () => BigInt((await readCall({ balanceOf: address })).result?.data as Hex));
+      const call = { balanceOf: address };
+      const readFromFeed = async (): Promise<unknown> => {
+        const result = (await readCall(call))?.result;
+        return result?.isSuccess ? BigInt(result.data) : UNANSWERED;
+      };
+      return routeCall(call, () => provider.getBalance(parameters), readFromFeed) as Promise<bigint>;
     },
-    getBlockNumber: () => routeRead(fetchHead, async () => BigInt((await readCall(undefined)).blockNumber)),
+    getBlockNumber: () => routeRead(fetchHead, async () => BigInt(((await readCall(undefined)) as CallAnswer).blockNumber)),
     watchBlockNumber(parameters) {
       // A feed may skip blocks.
       if (parameters.emitMissed) return provider.watchBlockNumber(parameters);
@@ -152,11 +179,12 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
 }
 
 /** Returns the outcomes of `reads`, or undefined if their answers keep coming from different blocks. A read that is new to the tab is answered later than the others. */
-async function readFromOneBlock(reads: ((blockNumbers: Set<number>) => Promise<unknown>)[]): Promise<PromiseSettledResult<unknown>[] | undefined> {
+async function readFromOneBlock(reads: SharedRead[]): Promise<PromiseSettledResult<unknown>[] | typeof UNANSWERED | undefined> {
   for (let attempt = 0; attempt < MAX_MULTICALL_ATTEMPTS; attempt++) {
-    const blockNumbers = new Set<number>();
-    const outcomes = await Promise.allSettled(reads.map((read) => read(blockNumbers)));
-    if (blockNumbers.size <= 1) return outcomes;
+    const blocks = new Set<string>();
+    const outcomes = await Promise.allSettled(reads.map(({ readFromFeed }) => readFromFeed(blocks)));
+    if (outcomes.some((outcome) => outcome.status === 'fulfilled' && outcome.value === UNANSWERED)) return UNANSWERED;
+    if (blocks.size <= 1) return outcomes;
   }
   return undefined;
 }

@@ -27,7 +27,7 @@ function normalizeAddresses(name: string, addresses: unknown): string[] {
 }
 
 /** Returns the function that `read` calls, if the ABI declares that it cannot write. */
-export function findReadOnlyFunction({ abi, functionName, args = [] }: ContractRead): AbiFunction | undefined {
+function findReadOnlyFunction({ abi, functionName, args = [] }: ContractRead): AbiFunction | undefined {
   try {
     const item = getAbiItem({ abi: abi as Abi, name: functionName, args }) as AbiFunction | undefined;
     return item?.stateMutability === 'view' || item?.stateMutability === 'pure' ? item : undefined;

@@ -3,6 +3,7 @@ import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
+import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
 import { StaleReadError } from './stale-read-error.ts';
 
@@ -13,12 +14,15 @@ const IDLE_TIMEOUT_MS = 30_000;
 const IDLE_BLOCK_COUNT = 3;
 /** A failing feed has no blocks to count, and one of its calls may be the cause. Its idle calls are looked for at this interval. */
 const FAILURE_CHECK_INTERVAL_MS = 5000;
+/** After an outage a feed can be in its backoff for this long, and so fail although another is live. */
+const RECOVERY_MS = 90_000;
 /** The key of the block number, which every feed has. */
 const BLOCK_NUMBER_KEY = '';
 
 export interface CallAnswer {
   blockNumber: number;
-  /** Undefined for a read of the block number. */
+  timestamp: number;
+  /** Undefined for a read of the block number, and for a call that may have lacked gas, which only the provider can answer. */
   result: EthereumCallResults['results'][number] | undefined;
 }
 
@@ -48,6 +52,16 @@ function hasKey({ indexes }: Group, key: string): boolean {
   return key === BLOCK_NUMBER_KEY || indexes.has(key);
 }
 
+function isFailing({ error, staleReason }: FeedState<unknown>): boolean {
+  return error !== undefined || staleReason === 'provider_failed';
+}
+
+/** A call that fails with no data may have run out of gas, or have used that of the later ones. Returns its index, or else Infinity. */
+function findEmptyFailure({ results }: EthereumCallResults): number {
+  const index = results.findIndex((result) => !result?.isSuccess && result?.data === '0x');
+  return index < 0 ? Infinity : index;
+}
+
 /**
  * The calls that a tab keeps reading on one chain. They form one feed, or as few as the limits of a feed allow, which depends
  * only on the set: a tab pays for at most that feed, and tabs that read the same calls share it. Invariant: an answer comes from
@@ -59,6 +73,10 @@ export class CallSet {
   private currentGroups: Group[] = [];
   /** The feeds of earlier sets, which answer until `currentGroups` have caught up. */
   private previousGroups: Group[] = [];
+  /** The feed without calls, while one with calls fails. If it is live, a call is the cause and not the node. */
+  private controlGroup: Group | undefined;
+  private controlFailedAt = -Infinity;
+  private readonly excludedCalls = new ExcludedCalls();
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
   private readonly statusListeners = new Set<() => void>();
@@ -84,18 +102,32 @@ export class CallSet {
     return () => void this.statusListeners.delete(wrapper);
   }
 
-  /** Answers `call` or, without one, the block number, from `earliestBlockNumber` or later. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`. */
-  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer> {
+  /** Reports whether the provider must answer `call`. */
+  isExcluded(call: EthereumCall | undefined): boolean {
+    return this.excludedCalls.has(getKey(call));
+  }
+
+  /** Takes in that the provider has answered `call` with a value. */
+  release(call: EthereumCall): void {
+    this.excludedCalls.release(getKey(call));
+  }
+
+  /**
+   * Answers `call` or, without one, the block number, from `earliestBlockNumber` or later. Resolves with undefined if the call is
+   * or becomes excluded. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`.
+   */
+  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer | undefined> {
     const key = getKey(call);
     const minBlockNumber = Math.max(this.getBlockNumber() ?? 0, earliestBlockNumber);
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
-        const answer = this.answer(call, minBlockNumber);
+        const isExcluded = this.isExcluded(call);
+        const answer = isExcluded ? undefined : this.answer(call, minBlockNumber);
         const state = this.getCurrentState(key);
-        if (!answer && !state.error && !isTimedOut) return;
+        if (!isExcluded && !answer && !isTimedOut && (!state.error || this.regroupTimer !== undefined || this.isControlPending())) return;
         clearTimeout(timer);
         removeReader();
-        if (answer) resolve(answer);
+        if (answer || isExcluded) resolve(answer);
         else reject(new StaleReadError(state));
       };
       const timer = setTimeout(() => trySettle(true), timeoutMs);
@@ -110,14 +142,14 @@ export class CallSet {
    */
   watchBlockNumber(onBlockNumber: (blockNumber: bigint, previous: bigint | undefined) => void, onError: (error: Error) => void): () => void {
     let reported: bigint | undefined;
-    let isFailing = false;
+    let hasFailed = false;
     const check = (): void => {
       if (!this.readers.has(check)) return;
       const answer = this.answer(undefined, 0);
       const state = this.getCurrentState(BLOCK_NUMBER_KEY);
-      const wasFailing = isFailing;
-      isFailing = !answer && (reported !== undefined || state.error !== undefined);
-      if (isFailing && !wasFailing) onError(new StaleReadError(state));
+      const wasFailing = hasFailed;
+      hasFailed = !answer && (reported !== undefined || state.error !== undefined);
+      if (hasFailed && !wasFailing) onError(new StaleReadError(state));
       if (!answer || BigInt(answer.blockNumber) === reported) return;
       const previous = reported;
       reported = BigInt(answer.blockNumber);
@@ -176,9 +208,11 @@ export class CallSet {
 
   private findAnswer(key: string): CallAnswer | undefined {
     let best: CallAnswer | undefined;
-    for (const group of [...this.currentGroups, ...this.previousGroups]) {
-      const data = hasKey(group, key) ? this.getLiveData(group) : undefined;
-      if (data && data.blockNumber > (best?.blockNumber ?? -1)) best = { blockNumber: data.blockNumber, result: data.results[group.indexes.get(key) ?? -1] };
+    for (const group of [...this.currentGroups, ...this.previousGroups, this.controlGroup]) {
+      const data = group && hasKey(group, key) ? this.getLiveData(group) : undefined;
+      if (!data || data.blockNumber <= (best?.blockNumber ?? -1)) continue;
+      const index = group?.indexes.get(key) ?? -1;
+      best = { blockNumber: data.blockNumber, timestamp: data.timestamp, result: index < findEmptyFailure(data) ? data.results[index] : undefined };
     }
     return best;
   }
@@ -230,14 +264,60 @@ export class CallSet {
       return groups.find((group) => group.feed.id === feed.id) ?? { feed, indexes: new Map(calls.map((call, index) => [getKey(call), index])) };
     });
     this.previousGroups = groups.filter((group) => !this.currentGroups.includes(group));
+    for (const group of this.currentGroups) this.subscribeGroup(group);
+    this.handleChange();
+  }
+
+  private subscribeGroup(group: Group): void {
+    try {
+      group.unsubscribe ??= this.mesh.subscribe(group.feed, () => this.handleChange());
+    } catch (error) {
+      group.error = toError(error);
+    }
+  }
+
+  /** Reports whether it is still unknown if the node or a call makes a feed fail. */
+  private isControlPending(): boolean {
+    const state = this.controlGroup && this.getState(this.controlGroup);
+    return state !== undefined && state.status !== 'live' && !isFailing(state);
+  }
+
+  /** Subscribes to the control feed while `isNeeded`, and returns its live block number unless the node has failed recently. */
+  private updateControlGroup(isNeeded: boolean): number | undefined {
+    if (!isNeeded) {
+      this.controlGroup?.unsubscribe?.();
+      return (this.controlGroup = undefined);
+    }
+    if (!this.controlGroup) {
+      const group: Group = (this.controlGroup = { feed: this.source.calls([]), indexes: new Map() });
+      // A subscription calls its listener at once, which would reenter `handleChange`.
+      queueMicrotask(() => {
+        if (this.controlGroup !== group) return;
+        this.subscribeGroup(group);
+        if (this.controlGroup !== group) group.unsubscribe?.();
+        this.handleChange();
+      });
+    }
+    const state = this.getState(this.controlGroup);
+    if (isFailing(state) || state.staleReason === 'provider_throttled') this.controlFailedAt = performance.now();
+    return performance.now() - this.controlFailedAt < RECOVERY_MS ? undefined : this.getLiveData(this.controlGroup)?.blockNumber;
+  }
+
+  /** Excludes each feed's first call that fails with no data, and the unanswered calls of a feed that fails while the node serves a later block. */
+  private excludeFailingCalls(): void {
+    const failingGroups = this.currentGroups.filter((group) => group.indexes.size > 0 && isFailing(this.getState(group)));
+    const controlBlockNumber = this.updateControlGroup(failingGroups.length > 0) ?? -1;
     for (const group of this.currentGroups) {
-      try {
-        group.unsubscribe ??= this.mesh.subscribe(group.feed, () => this.handleChange());
-      } catch (error) {
-        group.error = toError(error);
+      const data = this.getLiveData(group);
+      const failedIndex = data && findEmptyFailure(data);
+      const isCause = failingGroups.includes(group) && controlBlockNumber > Number(this.getState(group).version ?? -1);
+      for (const [key, index] of failedIndex !== Infinity ? group.indexes : []) {
+        if (!this.members.has(key) || (index !== failedIndex && (!isCause || this.findAnswer(key)))) continue;
+        this.excludedCalls.add(key);
+        this.members.delete(key);
+        this.scheduleRegroup();
       }
     }
-    this.handleChange();
   }
 
   private handleChange(isFailureCheck = false): void {
@@ -247,6 +327,8 @@ export class CallSet {
       if (!isNeeded) group.unsubscribe?.();
       return isNeeded;
     });
+    // Until the next regroup, the feeds are those of an outdated set.
+    if (this.regroupTimer === undefined) this.excludeFailingCalls();
     const blockNumber = this.getBlockNumber();
     const isNewBlock = blockNumber !== undefined && blockNumber !== this.lastBlockNumber;
     if (isNewBlock) {
@@ -254,10 +336,10 @@ export class CallSet {
       this.blockCount++;
     }
     for (const reader of [...this.readers]) if (this.readers.has(reader)) callListener(reader, undefined);
-    const isFailing = this.currentGroups.map((group) => this.getState(group)).some(({ error, staleReason }) => error !== undefined || staleReason === 'provider_failed');
+    const hasFailure = this.currentGroups.some((group) => isFailing(this.getState(group)));
     if (isNewBlock) this.removeIdleMembers(IDLE_BLOCK_COUNT);
-    if (isFailing && isFailureCheck) this.removeIdleMembers(0);
-    if (isFailing) this.scheduleFailureCheck();
+    if (hasFailure && isFailureCheck) this.removeIdleMembers(0);
+    if (hasFailure) this.scheduleFailureCheck();
     for (const listener of [...this.statusListeners]) callListener(listener, undefined);
   }
 
