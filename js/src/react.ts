@@ -24,13 +24,21 @@ function replaceFetch<T>(feed: Feed<T>, fetch: FetchFunction): Feed<T> {
   return { ...feed, ...replaced };
 }
 
-function createStore<T>(mesh: Mesh, feed: Feed<T>): { subscribe: (onChange: () => void) => () => void; getState: () => FeedState<T> } {
+function createStore<T>(mesh: Mesh, feed: Feed<T>, delayMs: number): { subscribe: (onChange: () => void) => () => void; getState: () => FeedState<T> } {
   // Until it unmounts, the component of the previous user keeps the state of a private feed.
   let isReadable = getDefinition(feed).options.scope === 'public';
   return {
     subscribe(onChange) {
-      isReadable = true;
-      return mesh.subscribe(feed, onChange);
+      let unsubscribe: (() => void) | undefined;
+      const start = (): void => {
+        isReadable = true;
+        unsubscribe = mesh.subscribe(feed, onChange);
+      };
+      const timer = delayMs > 0 ? setTimeout(start, delayMs) : void start();
+      return () => {
+        clearTimeout(timer);
+        unsubscribe?.();
+      };
     },
     getState: () => (isReadable ? mesh.getState(feed) : LOADING_STATE),
   };
@@ -43,9 +51,9 @@ function createStore<T>(mesh: Mesh, feed: Feed<T>): { subscribe: (onChange: () =
 export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, { select, enabled = true }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
   const definition = enabled && feed ? getDefinition(feed) : undefined;
   const hasNewState = useRef((): boolean => false);
-  const { generation, fetch } = useCredentials(definition, hasNewState.current);
+  const { generation, fetch, delayMs } = useCredentials(definition, hasNewState.current);
   const { subscribe, getState } = useMemo(
-    () => (enabled && feed ? createStore(mesh, replaceFetch(feed, fetch)) : DISABLED_STORE),
+    () => (enabled && feed ? createStore(mesh, replaceFetch(feed, fetch), delayMs) : DISABLED_STORE),
     [mesh, feed?.id, generation, fetch, enabled],
   );
   const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getLoadingState);

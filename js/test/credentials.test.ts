@@ -118,6 +118,8 @@ const RENDER_OPTIONS: Record<string, () => Options> = {
   'fetch function': () => ({ fetch: (url, init) => fetch(url, init) }),
   'request id': () => ({ headers: { 'Request-Id': String(Math.random()) } }),
   timestamp: () => ({ headers: { Timestamp: String(Date.now()) } }),
+  signature: () => ({ headers: { 'Api-Key': 'alice', Signature: String(Math.random()), Timestamp: String(Math.floor(Date.now() / 1000)) } }),
+  authorization: () => ({ headers: { Authorization: String(Math.random()) } }),
 };
 
 /** Renders a hook for 10 s, with a provider that answers in 250 ms, and returns its last status and the number of requests. */
@@ -129,7 +131,7 @@ async function renderRepeatedly(scope: 'public' | 'private', kind: string, isBui
   const { result, rerender } = renderHook((feed?: Feed<string>) => useFeed(mesh, feed ?? buildFeed()), { initialProps: isBuiltInParent ? buildFeed() : undefined });
   for (let step = 0; step < 100; step++) {
     await act(() => advance(100));
-    if (isBuiltInParent) rerender(buildFeed());
+    if (isBuiltInParent || kind === 'authorization') rerender(isBuiltInParent ? buildFeed() : undefined);
   }
   return [result.current.status, respond.mock.calls.length];
 }
@@ -139,6 +141,9 @@ test.for([
   ['private', 'fetch function', true],
   ['public', 'request id', true],
   ['private', 'request id', false],
+  ['private', 'request id', true],
+  ['private', 'timestamp', true],
+  ['private', 'signature', true],
   ['private', 'timestamp', false],
 ] as const)('a %s feed with a new %s in every render loads, at about its poll interval (built in the parent: %s)', async ([scope, kind, isBuiltInParent]) => {
   const [status, requestCount] = await renderRepeatedly(scope, kind, isBuiltInParent);
@@ -146,8 +151,43 @@ test.for([
   expect(requestCount).toBeLessThanOrEqual(scope === 'public' ? 12 : 16);
 });
 
-test.fails('page-2: a private feed with a new header in every render of a parent loads', async () => {
-  expect((await renderRepeatedly('private', 'request id', true))[0]).toBe('live');
+test.for([false, true])('each request of a private feed has the timestamp of the latest render (built in the parent: %s)', async (isBuiltInParent) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const ages: number[] = [];
+  vi.stubGlobal('fetch', (_: string, init: RequestInit) => Promise.resolve(Response.json(ages.push(Date.now() - parseInt(new Headers(init.headers).get('Timestamp') ?? '')))));
+  const buildFeed = (): Feed<string> => declareAccount('header', 'alice', { headers: { Authorization: 'alice', Timestamp: `${Date.now()} ${Math.random()}` } });
+  const { rerender } = renderHook((feed?: Feed<string>) => useFeed(mesh, feed ?? buildFeed()), { initialProps: isBuiltInParent ? buildFeed() : undefined });
+  for (let step = 0; step < 60; step++) {
+    await act(() => advance(100));
+    rerender(isBuiltInParent ? buildFeed() : undefined);
+  }
+  expect(ages.length).toBeGreaterThanOrEqual(6);
+  expect(ages.every((age) => age <= 100)).toBe(true);
+});
+
+test.for(['Authorization', 'X-Signature', 'X-Request-Key'])('a header %s that differs in every render does not hide a change of its user', async (name) => {
+  const mesh = openMesh({ mode: 'direct' });
+  vi.stubGlobal('fetch', (_: string, init: RequestInit) => {
+    requestUsers.push(new Headers(init.headers).get(name)?.split(' ')[0] ?? '');
+    return Promise.resolve(Response.json(requestUsers.at(-1)));
+  });
+  const rendered = new Set<string>();
+  const useAccount = (user: string): unknown => rendered.add(`${user} ${useFeed(mesh, declareAccount('cookie', '', { headers: { [name]: `${user} ${Math.random()}` } })).data}`);
+  const { rerender } = renderHook(useAccount, { initialProps: 'alice', wrapper: StrictMode });
+  for (const user of ['bob', 'carol']) {
+    for (let step = 0; step < 5; step++) await act(() => advance(500));
+    rerender(user);
+  }
+  expect([...rendered]).toEqual(['alice undefined', 'alice alice', 'bob undefined', 'bob bob', 'carol undefined']);
+  expect(requestUsers.join()).toBe('alice,alice,alice,bob,bob,bob');
+});
+
+test('renders that each bring another Authorization header do not each cost a request', async () => {
+  expect((await renderRepeatedly('private', 'authorization', false))[1]).toBeLessThanOrEqual(6);
+});
+
+test.fails('page-2: a private feed with another Authorization header in each of ten renders a second loads', async () => {
+  expect((await renderRepeatedly('private', 'authorization', true))[0]).toBe('live');
 });
 
 test('a header that each render computes does not hide a change of another one', async () => {
