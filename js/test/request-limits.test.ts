@@ -27,6 +27,17 @@ test.for(['freeze', 'new subscription', 'other feed of the source'])('polling ke
   expect(states.at(-1)).toBe('live v1 100');
 });
 
+test('earlier-2: polling resumes within one interval of the end of a long Retry-After', async () => {
+  vi.spyOn(Math, 'random').mockReturnValue(0.99);
+  Object.assign(server, { status: 418, headers: { 'Retry-After': '30' } });
+  const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
+  Object.assign(server, { status: 200, headers: {} });
+  await advance(29_900);
+  expect(server.requestTimes).toHaveLength(1);
+  await advance(1100);
+  expect(states.at(-1)).toBe('live v1 100');
+});
+
 test("the Retry-After of the mesh's request outlives its Worker", async () => {
   await watchFeed(openMesh(), prices);
   const finish = { type: 'finish_fetch', request: 1, message: 'provider returned HTTP 429', retryHint: { retryAfterMs: 60_000, isThrottled: true } } as const;

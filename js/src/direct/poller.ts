@@ -203,7 +203,9 @@ export class Poller<T> implements BisectionMember {
     this.failureCount = this.failure ? this.failureCount + 1 : 0;
     this.isRefusedAlone = this.failure?.isDivisible ?? false;
     if (this.failure) {
-      this.schedule(Math.max(this.getBackoffMs(this.failureCount), this.failure.retryAfterMs) * backoffFactor);
+      // After `Retry-After` the tabs are spread over one poll interval, which is their usual rate.
+      const retryAfterMs = this.failure.retryAfterMs && this.failure.retryAfterMs + 2 * (backoffFactor - 1) * pollIntervalMs;
+      this.schedule(Math.max(this.getBackoffMs(this.failureCount) * backoffFactor, retryAfterMs));
     } else {
       this.lastDurationMs = performance.now() - startedAt;
       this.schedule(startedAt + pollIntervalMs * ((outcome as DirectResult<T>).isRedirected ? REDIRECT_INTERVAL_FACTOR : 1) - performance.now());
