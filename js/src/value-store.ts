@@ -27,6 +27,7 @@ const STORE_NAME = 'entries';
 export const MAX_FEED_COUNT = 2000;
 /** After this long a write counts as failed, so that broken storage cannot stop the display. */
 export const STORAGE_TIMEOUT_MS = 2000;
+const LAST_KEY_LIFETIME_MS = 300_000;
 
 /** Returns a key that does not name the feed's parameters. */
 export function hashStorageKey(key: string): string {
@@ -46,8 +47,9 @@ export class ValueStore {
   /**
    * The key of each feed's last write on this connection. Deleting it in place of the range below the new key keeps
    * Chromium from reading the feed's deleted rows into its cache, which costs about 8 MB; see journal/browser-driver.md.
+   * The oldest write is first.
    */
-  private readonly lastKeys = new Map<string, IDBValidKey>();
+  private readonly lastKeys = new Map<string, { key: IDBValidKey; writtenAt: number }>();
   private hasReportedError = false;
   private readonly onError: (error: Error) => void;
 
@@ -92,9 +94,8 @@ export class ValueStore {
       const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
       const store = transaction.objectStore(STORE_NAME);
       store.put({ ...entry, storedAt: Date.now() }, key);
-      const lastKey = this.lastKeys.get(feed);
+      const lastKey = this.replaceLastKey(feed, key);
       store.delete(lastKey && indexedDB.cmp(lastKey, key) < 0 ? lastKey : IDBKeyRange.bound([feed], key, false, true));
-      this.lastKeys.set(feed, key);
       transaction.commit();
       return waitForTransaction(transaction);
     });
@@ -114,6 +115,18 @@ export class ValueStore {
     if (this.hasReportedError) return;
     this.hasReportedError = true;
     this.onError(new Error(`IndexedDB failed, so values may not survive a reload: ${toError(error).message}`, { cause: error }));
+  }
+
+  /** Returns the previous key of `feed`, and forgets those of the feeds that are no longer written. */
+  private replaceLastKey(feed: string, key: IDBValidKey): IDBValidKey | undefined {
+    const [previous, writtenAt] = [this.lastKeys.get(feed), performance.now()];
+    this.lastKeys.delete(feed);
+    for (const [other, last] of this.lastKeys) {
+      if (writtenAt - last.writtenAt < LAST_KEY_LIFETIME_MS) break;
+      this.lastKeys.delete(other);
+    }
+    this.lastKeys.set(feed, { key, writtenAt });
+    return previous?.key;
   }
 
   /** Deletes the rows of `previousFeed`, and writes `row` for `feed` in the same transaction. */

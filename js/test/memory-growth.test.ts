@@ -1,0 +1,35 @@
+// @vitest-environment happy-dom
+import { expect, test } from 'vitest';
+import { advance, declarePrices, getWorker, openMesh, runTasks, server } from './page.ts';
+
+/** Counts the objects, the elements of collections and the members that `root` keeps alive, apart from closures and the fake database. */
+function countRetainedValues(root: object): number {
+  const visited = new Set<unknown>([root]);
+  let count = 0;
+  for (const value of visited) {
+    const children: unknown[] = value instanceof Map ? [...value].flat() : value instanceof Set ? [...value] : Object.values(value as object);
+    count += children.length;
+    for (const child of children) if (typeof child === 'object' && child !== null && !ArrayBuffer.isView(child) && !/^(FakeWorker|FDB)/.test(child.constructor?.name)) visited.add(child);
+  }
+  return count;
+}
+
+test.for(['direct', 'mesh'] as const)('K29: a page in %s mode keeps nothing of the updates and the feeds that are long past', { timeout: 60_000 }, async (mode) => {
+  const mesh = openMesh({ mode });
+  const source = declarePrices({ url: '/prices/{id}', pollIntervalMs: 10_000 });
+  mesh.subscribe(source.withParameters({ id: 'lasting' }), () => undefined);
+  const counts: number[] = [];
+  for (let minute = 0; minute < 12; minute++) {
+    const unsubscribe = mesh.subscribe(source.withParameters({ id: minute }), () => undefined);
+    for (let step = 0; step < 6; step++) {
+      await runTasks();
+      if (mode === 'mesh') await getWorker().display(server.version, 100);
+      server.version++;
+      await advance(10_000);
+    }
+    unsubscribe();
+    await advance(10_000);
+    counts.push(countRetainedValues(mesh));
+  }
+  expect(counts.at(-1)).toBeLessThanOrEqual(counts[7] as number);
+});
