@@ -79,7 +79,7 @@ func runCommand(ctx context.Context, arguments []string) int {
 		result.code = exitBadInput
 	}
 	if result.err != nil {
-		fmt.Fprintln(os.Stderr, "fetchmesh:", err)
+		fmt.Fprintln(standardError, "fetchmesh:", err)
 	}
 	return result.code
 }
@@ -107,9 +107,9 @@ func configureLogging(format, levelName string) error {
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewTextHandler(standardError, options)))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(standardError, options)))
 	default:
 		return fmt.Errorf("--log-format is %q, expected text or json", format)
 	}

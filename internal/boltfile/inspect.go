@@ -41,7 +41,7 @@ const (
 // bbolt writes integers in the machine's byte order.
 var order = binary.NativeEndian
 
-// Visitor receives an entry of a top-level bucket, and may keep its arguments.
+// Visitor receives an entry of a top-level bucket, and may keep its arguments. bucket is nil if damage has made it unknown.
 type Visitor func(bucket, key, value []byte)
 
 type meta struct {
@@ -64,7 +64,7 @@ type keyRange struct{ min, max []byte }
 
 // Inspect returns nil if bbolt can safely read and write file, which no process may
 // write meanwhile. It cannot see changed bytes inside a key or a value. It passes each entry
-// that intact pages lead to to visit, which may be nil, also if the file is damaged.
+// on an intact page to visit, which may be nil, also if the file is damaged.
 func Inspect(file io.ReaderAt, fileBytes int64, visit Visitor) error {
 	i := inspector{file: file, fileBytes: fileBytes, visit: visit, isClaimed: map[uint64]bool{}}
 	if !i.readLatestMeta() {
@@ -74,7 +74,9 @@ func Inspect(file io.ReaderAt, fileBytes int64, visit Visitor) error {
 		i.reportDamage("it has %d bytes, expected %d pages of %d", fileBytes, i.pageCount, i.pageBytes)
 	}
 	i.walkPage(i.readPage(i.root), nil, keyRange{}, 0)
-	i.checkFreelist()
+	if hasFreelist := i.checkFreelist(); hasFreelist && i.err != nil && visit != nil {
+		i.visitUnreachableLeaves()
+	}
 	return i.err
 }
 
@@ -235,11 +237,12 @@ func (i *inspector) walkBucket(name, header []byte, depth int) {
 }
 
 // checkFreelist finds a free page that is in use, which a later write would overwrite, and a page that is neither.
-func (i *inspector) checkFreelist() {
+// It reports whether the list could be read.
+func (i *inspector) checkFreelist() bool {
 	page := i.readPage(i.freelist)
 	if page == nil || order.Uint16(page[8:]) != freelistPage {
 		i.reportDamage("page %d is no freelist", i.freelist)
-		return
+		return false
 	}
 	ids, count := page[pageHeaderBytes:], uint64(order.Uint16(page[10:]))
 	if count == math.MaxUint16 { // The count is then the first element.
@@ -247,7 +250,7 @@ func (i *inspector) checkFreelist() {
 	}
 	if count > uint64(len(ids)/8) {
 		i.reportDamage("the freelist has %d entries in %d bytes", count, len(ids))
-		return
+		return false
 	}
 	for index := range count {
 		i.claimPage(order.Uint64(ids[index*8:]))
@@ -255,4 +258,5 @@ func (i *inspector) checkFreelist() {
 	if claimedCount := uint64(len(i.isClaimed)) + 2; claimedCount != i.pageCount {
 		i.reportDamage("%d of %d pages are in use or free", claimedCount, i.pageCount)
 	}
+	return true
 }

@@ -16,6 +16,8 @@ const (
 	// maxRequestsPerUpdate and quietRequestInterval are the limits of the cost promise.
 	maxRequestsPerUpdate = 1.5
 	quietRequestInterval = 10 * time.Minute / 8
+	// presumedMinInterval applies to the feeds that were not observed, if their source declares no shortest interval.
+	presumedMinInterval = 2 * time.Second
 	// The bounds of the default of pollIntervalMs.
 	minDefaultPollInterval, maxDefaultPollInterval = time.Second, 4 * time.Second
 )
@@ -32,9 +34,12 @@ type Bill struct {
 }
 
 // getShortestGap returns the lowest mean time between versions that a feed of contract may have, or 0 if that is unknown.
-// One observed feed says nothing about the others, and sampling misses fast versions, so meanGap can only lower a declared value.
-func getShortestGap(contract *record.Contract, meanGap time.Duration) time.Duration {
+// One observed feed says nothing about the others of feedCount, and sampling misses fast versions, so meanGap can only lower a declared or presumed value.
+func getShortestGap(contract *record.Contract, feedCount int, meanGap time.Duration) time.Duration {
 	declared := cmp.Or(contract.Period, contract.MinInterval)
+	if declared == 0 && feedCount > 1 && cmp.Or(meanGap, contract.MaxInterval) != 0 {
+		return min(cmp.Or(meanGap, contract.MaxInterval/2), presumedMinInterval)
+	}
 	if declared == 0 || meanGap == 0 {
 		return cmp.Or(declared, meanGap, contract.MaxInterval/2)
 	}
@@ -51,7 +56,7 @@ func estimateBill(feed *provider.Feed, feedCount int, meanGap time.Duration, opt
 	if source.IsPrivate {
 		// Each tab polls, however often the feed changes.
 		requestsPerSecond = tabs * min(pollRequestCount/getPollInterval(source).Seconds(), cmp.Or(source.MaxRequestsPerMinute, math.Inf(1))/60)
-	} else if meanGap = getShortestGap(&contract, meanGap); meanGap > 0 {
+	} else if meanGap = getShortestGap(&contract, feedCount, meanGap); meanGap > 0 {
 		requestsPerSecond = estimateMeshRate(feed, feedCount, options.TabCount, meanGap)
 	} else {
 		return Bill{}, false

@@ -31,6 +31,7 @@ func writeEmptyObject(writer http.ResponseWriter, _ int64) { fmt.Fprint(writer, 
 func TestBillIsACeilingWhicheverFeedWasObserved(t *testing.T) {
 	for timing, shortestGap := range map[string]time.Duration{
 		`{"minIntervalMs":2000,"maxIntervalMs":12000}`: 2 * time.Second, `{"mode":"declared","periodMs":250}`: 250 * time.Millisecond,
+		`{"maxIntervalMs":12000}`: 2 * time.Second, // tooling-7.
 	} {
 		feed := newFeed(t, `"url":"http://api.test/p","scope":"public","timing":`+timing)
 		for _, meanGap := range []time.Duration{0, 12 * time.Second} {

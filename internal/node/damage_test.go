@@ -136,14 +136,25 @@ func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 		} else if strings.HasPrefix(damage, "zeroed") && len(entries) < damageEntryCount {
 			reducedCount++
 		}
+		for _, entry := range entries {
+			// A zeroed meta page leaves the transaction before the last.
+			if strings.HasPrefix(damage, "zeroed") && !bytes.Contains(entry.Value, []byte("round 3")) && !isZeroedMetaPage(data) {
+				t.Fatalf("%s: the replaced entry %q has returned", damage, entry.Value)
+			}
+		}
 		requireSuccess(t, errors.Join(s.apply(buildHeldBatch(4)), s.close()))
 		if err := inspectDatabase(filepath.Join(directory, heldDatabaseName), nil); err != nil {
 			t.Fatalf("%s: after a write: %v", damage, err)
 		}
 	}
-	if emptiedCount > 2 || reducedCount == 0 {
-		t.Fatalf("%d zeroed pages lost all entries and %d lost some, expected all only for the root and the branch page", emptiedCount, reducedCount)
+	if emptiedCount > 0 || reducedCount == 0 {
+		t.Fatalf("%d zeroed pages lost all entries and %d lost some, expected only the loss of one leaf's entries", emptiedCount, reducedCount)
 	}
+}
+
+func isZeroedMetaPage(data []byte) bool {
+	pageBytes := os.Getpagesize()
+	return bytes.Contains(data[:2*pageBytes], make([]byte, pageBytes))
 }
 
 func TestTruncationOfAnOpenDatabaseIsAnError(t *testing.T) {

@@ -50,7 +50,7 @@ func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.
 	s.database, err = openOrCreateDatabase(directory, heldDatabaseName, func(*bbolt.Tx) error { return nil })
 	if errors.Is(err, boltfile.ErrDamaged) {
 		logger.Error("held versions on damaged pages are dropped", "file", heldDatabaseName, "error", err)
-		s.database, err = rebuildHeldDatabase(directory)
+		s.database, err = rebuildHeldDatabase(directory, s.bucket)
 	}
 	if err != nil {
 		return nil, err
@@ -74,15 +74,19 @@ func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.
 }
 
 // rebuildHeldDatabase replaces the damaged file by one with the entries that can still be read. The core checks each entry's checksum.
-func rebuildHeldDatabase(directory string) (*database, error) {
+// An entry whose bucket is unknown goes to defaultBucket, where the core drops it if it is of another namespace.
+func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, error) {
 	path := filepath.Join(directory, heldDatabaseName)
 	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
 		err := inspectDatabase(path, func(bucketName, key, value []byte) {
 			if putErr != nil || len(bucketName) > bbolt.MaxKeySize || len(key) > bbolt.MaxKeySize {
 				return
 			}
+			if bucketName == nil {
+				bucketName = defaultBucket
+			}
 			var bucket *bbolt.Bucket
-			if bucket, putErr = transaction.CreateBucketIfNotExists(bucketName); putErr == nil {
+			if bucket, putErr = transaction.CreateBucketIfNotExists(bucketName); putErr == nil && bucket.Get(key) == nil {
 				putErr = bucket.Put(key, value)
 			}
 		})
