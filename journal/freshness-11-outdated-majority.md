@@ -15,5 +15,9 @@ From 20 to 120 s after the rotation, while each outdated tab still has its first
 
 **Cost.** The tree of an oracle feed that has stopped carries a visitor's invalid records, at up to 20 KB a second per link. None is shown or stored.
 
-**What remains.** The early resignation applies to unbatched feeds too, after the tester's unbatched control was live for only 63% in one run. Simulated with all three holders outdated, 13 of 16 seeds are then live for over 90%
-of the same 100 s, where 8 were. The other three have 4%, 40% and 67%, with or without it, and are not traced. With an updated root all 16 are live throughout, so this belongs to operations-1.
+**Unbatched feeds.** The early resignation applies to them too, after the tester's unbatched control was live for only 63% in one run. With all three holders outdated, three of 24 simulated seeds were still live for only 4%, 40% and 67% of those 100 s.
+While a member is left, a call for volunteers travels only with an update. The outdated members' updates repeated the last record of the retired signers, so the updated tabs dropped them, call included, until every outdated tab had resigned.
+They now take the call from such an update, which is unsigned anyway. All 24 seeds are live for 98% or more. Test: `TestUpdatedTabsVolunteerAlthoughTheCallHasRetiredSigners`.
+
+**What remains.** A batched feed is live for under 80% of those 100 s in 6 of 24 seeds, and for 56% at worst. The updated tabs are members then, but the outdated ones fail ahead of them, up to twice each, and the group backs off as in an outage.
+The drivers report unknown signers as any other failure. To try next: a failure kind of its own, which counts for no other device. `TestBatchedOracleIsLiveSoonAfterARotationThatMostTabsLack` is expected to fail.

@@ -90,3 +90,42 @@ func TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale(t *testing.T)
 		})
 	}
 }
+
+// measureLiveTimeAfterRotation returns for how much of the 100 s from 20 s after a rotation an updated tab is live. Six of ten tabs are outdated, among them the holders.
+func measureLiveTimeAfterRotation(t *testing.T, seed uint64, batchLimit int) time.Duration {
+	n := newSeededTestNetwork(t, seed, 10)
+	descriptor := n.serveOracle(0)
+	descriptor.Batch.Limit = batchLimit
+	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+	for _, tab := range n.tabs {
+		tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+	}
+	n.run(30 * time.Second)
+	id := descriptor.ComputeID("test")
+	tabs := n.listClosestTabs(id)
+	n.rotateOracle(descriptor, tabs[6:])
+	for _, tab := range tabs[:6] {
+		tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+	}
+	n.run(20 * time.Second)
+	return n.measureLiveTime(tabs[8], id, 100*time.Second)
+}
+
+func requireLiveAfterRotation(t *testing.T, seedCount uint64, batchLimit int) {
+	for seed := range seedCount {
+		if liveTime := measureLiveTimeAfterRotation(t, seed, batchLimit); liveTime < 80*time.Second {
+			t.Fatalf("seed %d: an updated tab was live for %v of 100 s, expected at least 80 s", seed, liveTime)
+		}
+	}
+}
+
+func TestUpdatedTabsVolunteerAlthoughTheCallHasRetiredSigners(t *testing.T) {
+	t.Parallel()
+	requireLiveAfterRotation(t, 16, 0)
+}
+
+// The sweep stops at the first failure, so it needs no fixed seed to fail.
+func TestBatchedOracleIsLiveSoonAfterARotationThatMostTabsLack(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "freshness-11", "an updated tab was live for", func(t *testing.T) { requireLiveAfterRotation(t, 100, 10) })
+}

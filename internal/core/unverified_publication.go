@@ -29,6 +29,21 @@ func (p *Peer) passOnUnverified(f *feed, m *routed, head []byte) {
 	}
 }
 
+// salvageCall takes the call for volunteers from l's update of a failing oracle feed, whose record this peer cannot verify. The members
+// may lack the new signers, and then repeat a record of the retired ones. A call is unsigned, so l could also send it without a record.
+func (p *Peer) salvageCall(f *feed, l *link, n *notice) {
+	if f.descriptor.Proof == nil || n.failure == StatusLive || n.callLevel == 0 || l != f.parent {
+		return
+	}
+	if child := f.node.FindChild(l); child == nil || child.Weight == 0 {
+		if f.descriptor.IsBatched() {
+			f.notice.group = n.group
+		}
+		p.spreadCall(f, n.callLevel, n.failure)
+		p.scheduleFeed(f)
+	}
+}
+
 // mayHaveOutdatedSigners reports whether other peers have lately sent records of f's source that this one could not verify.
 func (p *Peer) mayHaveOutdatedSigners(f *feed) bool {
 	return f.descriptor.Proof != nil && !p.isBuyingAlone(f) && slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {

@@ -198,6 +198,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 	}
 	record := p.verifyRecord(f, r.Bytes, l.peer)
 	if record == nil {
+		p.salvageCall(f, l, &n)
 		p.distrustLink(f, l)
 		return
 	}
