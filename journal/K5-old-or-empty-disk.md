@@ -9,8 +9,19 @@ The wait now has no limit while the peer has not joined or its share is under 1,
 Tests: `TestRestartedPeerOnAnOutdatedSideShowsNoEarlierVersion`, `TestOutdatedValueIsShownIfNoPeerFetches`.
 Cost: a new watcher on a side that cannot fetch has no value until the split ends. A restored value over 5 s old shows after 20 s in place of 5 if the provider is down and no peer has the feed.
 
+## A restored copy
+
+A peer that could not reach the mesh, or whose feed nobody fetched, still showed an old copy's value. We had taken that for unavoidable, because a copy has the same bytes, and had rejected the file's change time because `chmod` trips it.
+That weighed the errors wrongly: a false detection only delays a stale value, and a missed one shows a lower version.
+
+Every transaction of `state.db` now records the file's inode and the time. At a start, another inode or a change time over 5 s later marks all values saved so far as a copy's, in the file, so that the mark outlives the run.
+Such a value remains the floor, and the feed stays `loading` until it has a current record. The change time alone was the first design; it misses a backup that is renamed into place.
+
+Tests: `TestRestoredCopyShowsNoValueUntilItHasCaughtUp` on real files, and `TestRestoredCopyShowsNoEarlierVersion`.
+Cost: one more key in each transaction. After a move to another file system, `chown` or `chmod`, a feed has no offline value until it has saved a new one.
+
 ## What remains
 
-A peer that cannot reach the mesh shows its stored value, although that may be from an old copy. Take one peer that stopped at version 48, and another that went on to 71 and whose disk was then rolled back to 48.
-Both start offline from the same bytes, so any rule shows 48 on both or on neither, and the first is the documented offline start. A file's change time would reveal `cp`, but no snapshot, and any `chmod` would trip it.
+Take one peer that stopped at version 48, and another that went on to 71 and whose file system or virtual machine was then rolled back to a snapshot at 48.
+Both start offline from the same bytes and metadata, so any rule shows 48 on both or on neither, and the first is the documented offline start. The same holds for a page, which sees no metadata of IndexedDB, and for a copy that an earlier release wrote last.
 `TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion` is expected to fail.

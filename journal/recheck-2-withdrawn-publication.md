@@ -1,13 +1,19 @@
-# recheck-2: a withdrawn publication of a source without versions outlives every restart (open)
+# recheck-2: a withdrawn publication of a source without versions outlived every restart
 
 **Found by** the recheck tester (a model). The fix of page-8 made it worse.
 
-**Symptom.** The provider goes back to its previous publication, with that one's time. Peers keep the withdrawn content, marked stale, and keep paying. A running peer did so before; a restart used to clear it.
+**Symptom.** The provider went back to its previous publication, with that one's time. Peers kept the withdrawn content, marked stale, and kept paying. A running peer did so before; a restart used to clear it.
 
-**Cause.** `overrulesFloor` and `classifyEarlierContent` refuse an earlier publish time with no time limit, and a source without versions never starts an epoch.
+**Cause.** Fetchers, polling tabs and the floor of a restored value all refused an earlier publish time with no time limit.
 
-**Why the fix of page-8 stays.** Without it a lagging replica's older content shows live after a restart, which is worse than a stale mark.
+**Fix.** The earlier publication is accepted once three or more responses over a minute have returned it as current: with an `as_of` after the known record's times, or from a source that declares `maxLagMs`.
+The floor applies the fetchers' own test. The record needs no epoch, because its version is the time of its request.
 
-**To try.** Start an epoch when responses with a current `as_of` keep contradicting the record, as for a source with versions.
+**Why a minute of one publication.** An `as_of` that is mapped from a gateway's clock is current on a lagging replica too. Such a replica moves on to later publications, each of which starts the minute again.
 
-**Test.** `TestWithdrawnPublicationWithoutVersionsIsReplaced`, expected to fail.
+**Tests.** `TestWithdrawnPublicationWithoutVersionsIsReplaced`, running and restarted, batched and not; `js/test/withdrawn-content.test.ts`; a shared case.
+
+**Cost.** The feed is stale for that minute.
+
+**What remains, and why.** Without `as_of` or `maxLagMs`, a replica that is stuck at the previous publication returns the same bytes at the same times as a provider that has withdrawn the last one.
+Following the second would show the first's older content as live (page-8), so the feed stays stale until a later publication. The case "replica without as_of" requires that, and `TestWithdrawnPublicationWithoutAsOfIsReplaced` is expected to fail.

@@ -8,4 +8,4 @@ Between two contents of one version the provider's publish time and then `as_of`
 
 Tests: `TestLaggingFirstResponseDoesNotReplaceAStoredFork`; `TestReorgToAnEarlierPublishTimeIsFollowed` for the opposite case.
 
-A fetcher without the other record cannot tell the two cases apart, so two limits remain. Without any times the later request wins, also from a lagging replica. A reorg to an earlier timestamp that happens while no fetcher knows the orphan is displayed, but `Get` returns the orphan.
+A fetcher without the other record cannot tell the two cases apart, so the root decides them: see `history-3-K6-record-2-later-fork.md`.

@@ -112,6 +112,8 @@ type SubscribeOptions struct {
 	RestoredEpoch uint64
 	// RestoredAge is the time since Restored was stored, or zero if unknown. An old value is displayed only if the mesh has no newer one.
 	RestoredAge time.Duration
+	// IsRestoredFromCopy means that the storage is a copy, so this peer may have shown later values than Restored. None is displayed until the feed has a current record.
+	IsRestoredFromCopy bool
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// CapKey, which defaults to Descriptor.Source. It may be a fraction. Zero means no cap.
 	MaxRequestsPerMinute float64

@@ -34,6 +34,7 @@ type display struct {
 	// catchUpUntil is nonzero until the application has its first value.
 	catchUpUntil Time
 	floor        *floor
+	forks        *displayedForks
 }
 
 // floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
@@ -41,17 +42,21 @@ type floor struct {
 	restoredAt, reviewedAt Time
 	// isOld means that the record's times or its age in storage show it to be out of date.
 	isOld bool
+	// isFromCopy is SubscribeOptions.IsRestoredFromCopy.
+	isFromCopy bool
 	// isSigned means that the record has a valid signature of the provider, so that its position is certain.
 	isSigned bool
-	history  record.History
+	// isWithdrawn means that the provider of a feed without versions has gone back to an earlier publication.
+	isWithdrawn bool
+	history     record.History
 }
 
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
 func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && restored.HasContent && sha256.Sum256(restored.Content) == restored.Hash {
-		isOld := options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
-		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld}
+		isOld := options.IsRestoredFromCopy || options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
+		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld, isFromCopy: options.IsRestoredFromCopy}
 		if f.descriptor.IsSigned() {
 			_, err := p.options.VerifyRecord(f.id, f.descriptor, options.Restored)
 			f.floor.isSigned = err == nil
@@ -77,7 +82,7 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	previousStatus := f.status
 	status, changeAt := p.evaluateLease(f)
 	isLive, isShown := status == StatusLive, false
-	if f.catchUpUntil != 0 && p.mayMissResults(f) {
+	if f.catchUpUntil != 0 && (p.mayMissResults(f) || (f.isRestoredFromCopy() && p.isOutdated(f))) {
 		f.catchUpUntil = p.now + catchUpTimeout
 	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
@@ -125,11 +130,14 @@ func (p *Peer) isOutdated(f *feed) bool {
 	return f.proof == nil || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
 }
 
+// isRestoredFromCopy reports whether the restored value may be below one that this peer has shown. Nothing is shown before a current record then.
+func (f *feed) isRestoredFromCopy() bool { return f.floor != nil && f.floor.isFromCopy }
+
 // releaseRestored reports whether to show the restored value now. An old disk may be behind what this peer
 // has shown, so an old value waits until the mesh has proved to be behind it or is unreachable.
 func (p *Peer) releaseRestored(f *feed) bool {
 	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
-	isUnreachable := p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
+	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
 	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier.
 	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
 	if f.floor != nil && (!isWaiting || !f.floor.isOld) {
@@ -156,7 +164,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case order < 0 && f.floor != nil && f.floor.isSigned && !p.isDisplayedInFuture(f):
 		// Any relay can replay the provider's earlier records.
 		return false
-	case previous != nil && p.isWithdrawnFork(f):
+	case previous != nil && (p.isWithdrawnFork(f) || f.deferReturningFork()):
 		return false
 	case previous != nil && f.floor == nil && (p.mayPrecedeDisplayed(f) || f.hasOverlappingRecord()):
 		return false
@@ -170,6 +178,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case next.Version < previous.Version:
 		f.epoch++
 	}
+	f.noteReplacedFork(next)
 	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.now, f.notice.checkedAt+f.notice.checkSpan, nil
 	return true
 }
@@ -226,11 +235,11 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	case f.notice.leaseAt <= s.restoredAt && !f.record.IsPublishedAfter(f.displayed):
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
+	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f) && !p.confirmWithdrawal(f):
+		// The version is only the time of the request, which a lagging replica has answered.
+		return false
 	case p.isRestoredAhead(f):
 		// The next update is renumbered.
-		return false
-	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f):
-		// The version is only the time of the request, which a lagging replica has answered.
 		return false
 	case f.record.Version > f.displayed.Version || f.record.Compare(f.displayed) > 0:
 		return true
@@ -243,6 +252,17 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	candidate := Record{Version: f.record.Version, Hash: f.record.Hash, PublishedAt: f.record.PublishedAt}
 	response := record.Response{ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
 	return s.history.Judge(contract, f.displayed, &candidate, &response) == record.VerdictNewEpoch
+}
+
+// confirmWithdrawal reports whether f.record, an earlier publication than the restored one, has passed the test that fetchers apply to such responses.
+func (p *Peer) confirmWithdrawal(f *feed) bool {
+	if s := f.floor; !s.isWithdrawn && f.notice.checkedAt > s.reviewedAt+confirmationSpacing {
+		s.reviewedAt = f.notice.checkedAt
+		candidate := Record{Hash: f.record.Hash, PublishedAt: f.record.PublishedAt, AsOf: f.proof.AsOf}
+		response := record.Response{ReceivedAt: f.notice.checkedAt, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
+		s.isWithdrawn = s.history.Judge(&f.descriptor.Contract, f.displayed, &candidate, &response) == record.VerdictNew
+	}
+	return f.floor.isWithdrawn
 }
 
 // evaluateLease returns whether f.record is live, expired or unconfirmed, and when that changes if nothing arrives.

@@ -24,20 +24,42 @@ func TestSignedRecordOfAnotherSourceIsRejected(t *testing.T) {
 	})
 }
 
-func TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion(t *testing.T) {
-	knownbug.ExpectFailure(t, "K5", `shows version \d+ after`, func(t *testing.T) {
-		n := newTestNetwork(t, 4)
-		descriptor := newTestDescriptor("eth")
-		id := n.subscribeAll(descriptor)
-		n.run(10 * time.Second)
-		old := n.tabs[0].values[id].Record
-		n.run(time.Minute)
-		shown := n.tabs[0].values[id].Record
-		n.tabs[0].isStopped, n.isTrackerDown = true, true
-		restarted := n.addTab(Options{})
-		restarted.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute})
+// requireNoEarlierVersion restarts a peer with the value of a minute before its last one, while it cannot reach the mesh and then while the provider is down.
+func requireNoEarlierVersion(t *testing.T, isFromCopy bool) {
+	n := newTestNetwork(t, 4)
+	descriptor := newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(10 * time.Second)
+	old := n.tabs[0].values[id].Record
+	n.run(time.Minute)
+	shown := n.tabs[0].values[id].Record
+	n.tabs[0].isStopped, n.isTrackerDown = true, true
+	restarted := n.addTab(Options{})
+	restarted.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: isFromCopy})
+	runPhase := func() {
 		if n.run(time.Minute); restarted.values[id].Record != nil && restarted.values[id].Record.Version < shown.Version {
-			t.Errorf("the peer shows version %d after %d", restarted.values[id].Record.Version, shown.Version)
+			t.Fatalf("the peer shows version %d after %d", restarted.values[id].Record.Version, shown.Version)
 		}
-	})
+	}
+	runPhase()
+	for _, tab := range n.tabs {
+		tab.isStopped = tab != restarted
+	}
+	n.isTrackerDown, n.respond = false, func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+	runPhase()
+	runPhase()
+	n.respond = n.buildResponse
+	if runPhase(); restarted.values[id].Status != StatusLive {
+		t.Errorf("the status is %v a minute after the provider's recovery, expected live", restarted.values[id].Status)
+	}
+}
+
+func TestRestoredCopyShowsNoEarlierVersion(t *testing.T) {
+	t.Parallel()
+	requireNoEarlierVersion(t, true)
+}
+
+// No driver can detect a rollback to a snapshot of the file system.
+func TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion(t *testing.T) {
+	knownbug.ExpectFailure(t, "K5", `shows version \d+ after`, func(t *testing.T) { requireNoEarlierVersion(t, false) })
 }

@@ -19,6 +19,8 @@ type rebaseState struct {
 	history record.History
 	// checkedAt is that of the last judged record, so that copies of one response count once.
 	checkedAt Time
+	// fork is the fresh record that the stored content of its version outranks.
+	fork forkTimer
 }
 
 // rebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
@@ -28,7 +30,11 @@ func (p *Peer) rebaseOnStorage(f *feed, published *Record, n *notice) *Record {
 	if f.root == nil || f.descriptor.IsSigned() || content == nil || held == nil {
 		return nil
 	}
-	if held.Compare(published) <= 0 {
+	if rebased, isWithdrawn := p.reviewFork(f, published, content, n); isWithdrawn {
+		return p.signRebased(f, rebased, content)
+	}
+	// reviewFork may have renumbered it.
+	if held = f.holding.getLatest(); held.Compare(published) <= 0 {
 		return p.signRebased(f, f.advanceClock(published, n), content)
 	}
 	// The tree brings its own record to the fetchers, but not a later revision of a content that they have.
@@ -83,7 +89,7 @@ func (p *Peer) isRestoredAhead(f *feed) bool {
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
 // No holder need have that value. The parent pulls the new record, as any in which a child is ahead.
 func (p *Peer) rebaseOnRestored(f *feed) bool {
-	if !p.isRestoredAhead(f) || (f.notice.leaseAt <= f.floor.restoredAt && !f.record.IsPublishedAfter(f.displayed)) || p.isPublishedBeforeDisplayed(f) {
+	if !p.isRestoredAhead(f) || (f.notice.leaseAt <= f.floor.restoredAt && !f.record.IsPublishedAfter(f.displayed)) || (p.isPublishedBeforeDisplayed(f) && !f.floor.isWithdrawn) {
 		return false
 	}
 	latest := f.proof

@@ -34,21 +34,88 @@ func TestRestartedFetcherWithoutVersionsShowsNoEarlierPublication(t *testing.T) 
 	}
 }
 
+// publicationCase is a source without versions that returns other content after a minute, with an earlier publish time.
+type publicationCase struct {
+	contract   Contract
+	hasAsOf    bool
+	isLagging  bool // The earlier publish time advances.
+	isReplaced bool
+}
+
+func (c publicationCase) run(t *testing.T, batchLimit int, isRestarted bool) {
+	n := newTestNetwork(t, 4)
+	c.contract.IsUnversioned = true
+	descriptor := &Descriptor{Source: "price", Name: "eth", Contract: c.contract, Batch: record.Batch{Limit: batchLimit}}
+	content, publishedAt := "withdrawn", int64(testEpoch)
+	n.respond = func(*Descriptor) FetchResult {
+		result := FetchResult{Content: []byte(content), PublishedAt: publishedAt}
+		if c.isLagging && content != "withdrawn" {
+			result.PublishedAt += n.now.Truncate(10 * time.Second).Milliseconds()
+			result.Content = fmt.Append(nil, result.PublishedAt)
+		}
+		if c.hasAsOf {
+			result.AsOf = testEpoch + n.now.Milliseconds()
+		}
+		return result
+	}
+	n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(nil)}} }
+	id := descriptor.ComputeID("test")
+	options := SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }}
+	for _, tab := range n.tabs {
+		tab.subscribe(descriptor, options)
+	}
+	n.run(time.Minute)
+	if content, publishedAt = "previous", testEpoch-3_600_000; isRestarted {
+		stopped := n.listRunning()
+		for _, tab := range stopped {
+			tab.isStopped = true
+		}
+		for _, tab := range stopped {
+			options.Restored = tab.values[id].Record.Encoded
+			restarted := n.addTab(Options{})
+			restarted.values[id] = tab.values[id]
+			restarted.subscribe(descriptor, options)
+		}
+	}
+	requireContent := func(expected string) {
+		for _, tab := range n.listRunning() {
+			if shown := tab.values[id]; string(shown.Record.Content) != expected || (expected == "withdrawn" && shown.Status == StatusLive) {
+				t.Fatalf("tab %d shows %q as %v at %v, expected %q", tab.index, shown.Record.Content, shown.Status, n.now, expected)
+			}
+		}
+	}
+	n.run(50 * time.Second)
+	requireContent("withdrawn")
+	if c.contract.Timing != record.TimingSampled {
+		// The ledger limits the requests for one version.
+		n.run(20 * time.Minute)
+	}
+	if n.run(130 * time.Second); c.isReplaced {
+		requireContent("previous")
+	} else {
+		requireContent("withdrawn")
+	}
+}
+
 func TestWithdrawnPublicationWithoutVersionsIsReplaced(t *testing.T) {
-	knownbug.ExpectFailure(t, "recheck-2", "the withdrawn content is still shown", func(t *testing.T) {
-		n := newTestNetwork(t, 1)
-		descriptor := &Descriptor{Source: "price", Contract: Contract{Timing: record.TimingSampled, Period: time.Second, IsUnversioned: true}}
-		content, publishedAt := "withdrawn", int64(testEpoch)
-		n.respond = func(*Descriptor) FetchResult {
-			return FetchResult{Content: []byte(content), PublishedAt: publishedAt, AsOf: testEpoch + n.now.Milliseconds()}
+	sampled := Contract{Timing: record.TimingSampled, Period: time.Second}
+	for name, test := range map[string]publicationCase{
+		"as_of":                 {contract: sampled, hasAsOf: true, isReplaced: true},
+		"as_of without timing":  {hasAsOf: true, isReplaced: true},
+		"declared lag":          {contract: Contract{HasMaxLag: true}, isReplaced: true},
+		"replica without as_of": {contract: sampled},
+		"advancing replica":     {contract: sampled, hasAsOf: true, isLagging: true},
+	} {
+		for _, isRestarted := range []bool{false, true} {
+			runWithAndWithoutBatches(t, fmt.Sprint(name, "/restarted ", isRestarted), func(t *testing.T, batchLimit int) { test.run(t, batchLimit, isRestarted) })
 		}
-		id := n.subscribeAll(descriptor)
-		n.run(time.Minute)
-		content, publishedAt = "previous", testEpoch-60_000
-		n.restartWatchers(descriptor)
-		n.run(3 * time.Minute)
-		if shown := n.listRunning()[0].values[id].Record; shown != nil && string(shown.Content) == "withdrawn" {
-			t.Error("the withdrawn content is still shown after 3 minutes of current responses")
-		}
+	}
+}
+
+// The case "replica without as_of" above has the same inputs, and needs the opposite answer.
+func TestWithdrawnPublicationWithoutAsOfIsReplaced(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "recheck-2", `shows "withdrawn" as \w+ at \S+, expected "previous"`, func(t *testing.T) {
+		publicationCase{contract: Contract{Timing: record.TimingSampled, Period: time.Second}, isReplaced: true}.run(t, 0, true)
 	})
 }

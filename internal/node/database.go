@@ -19,6 +19,8 @@ type database struct {
 	bolt *bbolt.DB
 	// damage is set by a transaction that panicked. bbolt may then hold its locks, and is not called again.
 	damage atomic.Pointer[error]
+	// beforeCommit, which may be nil, ends each transaction of Update.
+	beforeCommit func(*bbolt.Tx) error
 }
 
 // openInspectedDatabase opens the existing file at path, unless it is damaged.
@@ -62,7 +64,12 @@ func (d *database) View(read func(*bbolt.Tx) error) error { return d.runGuarded(
 
 // Update is bbolt.DB.Update.
 func (d *database) Update(write func(*bbolt.Tx) error) error {
-	return d.runGuarded(d.bolt.Update, write)
+	return d.runGuarded(d.bolt.Update, func(transaction *bbolt.Tx) error {
+		if err := write(transaction); err != nil || d.beforeCommit == nil {
+			return err
+		}
+		return d.beforeCommit(transaction)
+	})
 }
 
 // Close is bbolt.DB.Close.

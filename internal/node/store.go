@@ -54,6 +54,8 @@ type storedValue struct {
 	ownerTag []byte
 	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
 	age time.Duration
+	// isFromCopy means that the database has been replaced by a copy since the write. Only diskStore.load sets it.
+	isFromCopy bool
 }
 
 // store keeps the last displayed record of each feed. It is safe for concurrent use.
@@ -119,6 +121,9 @@ func openDatabase(directory string) (*database, error) {
 		}
 		return verifyChecksums(transaction)
 	})
+	if err == nil {
+		err = detectCopy(database)
+	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
@@ -247,7 +252,8 @@ func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
 	if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
 		value.epoch = binary.BigEndian.Uint64(epoch)
 	}
-	if savedAt := getEntry(transaction, savedBucket, feed); len(savedAt) == 8 {
+	savedAt := getEntry(transaction, savedBucket, feed)
+	if value.isFromCopy = isFromCopy(transaction, savedAt); len(savedAt) == 8 {
 		// A write in the future shows only that the clock has been set back.
 		if age := time.Since(time.UnixMilli(int64(binary.BigEndian.Uint64(savedAt)))); age >= 0 {
 			value.age = age

@@ -51,6 +51,8 @@ const (
 	contradictionCount = 3
 	// ContradictionTime is the least time that those responses must span.
 	ContradictionTime = 5 * time.Second
+	// withdrawalTime is how long a feed without versions must return one earlier publication. A replica that merely lags moves on to the next.
+	withdrawalTime = time.Minute
 )
 
 // Response is the context of one fetched record.
@@ -74,7 +76,7 @@ type dispute struct {
 	isLater bool
 	// isConsistent means that the last two responses can be of one sequence. Each response sets it, so it is not encoded.
 	isConsistent bool
-	// version is the lowest of the responses' versions.
+	// version is the lowest of the responses' versions, or their publish time in a dispute of classifyEarlierPublication.
 	version, lastVersion uint64
 	fetcher              wire.PeerID
 	startedAt            wire.Time
@@ -176,8 +178,15 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return h.holdBack(contract, isInFuture, VerdictSame, fetched, response)
 	case isSameVersion && !isSigned && h.mayPrecede(known, fetched, response):
 		return VerdictLagging
+	case contract.IsUnversioned && isEarlier:
+		return h.classifyEarlierPublication(contract, known, fetched, response)
 	case isSameVersion && !isSigned && isEarlier:
 		return h.classifyEarlierContent(contract, fetched, response)
+	case h.IsReturningFork(contract, known, fetched):
+		if h.addDispute(contract, false, fetched, response); h.dispute.hasLasted(response) {
+			return VerdictAmended
+		}
+		return VerdictHeld
 	case contract.IsUnversioned:
 		return h.holdBack(contract, isInFuture, VerdictNew, fetched, response)
 	case isSameVersion:
@@ -210,11 +219,33 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	return VerdictHeld
 }
 
+// classifyEarlierPublication judges content with an earlier publish time in a feed without versions. The provider has withdrawn
+// known only if it keeps returning one such publication as current, by its AsOf or by the contract's MaxLag.
+func (h *History) classifyEarlierPublication(contract *Contract, known, fetched *Record, response *Response) Verdict {
+	isCurrent := fetched.AsOf > max(known.PublishedAt, known.AsOf) || (fetched.AsOf == 0 && contract.HasMaxLag)
+	if !isCurrent || fetched.AsOf > response.MaxTime {
+		return VerdictLagging
+	}
+	d := &h.dispute
+	if publishedAt := uint64(fetched.PublishedAt); d.count == 0 || !d.isLower || d.version != publishedAt {
+		*d = dispute{isLower: true, version: publishedAt, startedAt: response.ReceivedAt}
+	}
+	if d.count = min(d.count+1, contradictionCount); d.count == contradictionCount && response.ReceivedAt-d.startedAt >= withdrawalTime {
+		return VerdictNew
+	}
+	return VerdictLagging
+}
+
+// IsReturningFork reports whether fetched has a content that known has replaced in a reorg, and no time of the provider shows it to be later.
+func (h *History) IsReturningFork(contract *Contract, known, fetched *Record) bool {
+	return known != nil && IsUntimedFork(contract, known, fetched) && slices.Contains(h.digests, computeDigest(fetched))
+}
+
 // classifyEarlierContent judges other content of the known version with an earlier publish time. A lagging replica returns that after a reorg,
 // but a reorg can also lead to it. Content that the feed has already replaced must last for ContradictionTime, and any other must repeat.
 func (h *History) classifyEarlierContent(contract *Contract, fetched *Record, response *Response) Verdict {
 	switch {
-	case !contract.HasReorgs || contract.IsUnversioned:
+	case !contract.HasReorgs:
 		return VerdictLagging
 	case !slices.Contains(h.digests, computeDigest(fetched)):
 		return h.holdBack(contract, true, VerdictAmended, fetched, response)

@@ -31,6 +31,12 @@ func IsUnordered(contract *Contract, previous, next *Record) bool {
 	return isSameVersion && next.Hash != previous.Hash && !next.IsPublishedAfter(previous) && (previous.AsOf == 0 || next.AsOf <= previous.AsOf)
 }
 
+// IsUntimedFork reports whether next is another fork of previous's version in a feed with reorgs, and has no publish time.
+// Between contents with one publish time a reorg is less likely than a single wrong response, which the next one must replace at once.
+func IsUntimedFork(contract *Contract, previous, next *Record) bool {
+	return contract.HasReorgs && !contract.IsUnversioned && next.PublishedAt == 0 && IsUnordered(contract, previous, next)
+}
+
 // Reconcile orders fetched, which Judge has just accepted, against newest, a record after the known one that reached the fetcher at
 // arrivedAt. It reports false, and changes nothing, if fetched would replace newest although it may be older.
 func (h *History) Reconcile(contract *Contract, newest, fetched *Record, arrivedAt wire.Time, response *Response) bool {

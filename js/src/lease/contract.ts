@@ -10,6 +10,7 @@ export interface Contract {
   minInterval: number;
   maxInterval: number;
   maxLag: number;
+  hasMaxLag: boolean;
   isUnversioned: boolean;
   hasReorgs: boolean;
   maxVersionsPerSecond: number;
@@ -35,9 +36,9 @@ export interface Sample {
 }
 
 export function buildContract(timing: ChainTiming | undefined, isVersioned: boolean, maxVersionsPerSecond = 0, hasReorgs = false): Contract {
-  const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0, maxLagMs = 0 } = (timing ?? {}) as Partial<Timing & Record<'periodMs' | 'jitterMs' | 'maxLagMs', number>>;
+  const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0, maxLagMs } = (timing ?? {}) as Partial<Timing & Record<'periodMs' | 'jitterMs' | 'maxLagMs', number>>;
   const { blockTimeMs: blockTime = 0, isDelayed = false } = timing ?? {};
-  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs, isUnversioned: !isVersioned, hasReorgs, maxVersionsPerSecond, blockTime, isDelayed };
+  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs ?? 0, hasMaxLag: maxLagMs !== undefined, isUnversioned: !isVersioned, hasReorgs, maxVersionsPerSecond, blockTime, isDelayed };
 }
 
 /** Returns the least time to the next version from one that was published at most `delay` after its nominal time. */

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/bbolt"
+)
+
+// The last run may have shown later values than a copy of state.db has. Each transaction therefore records the file's inode and the
+// time under writtenKey. A copy has another inode or, if it was written over the original, a later change time, which no tool can set.
+// A snapshot of the file system has neither. A false detection, as after chown, only makes stored values wait for a confirmation.
+var (
+	// writtenKey of metaBucket has the inode and the Unix milliseconds of the last transaction, both big-endian. Earlier releases do not write it.
+	writtenKey = []byte("written")
+	// copiedKey of metaBucket has the big-endian Unix milliseconds up to which every saved value is from a copy.
+	copiedKey = []byte("copied")
+)
+
+// maxCommitTime bounds the time from writtenKey's reading of the clock to the transaction's last write.
+const maxCommitTime = 5 * time.Second
+
+// fileIdentity has zero for what the platform does not report.
+type fileIdentity struct {
+	inode     uint64
+	changedAt time.Time
+}
+
+// detectCopy sets copiedKey if the state database is not the file of its last transaction, and makes every later one set writtenKey.
+// It must precede the run's first transaction that writes.
+func detectCopy(database *database) error {
+	identity, err := readFileIdentity(database.bolt.Path())
+	if err != nil {
+		return err
+	}
+	database.beforeCommit = func(transaction *bbolt.Tx) error {
+		written := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.inode), uint64(time.Now().UnixMilli()))
+		return transaction.Bucket(metaBucket).Put(writtenKey, written)
+	}
+	var copiedAt int64
+	err = database.View(func(transaction *bbolt.Tx) error {
+		written := transaction.Bucket(metaBucket).Get(writtenKey)
+		if len(written) != 16 {
+			return nil
+		}
+		// An earlier release may have saved values since.
+		writtenAt := max(decodeTime(written[8:]), getLastSaveTime(transaction))
+		if binary.BigEndian.Uint64(written) != identity.inode || identity.changedAt.After(time.UnixMilli(writtenAt).Add(maxCommitTime)) {
+			copiedAt = writtenAt
+		}
+		return nil
+	})
+	if err != nil || copiedAt == 0 {
+		return err
+	}
+	return database.Update(func(transaction *bbolt.Tx) error {
+		return transaction.Bucket(metaBucket).Put(copiedKey, binary.BigEndian.AppendUint64(nil, uint64(copiedAt)))
+	})
+}
+
+// decodeTime returns big-endian Unix milliseconds, or zero unless encoded has 8 bytes.
+func decodeTime(encoded []byte) int64 {
+	if len(encoded) != 8 {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(encoded))
+}
+
+func getLastSaveTime(transaction *bbolt.Tx) (savedAt int64) {
+	if bucket := transaction.Bucket(savedBucket); bucket != nil {
+		cursor := bucket.Cursor()
+		for key, entry := cursor.First(); key != nil; key, entry = cursor.Next() {
+			savedAt = max(savedAt, decodeTime(entry))
+		}
+	}
+	return savedAt
+}
+
+// isFromCopy reports whether a value with the entry savedAt of savedBucket, which may be nil, was saved before the database was found to be a copy.
+func isFromCopy(transaction *bbolt.Tx, savedAt []byte) bool {
+	copiedAt := decodeTime(transaction.Bucket(metaBucket).Get(copiedKey))
+	return copiedAt != 0 && decodeTime(savedAt) <= copiedAt
+}

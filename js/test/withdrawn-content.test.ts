@@ -1,0 +1,41 @@
+// @vitest-environment happy-dom
+import { expect, test } from 'vitest';
+import { advance, declarePrices, openMesh, watchFeed } from './page.ts';
+
+const TIMING = { mode: 'sampled', periodMs: 2000 } as const;
+
+test.for([
+  { isReloaded: false, hasAsOf: true, expected: /^live v\d+ 1$/ },
+  { isReloaded: true, hasAsOf: true, expected: /^live v\d+ 1$/ },
+  { isReloaded: false, hasAsOf: false, expected: /^stale \w+ v\d+ 2$/ },
+  { isReloaded: true, hasAsOf: false, expected: /^stale \w+ v\d+ 2$/ },
+])('an earlier publication of a source without versions shows only after a minute of current responses (%j)', async ({ isReloaded, hasAsOf, expected }) => {
+  let publication = { price: 2, time: Date.now() };
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ ...publication, now: Date.now() }));
+  const feed = declarePrices({ fetch, response: { content: 'price', publishedAt: 'time', ...(hasAsOf && { asOf: 'now' }) }, timing: TIMING });
+  const mesh = openMesh({ mode: 'direct' });
+  let states = await watchFeed(mesh, feed);
+  await advance(10_000);
+  publication = { price: 1, time: publication.time - 30_000 };
+  if (isReloaded) {
+    mesh.close();
+    states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  }
+  await advance(50_000);
+  expect(states.at(-1)).toMatch(/^stale \w+ v\d+ 2$/);
+  await advance(60_000);
+  expect(states.at(-1)).toMatch(expected);
+});
+
+test('without times, a fork that a reorg has replaced shows again only if it lasts', async () => {
+  let price = 1;
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 100, price }));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, hasReorgs: true, response: { version: 'version', content: 'price' }, timing: TIMING }));
+  price = 2;
+  await advance(5000);
+  price = 1;
+  await advance(4000);
+  expect(states.at(-1)).toMatch(/ v100 2$/);
+  await advance(10_000);
+  expect(states.at(-1)).toBe('live v100 1');
+});
