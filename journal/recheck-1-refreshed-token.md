@@ -11,3 +11,5 @@
 **Test.** `recheck-1` in `js/test/credentials.test.ts`.
 
 **Cost.** A private feed with a timestamp in a header of another name starts again at each value.
+
+The rule was later removed altogether: see [web-2](web-1-web-2-web-3-guessed-credentials.md).

@@ -1,7 +1,5 @@
-import { useEffect, useMemo, useRef, useSyncExternalStore } from 'react';
-import { isDerived } from './derived-feed.ts';
-import { useCredentials } from './react-credentials.ts';
-import { getDefinition, type CommonSourceOptions } from './sources/feed-definition.ts';
+import { useEffect, useMemo, useSyncExternalStore } from 'react';
+import { getDefinition } from './sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
 
@@ -12,52 +10,72 @@ export interface UseFeedOptions<T, Selected> {
   enabled?: boolean;
 }
 
+/** This many subscriptions of a private feed without a result come from rendering, and not from changes of user. */
+const MAX_RESTART_COUNT = 5;
+const RESTART_DELAY_MS = 1000;
+
 const LOADING_STATE: FeedState<never> = { status: 'loading' };
 const getLoadingState = (): FeedState<never> => LOADING_STATE;
 const DISABLED_STORE = { subscribe: () => (): void => undefined, getState: getLoadingState };
 const IDLE_STATUS: ReadStatus = { status: 'idle' };
 
-type FetchFunction = CommonSourceOptions['fetch'];
-
-function replaceFetch<T>(feed: Feed<T>, fetch: FetchFunction): Feed<T> {
-  const replaced = isDerived(feed) ? { base: replaceFetch(feed.base, fetch) } : { options: { ...getDefinition(feed).options, fetch } };
-  return { ...feed, ...replaced };
+/** Counts the subscriptions of one private feed since a render has shown a result. */
+interface Restarts {
+  count: number;
 }
 
-function createStore<T>(mesh: Mesh, feed: Feed<T>, delayMs: number): { subscribe: (onChange: () => void) => () => void; getState: () => FeedState<T> } {
-  // Until it unmounts, the component of the previous user keeps the state of a private feed.
-  let isReadable = getDefinition(feed).options.scope === 'public';
+interface FeedStore<T> {
+  subscribe: (onChange: () => void) => () => void;
+  getState: () => FeedState<T>;
+}
+
+function createPublicStore<T>(mesh: Mesh, feed: Feed<T>): FeedStore<T> {
+  return { subscribe: (onChange) => mesh.subscribe(feed, onChange), getState: () => mesh.getState(feed) };
+}
+
+/**
+ * Other credentials may be another user's, so they always get a new store. If each render has its own, no result can be shown.
+ * The store then reports that, and subscribes only after no render has replaced it for a while, which ends the requests.
+ */
+function createPrivateStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): FeedStore<T> {
+  const isUnstable = restarts.count >= MAX_RESTART_COUNT;
+  const message = `private source "${feed.key}" gets another fetch, url, headers or secrets in every render: declare it outside the component or in useMemo, and compute per-request values inside fetch`;
+  // Until it unmounts, the component of the previous user keeps the state of a private feed, so none is read before the subscription.
+  // The state is a new object, because React discards a render whose state is unchanged, and would keep the previous subscription.
+  let initialState: FeedState<T> | undefined = isUnstable ? { status: 'error', error: new TypeError(message) } : { status: 'loading' };
   return {
     subscribe(onChange) {
       let unsubscribe: (() => void) | undefined;
       const start = (): void => {
-        isReadable = true;
+        initialState = undefined;
         unsubscribe = mesh.subscribe(feed, onChange);
       };
-      const timer = delayMs > 0 ? setTimeout(start, delayMs) : void start();
+      restarts.count++;
+      const timer = isUnstable ? setTimeout(start, RESTART_DELAY_MS) : void start();
       return () => {
         clearTimeout(timer);
         unsubscribe?.();
       };
     },
-    getState: () => (isReadable ? mesh.getState(feed) : LOADING_STATE),
+    getState: () => initialState ?? mesh.getState(feed),
   };
 }
 
 /**
- * Subscribes to a feed while the component is mounted. `feed` may be a new object in every render.
- * On a server, during hydration and while `feed` is undefined the state is `loading`.
+ * Subscribes to a feed while the component is mounted. `feed` may be a new object in every render, but a private feed's
+ * `fetch`, headers and secrets must stay the same. On a server, during hydration and while `feed` is undefined the state is `loading`.
  */
 export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, { select, enabled = true }: UseFeedOptions<T, Selected> = {}): FeedState<Selected> {
   const definition = enabled && feed ? getDefinition(feed) : undefined;
-  const hasNewState = useRef((): boolean => false);
-  const { generation, fetch, delayMs } = useCredentials(definition, hasNewState.current);
+  const restarts = useMemo((): Restarts => ({ count: 0 }), [mesh, feed?.id, enabled]);
   const { subscribe, getState } = useMemo(
-    () => (enabled && feed ? createStore(mesh, replaceFetch(feed, fetch), delayMs) : DISABLED_STORE),
-    [mesh, feed?.id, generation, fetch, enabled],
+    () => (!feed || !definition ? DISABLED_STORE : definition.options.scope === 'public' ? createPublicStore(mesh, feed) : createPrivateStore(mesh, feed, restarts)),
+    [mesh, feed?.id, restarts, definition?.requestSettings, definition?.options.fetch],
   );
   const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getLoadingState);
-  useEffect(() => void (hasNewState.current = () => getState() !== state));
+  useEffect(() => {
+    if (state.version !== undefined || state.staleReason !== undefined || state.error?.name === 'ProviderError') restarts.count = 0;
+  }, [state, restarts]);
   const hasValue = state.version !== undefined;
   const data = useMemo(() => (select && hasValue ? select(state.data) : state.data), [select, hasValue, state.data]);
   return useMemo(() => (select && hasValue ? { ...state, data } : state) as FeedState<Selected>, [select, hasValue, state, data]);

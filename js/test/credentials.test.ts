@@ -1,8 +1,8 @@
 // @vitest-environment happy-dom
 import { act, cleanup, render, renderHook } from '@testing-library/react';
-import { createElement, StrictMode, useMemo, type ReactElement } from 'react';
+import { createElement, StrictMode, useMemo, useState, type ReactElement } from 'react';
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
-import { httpSource, type Feed, type HttpSourceOptions } from '../src/index.ts';
+import { httpSource, type Feed, type FeedState, type HttpSourceOptions } from '../src/index.ts';
 import { useFeed } from '../src/react.ts';
 import { advance, getWorker, openMesh } from './page.ts';
 
@@ -89,13 +89,18 @@ test.for(KINDS)('useFeed follows a change of the %s without a remount', async (k
   expect([...new Set(rendered)]).toEqual([undefined, 'bob']);
 });
 
-test('useFeed keeps one subscription for a fetch function that each render creates, and calls the latest', async () => {
+test("web-1: a public feed is never requested with the next feed's inline fetch", async () => {
   const mesh = openMesh({ mode: 'direct' });
-  const { result, rerender } = renderHook((user: string) => useFeed(mesh, declareAccount('fetch', user)), { initialProps: 'alice', wrapper: StrictMode });
+  const requests = new Set<string>();
+  function usePrice(currency: string): unknown {
+    const fetch = (url: string): Promise<Response> => Promise.resolve(Response.json(requests.add(`${url} ${currency}`).size));
+    return useFeed(mesh, declareAccount('cookie', '', { key: currency, url: `/${currency}`, scope: 'public', trust: 'trustPeers', fetch }));
+  }
+  const { rerender } = renderHook(usePrice, { initialProps: 'usd' });
   await act(() => advance(1500));
-  rerender('bob');
-  await act(() => advance(1000));
-  expect([result.current.data, requestUsers]).toEqual(['bob', ['alice', 'alice', 'bob']]);
+  rerender('eur');
+  await act(() => advance(1500));
+  expect([...requests]).toEqual(['/usd usd', '/eur eur']);
 });
 
 test('a component that is remounted for another cookie never renders the previous data', async () => {
@@ -114,100 +119,67 @@ test('a component that is remounted for another cookie never renders the previou
   expect([...rendered]).toEqual(['alice undefined', 'alice alice', 'bob undefined', 'bob bob']);
 });
 
-const RENDER_OPTIONS: Record<string, () => Options> = {
-  'fetch function': () => ({ fetch: (url, init) => fetch(url, init) }),
-  'request id': () => ({ headers: { 'Request-Id': String(Math.random()) } }),
-  timestamp: () => ({ headers: { Timestamp: String(Date.now()) } }),
-  signature: () => ({ headers: { 'Api-Key': 'alice', Signature: String(Math.random()), Timestamp: String(Math.floor(Date.now() / 1000)) } }),
-  authorization: () => ({ headers: { Authorization: String(Math.random()) } }),
+const RENDER_OPTIONS: Record<string, (user: string) => Options> = {
+  'fetch function': (user) => CREDENTIALS['fetch']?.(user) ?? {},
+  'request id': (user) => ({ headers: { Authorization: user, 'Request-Id': String(Math.random()) } }),
+  timestamp: (user) => ({ headers: { Authorization: user, Timestamp: String(Date.now()) } }),
+  token: (user) => ({ headers: { Authorization: `${user} ${Math.random()}` } }),
 };
+const RENDER_CASES = Object.keys(RENDER_OPTIONS).flatMap((kind) => [[kind, false], [kind, true]] as const);
 
-/** Renders a hook for 10 s, with a provider that answers in 250 ms, and returns its last status and the number of requests. */
-async function renderRepeatedly(scope: 'public' | 'private', kind: string, isBuiltInParent: boolean): Promise<[string, number]> {
+/** Renders a hook for 5 s per user, with a provider that answers in 250 ms. Returns its last state, the number of requests, and each user with the data rendered for them. */
+async function renderRepeatedly(scope: 'public' | 'private', kind: string, isBuiltInParent: boolean): Promise<[FeedState<string>, number, string[]]> {
   const mesh = openMesh({ mode: 'direct' });
-  const respond = vi.fn(() => new Promise((resolve) => setTimeout(resolve, 250, Response.json('value'))));
+  const respond = vi.fn((_: string, { headers }: RequestInit) => new Promise((resolve) => setTimeout(resolve, 250, Response.json(new Headers(headers).get('Authorization')?.split(' ')[0]))));
   vi.stubGlobal('fetch', respond);
-  const buildFeed = (): Feed<string> => declareAccount('cookie', '', { scope, trust: 'trustPeers', ...RENDER_OPTIONS[kind]?.() });
-  const { result, rerender } = renderHook((feed?: Feed<string>) => useFeed(mesh, feed ?? buildFeed()), { initialProps: isBuiltInParent ? buildFeed() : undefined });
+  const buildFeed = (user: string): Feed<string> => declareAccount('cookie', '', { scope, trust: 'trustPeers', ...RENDER_OPTIONS[kind]?.(user) });
+  const buildProps = (user: string): { user: string; feed: Feed<string> | undefined } => ({ user, feed: isBuiltInParent ? buildFeed(user) : undefined });
+  const rendered = new Set<string>();
+  function useAccount({ user, feed }: ReturnType<typeof buildProps>): FeedState<string> {
+    const state = useFeed(mesh, feed ?? buildFeed(user));
+    rendered.add(`${user} ${state.data}`);
+    return state;
+  }
+  const { result, rerender } = renderHook(useAccount, { initialProps: buildProps('alice'), wrapper: StrictMode });
   for (let step = 0; step < 100; step++) {
     await act(() => advance(100));
-    if (isBuiltInParent || kind === 'authorization') rerender(isBuiltInParent ? buildFeed() : undefined);
+    if (isBuiltInParent || step === 50) rerender(buildProps(step < 50 ? 'alice' : 'bob'));
   }
-  return [result.current.status, respond.mock.calls.length];
+  return [result.current, respond.mock.calls.length, [...rendered]];
 }
 
-test.for([
-  ['public', 'fetch function', true],
-  ['private', 'fetch function', true],
-  ['public', 'request id', true],
-  ['private', 'request id', false],
-  ['private', 'request id', true],
-  ['private', 'timestamp', true],
-  ['private', 'signature', true],
-  ['private', 'timestamp', false],
-] as const)('a %s feed with a new %s in every render loads, at about its poll interval (built in the parent: %s)', async ([scope, kind, isBuiltInParent]) => {
-  const [status, requestCount] = await renderRepeatedly(scope, kind, isBuiltInParent);
+test.for(RENDER_CASES)('a public feed with a new %s in every render loads, at about its poll interval (built in the parent: %s)', async ([kind, isBuiltInParent]) => {
+  const [{ status }, requestCount] = await renderRepeatedly('public', kind, isBuiltInParent);
   expect(status).toBe('live');
-  expect(requestCount).toBeLessThanOrEqual(scope === 'public' ? 12 : 16);
+  expect(requestCount).toBeLessThanOrEqual(12);
 });
 
-test.for([false, true])('each request of a private feed has the timestamp of the latest render (built in the parent: %s)', async (isBuiltInParent) => {
-  const mesh = openMesh({ mode: 'direct' });
-  const ages: number[] = [];
-  vi.stubGlobal('fetch', (_: string, init: RequestInit) => Promise.resolve(Response.json(ages.push(Date.now() - parseInt(new Headers(init.headers).get('Timestamp') ?? '')))));
-  const buildFeed = (): Feed<string> => declareAccount('header', 'alice', { headers: { Authorization: 'alice', Timestamp: `${Date.now()} ${Math.random()}` } });
-  const { rerender } = renderHook((feed?: Feed<string>) => useFeed(mesh, feed ?? buildFeed()), { initialProps: isBuiltInParent ? buildFeed() : undefined });
-  for (let step = 0; step < 60; step++) {
-    await act(() => advance(100));
-    rerender(isBuiltInParent ? buildFeed() : undefined);
-  }
-  expect(ages.length).toBeGreaterThanOrEqual(6);
-  expect(ages.every((age) => age <= 100)).toBe(true);
+test.for(RENDER_CASES)("page-2: a private feed with a new %s in every render names that error, stops its requests and shows no other user's data (built in the parent: %s)", async ([kind, isBuiltInParent]) => {
+  const [state, requestCount, rendered] = await renderRepeatedly('private', kind, isBuiltInParent);
+  expect(state).toMatchObject({ status: 'error', error: { message: expect.stringContaining('useMemo') } });
+  expect(requestCount).toBeLessThanOrEqual(5);
+  expect(rendered).toEqual(['alice undefined', 'bob undefined']);
 });
 
-test.for(['Authorization', 'X-Signature', 'X-Request-Key'])('a header %s that differs in every render does not hide a change of its user', async (name) => {
+test('a private feed loads after many quick changes of user', async () => {
   const mesh = openMesh({ mode: 'direct' });
-  vi.stubGlobal('fetch', (_: string, init: RequestInit) => {
-    requestUsers.push(new Headers(init.headers).get(name)?.split(' ')[0] ?? '');
-    return Promise.resolve(Response.json(requestUsers.at(-1)));
-  });
-  const rendered = new Set<string>();
-  const useAccount = (user: string): unknown => rendered.add(`${user} ${useFeed(mesh, declareAccount('cookie', '', { headers: { [name]: `${user} ${Math.random()}` } })).data}`);
-  const { rerender } = renderHook(useAccount, { initialProps: 'alice', wrapper: StrictMode });
-  for (const user of ['bob', 'carol']) {
-    for (let step = 0; step < 5; step++) await act(() => advance(500));
+  const { result, rerender } = renderHook((user: string) => useFeed(mesh, declareAccount('header', user)), { initialProps: 'alice' });
+  for (const user of ['bob', 'alice', 'bob', 'alice', 'bob', 'alice', 'bob']) rerender(user);
+  await act(() => advance(1100));
+  expect(result.current).toMatchObject({ status: 'live', data: 'bob' });
+  for (const user of ['alice', 'bob', 'alice', 'bob', 'alice', 'bob', 'alice']) {
     rerender(user);
-  }
-  expect([...rendered]).toEqual(['alice undefined', 'alice alice', 'bob undefined', 'bob bob', 'carol undefined']);
-  expect(requestUsers.join()).toBe('alice,alice,alice,bob,bob,bob');
-});
-
-test('renders that each bring another Authorization header do not each cost a request', async () => {
-  expect((await renderRepeatedly('private', 'authorization', false))[1]).toBeLessThanOrEqual(6);
-});
-
-test.fails('page-2: a private feed with another Authorization header in each of ten renders a second loads', async () => {
-  expect((await renderRepeatedly('private', 'authorization', true))[0]).toBe('live');
-});
-
-test('a header that each render computes does not hide a change of another one', async () => {
-  const mesh = openMesh({ mode: 'direct' });
-  const useAccount = (user: string): unknown => useFeed(mesh, declareAccount('cookie', '', { headers: { Authorization: user, 'Request-Id': String(Math.random()) } })).data;
-  const { result, rerender } = renderHook(useAccount, { initialProps: 'alice' });
-  for (const user of ['bob', 'alice', 'bob', 'alice', 'bob', 'alice', 'bob']) {
+    expect(result.current).toEqual({ status: 'loading' });
     await act(() => advance(100));
-    rerender(user);
-    expect(result.current).toBeUndefined();
+    expect(result.current.data).toBe(user);
   }
-  await act(() => advance(100));
-  expect(result.current).toBe('bob');
 });
 
-test('recheck-1: tokens that change with the state of the feed do not hide a later change of user', async () => {
+test.for(['header', 'fetch'])('recheck-1, web-2: tokens in the %s that change with the state of the feed do not hide a later change of user', async (kind) => {
   const mesh = openMesh({ mode: 'direct' });
   let token = 'alice';
   vi.stubGlobal('fetch', (_: string, init: RequestInit) => Promise.resolve(Response.json(`${new Headers(init.headers).get('Authorization')} at ${Date.now()}`)));
-  const { result, rerender } = renderHook(() => useFeed(mesh, declareAccount('cookie', '', { headers: { Authorization: token } })).data);
+  const { result, rerender } = renderHook(() => useFeed(mesh, useMemo(() => declareAccount(kind, token), [token])).data);
   for (const refreshed of ['alice 2', 'alice 3', 'alice 4']) {
     await act(() => advance(100));
     token = refreshed;
@@ -215,6 +187,21 @@ test('recheck-1: tokens that change with the state of the feed do not hide a lat
   }
   token = 'bob';
   rerender();
+  expect(result.current).toBeUndefined();
   await act(() => advance(100));
   expect(result.current).toMatch(/^bob /);
+});
+
+test('web-3: a token that is derived during the render, one pass after the feed id, is used', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  function useAccount(user: string): unknown {
+    const [token, setToken] = useState(user);
+    if (token !== user) setToken(user);
+    return useFeed(mesh, declareAccount('header', token, { key: user })).data;
+  }
+  const { result, rerender } = renderHook(useAccount, { initialProps: 'alice' });
+  await act(() => advance(500));
+  rerender('bob');
+  await act(() => advance(500));
+  expect([result.current, requestUsers]).toEqual(['bob', ['alice', 'bob']]);
 });
