@@ -136,17 +136,17 @@ func (p *Peer) isClockTrusted(c *providerClock) bool {
 // getWallClock returns the device's calendar time in Unix milliseconds.
 func (p *Peer) getWallClock() int64 { return p.options.WallClock.Add(p.now - p.startedAt).UnixMilli() }
 
-// sampleUpdateClock takes a sample from a record that another peer fetched, no earlier than checkedAt.
-func (p *Peer) sampleUpdateClock(f *feed, received *Record, checkedAt Time) {
+// sampleUpdateClock takes a sample from a record that another peer fetched, and that came with n.
+func (p *Peer) sampleUpdateClock(f *feed, received *Record, n notice) {
 	order := received.Compare(f.record)
 	isRepeated := order == 0 && f.proof != nil && received.AsOf <= f.proof.AsOf
 	if max(received.AsOf, received.PublishedAt) == 0 || order < 0 || (isRepeated && received.AsOf != 0) {
 		return
 	}
 	p.changeClock(f.clock, func(c *providerClock) {
-		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, checkedAt, p.now); {
+		switch c.replicas.AddAnswer(&f.descriptor.Contract, received, n.checkedAt, p.now); {
 		case received.AsOf != 0:
-			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, &lease.Sample{CheckedAt: checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock()})
+			c.bounds.Observe(&f.descriptor.Contract, f.proof, received, &lease.Sample{CheckedAt: n.checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock(), RelayedLeaseAt: n.leaseAt})
 		case !isRepeated:
 			c.arrivals.Add(f.id, received.PublishedAt, p.now)
 		}

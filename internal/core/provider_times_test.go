@@ -302,15 +302,15 @@ func TestLatePublicationDoesNotMoveTheSlots(t *testing.T) {
 func TestFeedsAreLiveAfterTheProvidersClockIsCorrected(t *testing.T) {
 	cases := map[string]timesCase{}
 	for name, test := range map[string]timesCase{
-		"declared":            {contract: declaredContract, fields: "pa"},
-		"declared with Date":  {contract: declaredContract, fields: "pad"},
-		"12 s":                {contract: slowContract, fields: "pa"},
-		"12 s with Date":      {contract: slowContract, fields: "pad"},
-		"without as_of":       {contract: declaredContract, fields: "pd"},
-		"sampled":             {contract: sampledContract, fields: "a"},
-		"unversioned":         {contract: unversionedContract, fields: "a"},
-		"only Date":           {contract: unversionedContract, fields: "d"},
-		"Date, a fast device": {contract: sampledContract, fields: "ad", deviceError: 5 * time.Minute},
+		"declared":              {contract: declaredContract, fields: "pa"},
+		"declared with Date":    {contract: declaredContract, fields: "pad"},
+		"12 s":                  {contract: slowContract, fields: "pa"},
+		"12 s with Date":        {contract: slowContract, fields: "pad"},
+		"without as_of":         {contract: declaredContract, fields: "pd"},
+		"sampled":               {contract: sampledContract, fields: "a"},
+		"unversioned with Date": {contract: unversionedContract, fields: "ad"},
+		"only Date":             {contract: unversionedContract, fields: "d"},
+		"Date, a fast device":   {contract: sampledContract, fields: "ad", deviceError: 5 * time.Minute},
 	} {
 		for _, step := range []time.Duration{5 * time.Second, 10 * time.Second, 45 * time.Second} {
 			test.minFinalLive, test.getClockError = 0.9, returnUntilFault(step)

@@ -123,7 +123,7 @@ func (p *Peer) acceptAtTop(m *routed, n notice) {
 			p.sampleFirstHop(f, m, received)
 			p.markDirect(f, n)
 		}
-		p.sampleUpdateClock(f, received, n.checkedAt)
+		p.sampleUpdateClock(f, received, n)
 		p.acceptUpdate(f, received, n, nil, OriginPeer, p.now-f.node.GetArrival())
 	} else {
 		p.passOnUnverified(f, m, m.payload)
@@ -167,7 +167,7 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 		}
 	}
 	if origin == OriginPeer {
-		p.sampleUpdateClock(f, announced, n.checkedAt)
+		p.sampleUpdateClock(f, announced, n)
 		if f.holdingUntil = p.getNextUpdateDeadline(n); isDirect {
 			p.markDirect(f, n)
 		}

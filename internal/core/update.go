@@ -218,7 +218,7 @@ func (p *Peer) handleUpdate(l *link, r *wire.Reader) {
 		p.scheduleFeed(f)
 		return
 	}
-	p.sampleUpdateClock(f, record, n.checkedAt)
+	p.sampleUpdateClock(f, record, n)
 	if p.isDirect(f) || f.isTop {
 		// The direct copy is missing this time, which says nothing about the slots below.
 		last.originAt = p.now

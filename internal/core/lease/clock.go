@@ -55,10 +55,8 @@ func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Rec
 	} else if isStep, isProven := c.observeStep(contract, previous, fetched, s, bound); isStep || isWithdrawn {
 		isWithdrawn, c.steps = true, steps{isStepProven: isProven || isWithdrawn, raisedAt: receivedAt, stepSeenAt: cmp.Or(c.shortfall.startedAt, receivedAt), steppedAt: receivedAt, stepSize: bound - low}
 	}
-	if c.sampledAt == 0 {
+	if c.sampledAt == 0 || low > c.low+2*resolution {
 		c.raisedAt = receivedAt
-	} else if low > c.low+2*resolution {
-		c.previousLow, c.previousTime, c.raisedAt = c.low, c.sampledAt-c.raisedAt, receivedAt
 	}
 	switch {
 	case c.sampledAt == 0 || isWithdrawn || low > c.low+c.width+drift:

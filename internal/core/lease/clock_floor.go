@@ -10,24 +10,41 @@ import (
 const floorVoteWeight, maxFloorVoteCount = 3, 15
 
 // clockFloor keeps one fetcher's slow wall clock from passing off lag as a step of the provider's clock.
-// It holds while fetchers' devices have agreed with it, or the responses have shown lag, until the provider's own times prove a step.
+// It also keeps a fetcher that is new since the lag began from taking it for the provider's clock. It holds while fetchers' devices
+// have agreed with it, or the responses are behind it, until the provider's own times prove a step.
 type clockFloor struct {
 	floorOffset    time.Duration
 	floorVoteCount uint8
 	// isLagShown means that a response behind floorOffset had an older version or repeated its AsOf, and none has reached it since.
 	isLagShown bool
+	// isBehind means that the last AsOf was behind floorOffset, and that no Date header agreed with it.
+	isBehind bool
+	// isStepShown means that one of the responses behind it had a higher signed version with an earlier time.
+	isStepShown bool
 }
 
-func (f *clockFloor) hasFloor() bool { return f.floorVoteCount > 0 || f.isLagShown }
+func (f *clockFloor) hasFloor() bool { return f.floorVoteCount > 0 || f.isLagShown || f.isBehind }
 
 // noteLag takes in a response with AsOf before clock does. order is compareVersions of known and fetched.
-func (e *Evidence) noteLag(clock *Clock, known, fetched *record.Record, order int, o *Observation) {
-	if known == nil || fetched.AsOf == 0 || clock.sampledAt == 0 || e.isLagShown || o.HasAge {
+func (e *Evidence) noteLag(contract *record.Contract, clock *Clock, known, fetched *record.Record, order int, o *Observation) {
+	if fetched.AsOf == 0 || clock.sampledAt == 0 || o.HasAge {
 		return
 	}
-	if isBehind := toDuration(fetched.AsOf)-o.SentAt+resolution < clock.low; isBehind && (order < 0 || (order == 0 && fetched.AsOf == known.AsOf)) {
-		if e.isLagShown = true; e.floorVoteCount == 0 {
-			e.floorOffset = clock.low
+	isDated := agreesWithDate(fetched, o.Date, min(o.ReceivedAt-o.SentAt, resolution))
+	e.isBehind = e.isBehind && !isDated
+	if low, _ := clock.GetSampledLow(o.ReceivedAt); toDuration(fetched.AsOf)-o.SentAt+resolution >= low {
+		e.isStepShown = false
+		return
+	}
+	if !e.hasFloor() {
+		e.floorOffset, _ = clock.GetSampledLow(o.ReceivedAt)
+	}
+	e.isBehind = !isDated
+	e.isLagShown = e.isLagShown || order < 0 || (order == 0 && known != nil && fetched.AsOf == known.AsOf)
+	if len(fetched.Signature) != 0 {
+		// The order of signed records refuses a higher version with an earlier time, so it never becomes a sample.
+		if e.isStepShown = e.isStepShown || measureContradiction(contract, known, fetched) == unknownAge; e.isStepShown {
+			clock.contradiction = unknownAge
 		}
 	}
 }
@@ -44,11 +61,11 @@ func (e *Evidence) updateFloor(clock *Clock, fetched *record.Record, o *Observat
 		}
 	case clock.shortfall.count > 0:
 	case agreesWithCalendar(clock.low, o.getWallOffset()):
-		e.clockFloor = clockFloor{clock.low, min(e.floorVoteCount+floorVoteWeight, maxFloorVoteCount), false}
+		e.clockFloor = clockFloor{clock.low, min(e.floorVoteCount+floorVoteWeight, maxFloorVoteCount), false, false, false}
 	case isAtFloor:
-		e.floorVoteCount, e.isLagShown = max(e.floorVoteCount, 1)-1, false
+		e.floorVoteCount, e.isLagShown, e.isBehind = max(e.floorVoteCount, 1)-1, false, false
 	default:
-		e.isLagShown = false
+		e.isLagShown, e.isBehind = false, false
 	}
 }
 

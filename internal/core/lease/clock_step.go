@@ -23,9 +23,8 @@ type steps struct {
 	isGradual bool
 	// isStepProven means that the provider's own times showed the last step, or that it was too large for lag.
 	isStepProven bool
-	// The lower bound has been near its value since raisedAt. Before that it was near previousLow for previousTime.
-	raisedAt                  wire.Time
-	previousLow, previousTime time.Duration
+	// The lower bound has been near its value since raisedAt.
+	raisedAt wire.Time
 	// The last step, of stepSize, was first seen at stepSeenAt and accepted at steppedAt.
 	stepSeenAt, steppedAt wire.Time
 	stepSize              time.Duration
@@ -37,6 +36,8 @@ type Sample struct {
 	CheckedAt, ReceivedAt wire.Time
 	// WallClock is the calendar time at ReceivedAt, and Date the response's Date header or zero.
 	WallClock, Date int64
+	// RelayedLeaseAt is the Evidence.LeaseAt that came with the record, or zero if this peer has fetched it.
+	RelayedLeaseAt wire.Time
 	// isAtSteppedOffset means that it agrees with a step that another fetcher of the feed has accepted.
 	isAtSteppedOffset bool
 }
@@ -47,7 +48,11 @@ func (e *Evidence) sampleClock(contract *record.Contract, clock *Clock, known, f
 	if o.ReceivedAt-e.steppedAt > stepMemory || excess > 2*resolution {
 		e.steppedAt = 0
 	}
-	clock.Observe(contract, known, fetched, &Sample{e.CheckedAt, o.ReceivedAt, o.WallClock, o.Date, e.steppedAt != 0 && excess.Abs() <= resolution})
+	isAtSteppedOffset := e.steppedAt != 0 && excess.Abs() <= resolution
+	if isAtSteppedOffset {
+		e.isBehind = false
+	}
+	clock.Observe(contract, known, fetched, &Sample{e.CheckedAt, o.ReceivedAt, o.WallClock, o.Date, 0, isAtSteppedOffset})
 	e.updateFloor(clock, fetched, o)
 	if clock.hasRecentStep(o.ReceivedAt) && e.steppedAt == 0 && e.applyFloor(clock.low) == clock.low && clock.raisedAt == clock.steppedAt {
 		e.steppedOffset, e.steppedAt = clock.low, clock.steppedAt
@@ -87,11 +92,7 @@ func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record
 		tolerance := min(size/4, 2*resolution)
 		return offset >= level-tolerance && offset <= level+width+tolerance
 	}
-	agreesWithDate := s.Date != 0 && toDuration(fetched.AsOf)+width >= toDuration(s.Date) && toDuration(fetched.AsOf-s.Date) < resolution+width
 	isProven = c.contradiction > resolution && c.contradiction+2*contract.Jitter+resolution >= size
-	// The order of signed records hides the versions that would contradict each other.
-	maxInterval, _ := getMaxInterval(contract, fetched)
-	isSigned := len(fetched.Signature) != 0 && len(fetched.Signer) == 0
 	switch {
 	case c.shortfall.count < stepCount || elapsed < stepTime:
 		return false, false
@@ -99,18 +100,20 @@ func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record
 		return true, true
 	case c.shortfall.isRefutedBy(wallOffset, bound):
 		return false, false
-	case isProven || agreesWithDate:
+	case isProven || agreesWithDate(fetched, s.Date, width):
 		return true, isProven
 	case c.isGradual:
 		return false, false
-	case isNear(wallOffset) && (isSigned || contract.IsUnversioned || maxInterval == 0 || low+resolution+width >= c.low):
-		// A device's clock can be as slow as replicas lag, so it decides only where no version could have shown the step.
-		return true, false
-	case isSigned && c.reportCount > 1 && isNear(c.reported):
-		return true, false
 	}
-	// The clock was ahead for a moment.
-	return size > 2*resolution && isNear(c.previousLow) && c.sampledAt-c.raisedAt < c.previousTime && !c.hasRecentStep(s.ReceivedAt), false
+	// A device's clock can be as slow as replicas lag, so it only seconds a fetcher whose leases show that it has accepted the step.
+	// A watcher needs that: it sees neither Date nor the responses that the order of signed records has refused.
+	isAccepted := s.RelayedLeaseAt != 0 && s.RelayedLeaseAt > getLeaseStart(contract, fetched, 0, 0)-bound+resolution
+	return isAccepted && (isNear(wallOffset) || (c.reportCount > 1 && isNear(c.reported))), false
+}
+
+// agreesWithDate reports whether fetched.AsOf was read within width of date, a Date header or zero. A lagging replica's is behind it.
+func agreesWithDate(fetched *record.Record, date int64, width time.Duration) bool {
+	return date != 0 && toDuration(fetched.AsOf)+width >= toDuration(date) && toDuration(fetched.AsOf-date) < resolution+width
 }
 
 func (c *Clock) hasRecentStep(now wire.Time) bool {

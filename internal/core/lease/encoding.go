@@ -11,6 +11,9 @@ import (
 // of those conversions add up as a random walk, which a constant step outgrows. Requests narrow the bounds again.
 const conversionAllowance = 4 * time.Millisecond
 
+// shortfallFlag, in the byte of the floor's votes, announces the flags that only responses behind the floor set.
+const shortfallFlag = 1 << 5
+
 func (e *Evidence) listTimes() [15]*wire.Time {
 	return [...]*wire.Time{
 		&e.LeaseAt, &e.CheckedAt, &e.LagSeenAt, &e.confirmedAt, &e.publishedBefore, &e.publishedAfter[0], &e.publishedAfter[1], &e.earlySeenAt,
@@ -52,7 +55,13 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 	if e.isLagShown {
 		votes++
 	}
-	if w.PutByte(votes); e.hasFloor() {
+	if e.isBehind || e.isStepShown {
+		w.PutByte(votes | shortfallFlag)
+		w.PutFlags(e.isBehind, e.isStepShown)
+	} else {
+		w.PutByte(votes)
+	}
+	if e.hasFloor() {
 		putOffset(w, e.floorOffset, stamp)
 	}
 	e.History.Encode(w, stamp)
@@ -136,7 +145,10 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 		e.decodeRareFields(r, stamp)
 	}
 	votes := r.GetByte()
-	if e.floorVoteCount, e.isLagShown = min(votes>>1, maxFloorVoteCount), votes&1 != 0; e.hasFloor() {
+	if votes&shortfallFlag != 0 {
+		r.GetFlags(&e.isBehind, &e.isStepShown)
+	}
+	if e.floorVoteCount, e.isLagShown = votes>>1&maxFloorVoteCount, votes&1 != 0; e.hasFloor() {
 		e.floorOffset = getOffset(r, stamp)
 	}
 	e.History.Decode(r, stamp)

@@ -107,7 +107,7 @@ type Evidence struct {
 // record with the latest AsOf of the version that e describes, or nil. clock is that of the feed's provider.
 func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetched *record.Record, o *Observation) record.Verdict {
 	order := compareVersions(contract, known, fetched)
-	if e.noteLag(clock, known, fetched, order, o); e.isMisorderingTime(known, fetched, o) || e.isAsOfRefuted(clock, fetched, o) {
+	if e.noteLag(contract, clock, known, fetched, order, o); e.isMisorderingTime(known, fetched, o) || e.isAsOfRefuted(clock, fetched, o) {
 		return record.VerdictLagging
 	}
 	if e.date.observe(o, order, fetched.Hash[0]) && fetched.AsOf == 0 && known != nil && known.PublishedAt != 0 {
@@ -120,7 +120,7 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	}
 	hit := *o
 	if !o.IsHeld {
-		if e.roundTrip != 0 && o.ReceivedAt-o.SentAt > max(minStallTime, stallFactor*e.roundTrip) {
+		if HasStalled(o.ReceivedAt-o.SentAt, e.roundTrip) {
 			// The version may have been published long after SentAt.
 			hit.SentAt = o.ReceivedAt
 		}

@@ -1,4 +1,4 @@
-import { getLeaseStart, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
+import { getLeaseStart, getMinInterval, type Contract, type Sample } from './contract.ts';
 import { dropRefutedTimes } from './credible-times.ts';
 import { WALL_CLOCK_TOLERANCE } from './history.ts';
 import type { Observation } from './observation.ts';
@@ -7,8 +7,6 @@ import { DRIFT_DIVISOR, RESOLUTION, Shortfall } from './shortfall.ts';
 /** A step of a provider's clock needs STEP_COUNT readings over STEP_TIME. */
 const STEP_COUNT = 3;
 const STEP_TIME = 2000;
-/** How long after a step a return to an earlier bound is no witness of another. */
-const STEP_MEMORY = 600_000;
 /** How long a feed without a new version waits for a step of the provider's clock to show in a publish time. */
 const MAX_AS_OF_REFUSAL_TIME = 20_000;
 
@@ -33,14 +31,8 @@ export class Clock {
   private shortfall = new Shortfall();
   /** The largest step that the provider's own times have shown during the shortfall. */
   private contradiction = 0;
-  /** Set if the shortfall has grown, as that of a replica does and that of a step does not. */
-  private isGradual = false;
   /** lease.clockFloor: set if a response behind the bound had an older version or repeated its `asOf`, and none has reached the bound since. */
   private isLagShown = false;
-  /** The lower bound has been near its value since then. */
-  private raisedAt = 0;
-  /** The bound before that, and for how long it held. */
-  private previous = { low: 0, duration: 0 };
   private lastStep: { seenAt: number; acceptedAt: number; size: number } | undefined;
 
   /** Takes in a response before `observe` does. `order` is `compareVersions` of `known` and `fetched`. */
@@ -68,14 +60,12 @@ export class Clock {
     let isWithdrawn = isRecent && this.low > Math.max(low, wallOffset) + WALL_CLOCK_TOLERANCE;
     const bound = this.low - drift;
     if (this.sampledAt === 0 || low + Math.min(width, RESOLUTION) + RESOLUTION >= bound) {
-      [this.shortfall, this.contradiction, this.isGradual, this.isLagShown] = [new Shortfall(), 0, false, false];
+      [this.shortfall, this.contradiction, this.isLagShown] = [new Shortfall(), 0, false];
     } else if (isWithdrawn || this.observeStep(contract, previous, fetched, width, observation, bound)) {
       isWithdrawn = true;
       this.lastStep = { seenAt: this.shortfall.startedAt || receivedAt, acceptedAt: receivedAt, size: bound - low };
-      [this.shortfall, this.contradiction, this.raisedAt, this.previous] = [new Shortfall(), 0, receivedAt, { low: 0, duration: 0 }];
+      [this.shortfall, this.contradiction] = [new Shortfall(), 0];
     }
-    if (this.sampledAt === 0) this.raisedAt = receivedAt;
-    else if (low > this.low + 2 * RESOLUTION) [this.previous, this.raisedAt] = [{ low: this.low, duration: this.sampledAt - this.raisedAt }, receivedAt];
     if (this.sampledAt === 0 || isWithdrawn || low > this.low + this.width + drift) {
       [this.low, this.width, this.sampledAt] = [low, width, receivedAt];
     } else if (low + width >= this.low - drift) {
@@ -93,24 +83,16 @@ export class Clock {
   private observeStep(contract: Contract, previous: Sample | undefined, fetched: Sample, fullWidth: number, { receivedAt, wallClock, date }: Observation, bound: number): boolean {
     const { asOf } = fetched;
     this.contradiction = Math.max(this.contradiction, measureContradiction(contract, previous, fetched));
-    this.isGradual ||= this.shortfall.isFalling();
     if (!this.shortfall.add(asOf, fullWidth, receivedAt) || asOf - receivedAt + fullWidth + RESOLUTION >= bound) return false;
     const { level, count, startedAt } = this.shortfall;
     const [size, width, wallOffset, elapsed] = [bound - level, Math.min(fullWidth, RESOLUTION), wallClock - receivedAt, receivedAt - startedAt];
-    const tolerance = Math.min(size / 4, 2 * RESOLUTION);
-    const isNear = (offset: number): boolean => offset >= level - tolerance && offset <= level + width + tolerance;
     const agreesWithDate = date !== 0 && asOf + width >= date && asOf - date < RESOLUTION + width;
     const isProven = this.contradiction > RESOLUTION && this.contradiction + 2 * contract.jitter + RESOLUTION >= size;
     if (count < STEP_COUNT || elapsed < STEP_TIME) return false;
     if (this.contradiction === Infinity) return true;
     if (this.shortfall.isRefutedBy(wallOffset, bound)) return false;
-    if (isProven || (agreesWithDate && !this.isLagShown)) return true;
-    if (this.isLagShown || this.isGradual) return false;
-    // A device's clock can be as slow as replicas lag, so it decides only where no version could have shown the step.
-    if (isNear(wallOffset) && (contract.isUnversioned || getMaxInterval(contract, fetched)[0] === 0)) return true;
-    // The clock was ahead for a moment.
-    const hasRecentStep = this.lastStep !== undefined && receivedAt - this.lastStep.acceptedAt < STEP_MEMORY;
-    return size > 2 * RESOLUTION && isNear(this.previous.low) && this.sampledAt - this.raisedAt < this.previous.duration && !hasRecentStep;
+    // A device's clock can be as slow as replicas lag, so its agreement is no witness.
+    return isProven || (agreesWithDate && !this.isLagShown);
   }
 
   /** Reports whether a publication that seemed early at `seenAt` only showed the last step. */
