@@ -230,7 +230,7 @@ func TestStalledOrLaggingNodeOfAFastChainIsNotLive(t *testing.T) {
 			"stalled from before":  {getLag: func(elapsed time.Duration) time.Duration { return elapsed + time.Minute }},
 			"behind for a minute":  {getLag: during(time.Minute, 20*time.Second), minFinalLive: 0.99},
 			"healthy":              {minFinalLive: 0.99},
-			"healthy, fast device": {deviceError: 10 * time.Minute, minFinalLive: 0.99},
+			"healthy, fast device": {deviceError: 55 * time.Second, minFinalLive: 0.99},
 			"healthy, slow device": {deviceError: -10 * time.Minute, minFinalLive: 0.99},
 			"clock corrected":      {getClockError: returnUntilFault(10 * time.Second), minFinalLive: 0.99},
 		} {
@@ -239,6 +239,7 @@ func TestStalledOrLaggingNodeOfAFastChainIsNotLive(t *testing.T) {
 		}
 	}
 	cases["10 minutes behind"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}
+	cases["Date, a device 10 minutes fast"] = timesCase{contract: sampledContract, interval: blockTime, fields: "pd", blockTime: blockTime, deviceError: 10 * time.Minute, minFinalLive: 0.99}
 	cases["blocks on demand"] = timesCase{contract: sampledContract, interval: 20 * time.Second, fields: "pd", blockTime: blockTime, minFinalLive: 0.99}
 	cases["timestamps 3 s early"] = timesCase{contract: sampledContract, interval: time.Second, fields: "pd", blockTime: time.Second, editResult: shiftPublishTime(returnAlways(-3 * time.Second)), minFinalLive: 0.99}
 	cases["blocks of 1.9 s"] = timesCase{contract: sampledContract, interval: 1900 * time.Millisecond, fields: "pd", blockTime: 1900 * time.Millisecond, minFinalLive: 0.99}

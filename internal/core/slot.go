@@ -26,11 +26,31 @@ func (p *Peer) countSiblings(f *feed) (count int) {
 // getLeaseTime returns the earliest time at which a version after f.proof can exist.
 func (p *Peer) getLeaseTime(f *feed) Time {
 	leaseAt := p.getSharedLeaseTime(f)
-	if f.descriptor.IsSigned() && f.proof.AsOf == 0 {
+	if !f.descriptor.IsSigned() {
+		return leaseAt
+	}
+	if f.proof.AsOf == 0 {
 		// A relay could attach a new notice to an old record.
-		return min(leaseAt, lease.GetReceiptLimit(&f.descriptor.Contract, f.proof, p.getReceiptTime(f, f.proof)))
+		leaseAt = min(leaseAt, lease.GetReceiptLimit(&f.descriptor.Contract, f.proof, p.getReceiptTime(f, f.proof)))
+	}
+	if p.reliesOnOneRelay(f) {
+		// It could send old records at the pace of new ones, which only the device's calendar would show.
+		leaseAt = min(leaseAt, lease.GetCalendarLimit(&f.descriptor.Contract, f.proof, p.getWallClock(), p.now))
 	}
 	return leaseAt
+}
+
+// reliesOnOneRelay reports whether at most one neighbor vouches for the times of f.proof. No peer reports a clock without AsOf.
+func (p *Peer) reliesOnOneRelay(f *feed) bool {
+	if f.proof.AsOf == 0 {
+		linkCount := 0
+		for _, l := range p.links.all {
+			linkCount += compareBools(l.isUsable(), false)
+		}
+		return !f.isPrivate && (linkCount == 1 || (linkCount == 0 && p.options.IsReceiveOnly))
+	}
+	c := p.findClock(f.clock)
+	return c == nil || (!c.hasOwnSample && len(c.reports) < 2)
 }
 
 // getReceiptTime returns a time at which current, a record of f, existed.

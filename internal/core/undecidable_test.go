@@ -48,25 +48,11 @@ func TestProviderWhoseTimesAreBehindItsDateIsLive(t *testing.T) {
 	})
 }
 
-func TestOnlyNeighborCannotReplayProofsOf30SecondsAgoAsLive(t *testing.T) {
+func TestNodeThatAlwaysLagsByUnderAMinuteWithoutDateIsNotLive(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K7", "the old proofs were live for", func(t *testing.T) {
-		const age = 30 * time.Second
-		n := newTestNetwork(t, 1)
-		descriptor, relay := n.serveOracle(age), n.tabs[0]
-		relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-age)
-		watcher := n.addTab(Options{IsReceiveOnly: true})
-		if liveTime := n.measureLiveTime(watcher, n.subscribeAll(descriptor), time.Minute); liveTime > 0 {
-			t.Errorf("the old proofs were live for %v", liveTime)
-		}
-	})
-}
-
-func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K2", "a mark was late by 9m", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "freshness-7", "a mark was late by 2[0-9]", func(t *testing.T) {
 		const blockTime = 250 * time.Millisecond
-		timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, getLag: returnAlways(10 * time.Minute)}.run(t, "unsigned")
+		timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, getLag: returnAlways(30 * time.Second)}.run(t, "unsigned")
 	})
 }
 

@@ -62,6 +62,19 @@ func GetReceiptLimit(contract *record.Contract, received *record.Record, receive
 	return wire.Never
 }
 
+// GetCalendarLimit returns the latest Evidence.LeaseAt that the fields of signed justify by a calendar that reads wallClock at now.
+// Without AsOf the caller may have fetched signed itself, so its calendar may be fast by record.WallClockTolerance.
+func GetCalendarLimit(contract *record.Contract, signed *record.Record, wallClock int64, now wire.Time) wire.Time {
+	signed = dropRefutedTimes(contract, signed)
+	if signed.AsOf != 0 {
+		return now + getLeaseStart(contract, signed, 0, 0) - toDuration(wallClock)
+	}
+	if maxInterval, _ := getMaxInterval(contract, signed); maxInterval != 0 && signed.PublishedAt != 0 {
+		return now + toDuration(signed.PublishedAt-wallClock) + maxInterval + record.WallClockTolerance
+	}
+	return wire.Never
+}
+
 // IsExpiredAt reports whether stored has times, and they justify no lease at wallClock, in Unix milliseconds.
 func IsExpiredAt(contract *record.Contract, stored *record.Record, wallClock int64) bool {
 	stored = dropRefutedTimes(contract, stored)

@@ -12,8 +12,11 @@ const (
 	publishTimeTolerance = 100 * time.Millisecond
 	// maxPublishLead is the most that a lease can lose to such a clock and still last until the next version is delivered.
 	maxPublishLead = FreshnessBound / 2
-	// Without a declared longest interval, a hint is not relied on if it is hintJumpFactor times as far ahead as any recent one.
-	hintJumpFactor = 16
+	// Without a declared longest interval, no lease rests on a hint that is far beyond the recent ones: by a quarter once
+	// establishingHintCount versions have had one, and by hintJumpFactor times before.
+	establishingHintCount, hintJumpFactor = 2, 16
+	// hintDecayDivisor gives the part of longestHint that each version takes off.
+	hintDecayDivisor = 64
 	// initialHintInterval stands for the recent hints of a new feed.
 	initialHintInterval = 12 * time.Second
 )
@@ -27,8 +30,11 @@ type credibility struct {
 	// maxNextAt replaces a later hint, or is zero. isHintRefuted means that no part of the hint counts.
 	maxNextAt     int64
 	isHintRefuted bool
-	// longestHint is the recent peak of the time from a version to its hint, or zero.
+	// isHintUnproven means that maxNextAt only times the next request, and extends no lease.
+	isHintUnproven bool
+	// longestHint is the recent peak of the time from a version to its hint, or zero. hintCount versions have shown it.
 	longestHint time.Duration
+	hintCount   uint8
 }
 
 func isPublishTimeRefuted(r *record.Record) bool {
@@ -71,7 +77,7 @@ func dropRefutedTimes(contract *record.Contract, r *record.Record) *record.Recor
 	return r
 }
 
-// GetCredibleRecord returns known, the record that e describes or nil, with only the times that leases and plans may rest on.
+// GetCredibleRecord returns known, the record that e describes or nil, with only the times that plans may rest on.
 func (e *Evidence) GetCredibleRecord(contract *record.Contract, known *record.Record) *record.Record {
 	if known == nil {
 		return nil
@@ -87,9 +93,12 @@ func (e *Evidence) GetCredibleRecord(contract *record.Contract, known *record.Re
 	return known
 }
 
-// reviewTimes moves e on from known to fetched, and returns both with their credible times. It precedes carryBounds.
+// reviewTimes moves e on from known to fetched, and returns both with the times that leases may rest on. It precedes carryBounds.
 func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record.Record, o *Observation) (credibleKnown, credibleFetched *record.Record) {
 	isSame := known != nil && known.Version == fetched.Version
+	if known != nil && !isSame && e.isHintUnproven && e.confirmedAt != 0 {
+		e.learnKeptHint(known, fetched, o)
+	}
 	if known = e.GetCredibleRecord(contract, known); known != nil && e.maxNextAt != 0 {
 		// A version before a hint that was not relied on is not early.
 		known = replaceTimes(known, known.PublishedAt, 0)
@@ -103,7 +112,7 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 	default:
 		e.refutedPublishedAt, e.isRefutationInherited = 0, false
 	}
-	e.maxNextAt, e.isHintRefuted = 0, false
+	e.maxNextAt, e.isHintRefuted, e.isHintUnproven = 0, false, false
 	if fetched = e.GetCredibleRecord(contract, fetched); hasHint(contract, fetched) {
 		var age time.Duration
 		if fetched.PublishedAt != 0 && fetched.AsOf != 0 {
@@ -113,28 +122,53 @@ func (e *Evidence) reviewTimes(contract *record.Contract, known, fetched *record
 		}
 		e.reviewHint(contract, fetched, age, !isSame, o)
 	}
-	return known, e.GetCredibleRecord(contract, fetched)
+	if fetched = e.GetCredibleRecord(contract, fetched); e.isHintUnproven {
+		fetched = replaceTimes(fetched, fetched.PublishedAt, 0)
+	}
+	return known, fetched
+}
+
+// learnKeptHint adds the unproven hint of known to the recent ones, if its successor fetched did not come before it.
+func (e *Evidence) learnKeptHint(known, fetched *record.Record, o *Observation) {
+	if cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.WallClock) < known.NextAt-resolution.Milliseconds() {
+		return
+	}
+	interval := o.ReceivedAt - e.publishedBefore
+	if known.PublishedAt != 0 {
+		interval = toDuration(known.NextAt - known.PublishedAt)
+	}
+	e.longestHint = max(e.longestHint, min(interval, record.MaxContractDuration))
 }
 
 // reviewHint limits the hint of fetched, a version that has lasted for age.
 func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record, age time.Duration, isNew bool, o *Observation) {
 	start := cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.WallClock)
-	switch interval, usual := toDuration(fetched.NextAt-start), cmp.Or(e.longestHint, max(initialHintInterval, contract.MinInterval)); {
+	interval, usual := toDuration(fetched.NextAt-start), cmp.Or(e.longestHint, max(initialHintInterval, contract.MinInterval))
+	isEstablished, maxInterval := e.hintCount == establishingHintCount, hintJumpFactor*max(usual, age)
+	if isEstablished {
+		maxInterval = max(usual, age)*5/4 + resolution
+	}
+	switch {
 	case start == 0:
 	case contract.MaxInterval != 0 && start == o.WallClock && fetched.PublishedAt == 0 && fetched.AsOf == 0:
 		e.isHintRefuted = isHintRefuted(contract, fetched, start+record.WallClockTolerance.Milliseconds())
 	case contract.MaxInterval != 0:
 		e.isHintRefuted = isHintRefuted(contract, fetched, start)
-	case interval <= hintJumpFactor*max(usual, age):
+	case interval <= maxInterval:
 		if isNew {
-			e.longestHint -= e.longestHint / 8
+			e.longestHint, e.hintCount = e.longestHint-e.longestHint/hintDecayDivisor, min(e.hintCount+1, establishingHintCount)
+		} else if fetched.PublishedAt == 0 {
+			interval += age
 		}
 		e.longestHint = max(e.longestHint, min(interval, record.MaxContractDuration), resolution)
 	case age < usual-resolution/2:
-		e.maxNextAt = start + usual.Milliseconds()
+		e.maxNextAt, e.isHintUnproven = start+usual.Milliseconds(), true
+	case age < 2*usual && e.longestHint != 0:
+		// The next version may only be a little late.
+		e.maxNextAt, e.isHintUnproven = start+(2*usual+resolution).Milliseconds(), true
 	default:
 		// Each request that finds the version still current earns the hint more credit.
-		e.maxNextAt = start + (hintJumpFactor * age).Milliseconds()
+		e.maxNextAt, e.isHintUnproven = start+(hintJumpFactor*age).Milliseconds(), isEstablished
 	}
 }
 

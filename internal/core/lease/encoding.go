@@ -27,7 +27,7 @@ func (e *Evidence) listDurations() [4]*time.Duration {
 
 // Encode writes e with its times relative to stamp.
 func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
-	var isSet [15]bool
+	isSet := [16]bool{15: e.hasVersionHistory()}
 	for index, t := range e.listTimes() {
 		isSet[index] = *t != 0
 	}
@@ -51,7 +51,11 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 	if e.hasRareFields() {
 		e.encodeRareFields(w, stamp)
 	}
-	votes := e.floorVoteCount << 1
+	if e.hasVersionHistory() {
+		w.PutByte(e.hintCount<<4 | e.briefVersionCount)
+		w.PutDuration(min(e.longestAge, unknownAge))
+	}
+	votes := e.calendarVoteCount<<6 | e.floorVoteCount<<1
 	if e.isLagShown {
 		votes++
 	}
@@ -67,6 +71,10 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 	e.History.Encode(w, stamp)
 }
 
+func (e *Evidence) hasVersionHistory() bool {
+	return e.hintCount != 0 || e.briefVersionCount != 0 || e.longestAge != 0
+}
+
 // listRareFields returns the fields that are zero in most feeds.
 func (e *Evidence) listRareFields() (times [5]*wire.Time, durations [6]*time.Duration, providerTimes [2]*int64) {
 	return [...]*wire.Time{&e.lagUntil, &e.heardAt, &e.stallEndedAt, &e.steppedAt, &e.idleUntil},
@@ -80,7 +88,7 @@ func (e *Evidence) hasRareFields() bool {
 
 func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 	times, durations, providerTimes := e.listRareFields()
-	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, *times[4] != 0, e.mayHaveBacklog)
+	w.PutFlags(*times[0] != 0, *times[1] != 0, *times[2] != 0, *times[3] != 0, *times[4] != 0, e.mayHaveBacklog, e.isHintUnproven)
 	for _, t := range times {
 		if *t != 0 {
 			w.PutDuration(max(*t-stamp, -unknownAge))
@@ -100,7 +108,7 @@ func (e *Evidence) encodeRareFields(w *wire.Writer, stamp wire.Time) {
 func (e *Evidence) decodeRareFields(r *wire.Reader, stamp wire.Time) {
 	times, durations, providerTimes := e.listRareFields()
 	isSet := r.GetByte()
-	e.mayHaveBacklog = isSet&(1<<len(times)) != 0
+	e.mayHaveBacklog, e.isHintUnproven = isSet&(1<<len(times)) != 0, isSet&(2<<len(times)) != 0
 	for index, t := range times {
 		if isSet&(1<<index) != 0 {
 			*t = stamp + r.GetDuration()
@@ -144,8 +152,12 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 	if hasRareFields {
 		e.decodeRareFields(r, stamp)
 	}
+	if isSet&(1<<15) != 0 {
+		counts := r.GetByte()
+		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), min(counts&15, continuousVersionCount), max(r.GetDuration(), 0)
+	}
 	votes := r.GetByte()
-	if votes&shortfallFlag != 0 {
+	if e.calendarVoteCount = votes >> 6; votes&shortfallFlag != 0 {
 		r.GetFlags(&e.isBehind, &e.isStepShown)
 	}
 	if e.floorVoteCount, e.isLagShown = votes>>1&maxFloorVoteCount, votes&1 != 0; e.hasFloor() {

@@ -97,6 +97,8 @@ type Evidence struct {
 	steppedOffset time.Duration
 	steppedAt     wire.Time
 	date          dateClock
+	// calendarVoteCount is the recent number of responses whose times agreed with their fetchers' calendars, less those that were old by them.
+	calendarVoteCount uint8
 	clockFloor
 	credibility
 	publishLag
@@ -138,9 +140,10 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	}
 	known, fetched = e.reviewTimes(contract, known, fetched, o)
 	e.carryBounds(contract, known, fetched, verdict, &hit)
+	e.addCalendarVote(fetched, o)
 	if fetched.AsOf == 0 {
 		if known != nil && missedAt != 0 && fetched.IsPublishedAfter(known) {
-			e.observeIdleChain(known, fetched, o)
+			e.observeActivity(contract, known, fetched, missedAt, o)
 			e.observeArrival(contract, fetched, missedAt, o)
 		}
 		e.extendByRequest(contract, fetched, o)
@@ -305,7 +308,7 @@ func (e *Evidence) extendByClock(contract *record.Contract, clock *Clock, known,
 		// The rounding of AsOf cancels out in its own conversion, but not in that of the next version's time.
 		exactHigh += resolution
 	}
-	high, latest := e.date.raiseOffset(high, 0, o), fetched
+	high, latest := e.raiseOffset(high, 0, o), fetched
 	if known != nil && known.Hash == fetched.Hash && known.Version == fetched.Version && known.AsOf > fetched.AsOf && toDuration(known.AsOf) <= o.ReceivedAt+high {
 		latest = known
 	}
@@ -387,7 +390,7 @@ func (e *Evidence) getLatestPublication(fetched *record.Record, o *Observation) 
 	case fetched.PublishedAt == 0:
 	case o.Date != 0:
 		minTime = toDuration(o.Date) - resolution
-	case !e.hasAdvanced:
+	case !e.hasAdvanced || e.isBehindCalendar(o):
 		minTime = toDuration(o.WallClock) - record.WallClockTolerance
 	}
 	return min(e.publishedBefore, o.ReceivedAt-max(minTime-toDuration(fetched.PublishedAt), 0))

@@ -43,8 +43,8 @@ func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *r
 	}
 	// On a working connection the reply took no longer than a whole request, or than the retransmission of a segment.
 	sentAt := receivedAt - max(e.roundTrip, time.Second)
-	if receivedAt-e.stallEndedAt < resolution {
-		// The replies that a stalled connection has buffered arrive together.
+	// The replies that a stalled connection has buffered arrive together. Without times, heartbeats or a longest interval, no stall would show.
+	if isUndated := max(fetched.AsOf, fetched.PublishedAt) == 0 && e.heartbeatGap == 0 && contract.MaxInterval == 0; isUndated || receivedAt-e.stallEndedAt < resolution {
 		sentAt = min(sentAt, e.CheckedAt)
 	}
 	sentAt, e.mayHaveBacklog = max(o.SentAt, sentAt), !isUnchanged && receivedAt-o.SentAt <= e.roundTrip*3/2+resolution/4

@@ -15,29 +15,13 @@ type publishLag struct {
 	lagUntil wire.Time
 	// lateArrivals are the versions that appeared later than the bound on their publication allows.
 	lateArrivals shortfall
-	// idleUntil is the last time at which a sampled chain counts as making blocks only on demand.
-	idleUntil wire.Time
+	activity
 }
 
-// idleFactor times the block time between two blocks shows that the chain itself made none, which no stalled node can.
-const idleFactor = 2
-
-// observeIdleChain takes in two blocks of a sampled chain.
-func (e *Evidence) observeIdleChain(known, fetched *record.Record, o *Observation) {
-	interval := toDuration(fetched.PublishedAt-known.PublishedAt) - 2*resolution
-	if o.BlockTime != 0 && interval > 0 && fetched.Version > known.Version && fetched.Version-known.Version < uint64(interval/(idleFactor*o.BlockTime)) {
-		e.idleUntil = o.ReceivedAt + earlinessMemory
-	}
-}
-
-func (e *Evidence) hasRegularBlocks(o *Observation) bool {
-	return o.BlockTime != 0 && o.ReceivedAt > e.idleUntil
-}
-
-// getExistenceTime returns a time at which fetched existed, by earlier arrivals or by the Date header.
+// getExistenceTime returns a time at which fetched existed, by earlier arrivals, the Date header or the calendar.
 func (e *Evidence) getExistenceTime(fetched *record.Record, o *Observation) wire.Time {
 	publishedAt := toDuration(fetched.PublishedAt)
-	return publishedAt - e.date.raiseOffset(publishedAt-e.publishedBefore, resolution, o)
+	return publishedAt - e.raiseOffset(publishedAt-e.publishedBefore, resolution, o)
 }
 
 // observeArrival follows carryBounds for a later version without AsOf, which a response from missedAt lacked.
@@ -96,13 +80,14 @@ func (e *Evidence) limitByPublishTime(contract *record.Contract, fetched *record
 	if _, isTimed := getMaxInterval(contract, fetched); isTimed || fetched.PublishedAt == 0 || o.IsDelayed {
 		return
 	}
+	e.limitByActivity(o)
 	existedAt := e.getExistenceTime(fetched, o)
 	switch {
 	case e.hasRegularBlocks(o):
 		if o.Date == 0 && !e.hasAdvanced {
 			// Either the node is stuck or the device's clock is fast.
 			existedAt = min(existedAt, toDuration(fetched.PublishedAt)-o.getWallOffset())
-		} else if e.hasAdvanced && e.publishedBefore-(toDuration(fetched.PublishedAt)-e.date.low) <= FreshnessBound {
+		} else if o.Date != 0 && e.hasAdvanced && e.publishedBefore-(toDuration(fetched.PublishedAt)-e.date.low) <= FreshnessBound {
 			// A healthy node can have every block some seconds after its timestamp.
 			existedAt = e.publishedBefore
 		}

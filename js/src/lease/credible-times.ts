@@ -7,8 +7,14 @@ import { RESOLUTION } from './shortfall.ts';
 const PUBLISH_TIME_TOLERANCE = 100;
 /** The most that a lease can lose to such a clock and still last until the next version is delivered. */
 export const MAX_PUBLISH_LEAD = 2500;
-/** Without a declared longest interval, a hint is not relied on if it is this many times as far ahead as any recent one. */
+/**
+ * Without a declared longest interval, no lease rests on a hint that is far beyond the recent ones: by a quarter once
+ * ESTABLISHING_HINT_COUNT versions have had one, and by HINT_JUMP_FACTOR times before.
+ */
+const ESTABLISHING_HINT_COUNT = 2;
 const HINT_JUMP_FACTOR = 16;
+/** Gives the part of the longest recent hint that each version takes off. */
+const HINT_DECAY_DIVISOR = 64;
 /** Stands for the recent hints of a new feed. */
 const INITIAL_HINT_INTERVAL = 12_000;
 
@@ -43,6 +49,8 @@ export class Credibility {
   private maxNextAt = Infinity;
   /** The recent peak of the time from a version to its hint, or zero. */
   private longestHint = 0;
+  /** The number of versions that have shown it. */
+  private hintCount = 0;
 
   private getCredibleSample(contract: Contract, sample: Sample): Sample {
     const known = dropRefutedTimes(contract, sample);
@@ -54,6 +62,7 @@ export class Credibility {
   reviewTimes(contract: Contract, known: Sample | undefined, fetched: Sample, publishedBefore: number, observation: Observation): [Sample | undefined, Sample] {
     const isSame = known?.version === fetched.version;
     const credibleKnown = known && this.getCredibleSample(contract, known);
+    if (known && !isSame && this.maxNextAt === 0 && contract.maxInterval === 0 && publishedBefore !== 0) this.learnKeptHint(known, fetched, publishedBefore, observation);
     // A version before a hint that was not relied on is not early.
     if (credibleKnown && this.maxNextAt !== Infinity) credibleKnown.nextAt = 0;
     if (isPublishTimeRefuted(fetched)) {
@@ -72,19 +81,29 @@ export class Credibility {
     return [credibleKnown, this.getCredibleSample(contract, credible)];
   }
 
+  /** Adds the unproven hint of `known` to the recent ones, if its successor `fetched` did not come before it. */
+  private learnKeptHint(known: Sample, fetched: Sample, publishedBefore: number, { receivedAt, date, wallClock }: Observation): void {
+    if ((fetched.publishedAt || fetched.asOf || date || wallClock) < known.nextAt - RESOLUTION) return;
+    this.longestHint = Math.max(this.longestHint, known.publishedAt ? known.nextAt - known.publishedAt : receivedAt - publishedBefore);
+  }
+
   /** Limits the hint of `fetched`, a version that has lasted for `age`. */
   private reviewHint(contract: Contract, fetched: Sample, age: number, isNew: boolean, { date, wallClock }: Observation): void {
     const providerStart = fetched.publishedAt || fetched.asOf || date;
     const start = providerStart || wallClock;
     const interval = fetched.nextAt - start;
     const usual = this.longestHint || Math.max(INITIAL_HINT_INTERVAL, contract.minInterval);
+    const isEstablished = this.hintCount >= ESTABLISHING_HINT_COUNT;
     if (contract.maxInterval !== 0) {
       if (isHintRefuted(contract, fetched, providerStart || wallClock + WALL_CLOCK_TOLERANCE)) this.maxNextAt = 0;
-    } else if (interval <= HINT_JUMP_FACTOR * Math.max(usual, age)) {
-      this.longestHint = Math.max(isNew ? (this.longestHint * 7) / 8 : this.longestHint, interval, RESOLUTION);
+    } else if (interval <= (isEstablished ? (Math.max(usual, age) * 5) / 4 + RESOLUTION : HINT_JUMP_FACTOR * Math.max(usual, age))) {
+      if (isNew) [this.longestHint, this.hintCount] = [this.longestHint - this.longestHint / HINT_DECAY_DIVISOR, this.hintCount + 1];
+      this.longestHint = Math.max(this.longestHint, fetched.publishedAt ? interval : interval + age, RESOLUTION);
+    } else if (isEstablished || age < (this.longestHint ? 2 * usual : usual - RESOLUTION / 2)) {
+      this.maxNextAt = 0;
     } else {
       // Each request that finds the version still current earns the hint more credit.
-      this.maxNextAt = start + (age < usual - RESOLUTION / 2 ? usual : HINT_JUMP_FACTOR * age);
+      this.maxNextAt = start + HINT_JUMP_FACTOR * age;
     }
   }
 }

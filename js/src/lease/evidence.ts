@@ -1,3 +1,4 @@
+import { Activity } from './activity.ts';
 import type { Clock } from './clock.ts';
 import { getEarliestNext, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
 import { Credibility, getPublishLead, MAX_PUBLISH_LEAD } from './credible-times.ts';
@@ -22,8 +23,6 @@ const MAX_CORRECTION = 2000;
 /** A response has stalled if it takes over MIN_STALL_TIME, and STALL_FACTOR times as long as the previous one. */
 const MIN_STALL_TIME = 1300;
 const STALL_FACTOR = 3;
-/** A chain is idle if its blocks are this many times the block time apart. */
-const IDLE_FACTOR = 2;
 
 /** lease.Evidence: what a feed's responses have shown. */
 export class Evidence {
@@ -68,8 +67,7 @@ export class Evidence {
   private lag = { min: 0, max: 0, until: 0 };
   /** The versions that appeared later than the bound on their publication allows. */
   private lateArrivals = new Shortfall();
-  /** The last time at which a sampled chain counts as making blocks only on demand. */
-  private idleUntil = 0;
+  private activity = new Activity();
   private readonly contract: Contract;
   private readonly clock: Clock;
 
@@ -104,7 +102,7 @@ export class Evidence {
     else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     if (fetched.asOf) return verdict;
-    if (known && isPublishedLater) this.observeIdleChain(known, fetched, receivedAt);
+    if (known && isPublishedLater && missedAt !== 0) this.activity.observe(this.contract, known, fetched, Math.max(this.publishedBefore - missedAt, 0), receivedAt);
     if (isPublishedLater && missedAt !== 0) this.observeArrival(fetched, missedAt, observation);
     this.extendByRequest(fetched, observation);
     this.limitByPublishTime(fetched, observation);
@@ -116,28 +114,21 @@ export class Evidence {
     return Math.max(this.earliness, this.lateness.duration);
   }
 
-  /** Returns a time at which `fetched` existed, by earlier arrivals or by the Date header. */
+  /** Returns a time at which `fetched` existed, by earlier arrivals, the Date header or the calendar. */
   private getExistenceTime({ publishedAt }: Sample, observation: Observation): number {
-    return publishedAt - this.dateClock.raiseOffset(publishedAt - this.publishedBefore, RESOLUTION, observation);
+    return publishedAt - this.raiseOffset(publishedAt - this.publishedBefore, RESOLUTION, observation);
   }
 
-  /** Takes in two blocks of a sampled chain. Too few between their timestamps show that the chain itself made none, which no stalled node can. */
-  private observeIdleChain(known: Sample, fetched: Sample, receivedAt: number): void {
-    const { blockTime } = this.contract;
-    const blockCount = Number(fetched.version - known.version);
-    const interval = fetched.publishedAt - known.publishedAt - 2 * RESOLUTION;
-    if (blockTime && blockCount > 0 && blockCount < Math.floor(interval / (IDLE_FACTOR * blockTime))) this.idleUntil = receivedAt + EARLINESS_MEMORY;
-  }
-
-  /** Returns the block time of a sampled chain, or zero if its blocks are not regular. */
-  private getBlockTime(now: number): number {
-    return now > this.idleUntil ? this.contract.blockTime : 0;
+  /** Returns `offset`, that of the times in a sample, or the least that the Date header or the calendar allows. */
+  private raiseOffset(offset: number, tolerance: number, observation: Observation): number {
+    const { date, wallClock, receivedAt } = observation;
+    return date || this.contract.isDelayed ? this.dateClock.raiseOffset(offset, tolerance, observation) : Math.max(offset, wallClock - receivedAt - WALL_CLOCK_TOLERANCE);
   }
 
   /** Takes in a later version without `asOf`, which a response from `lastCheckedAt` lacked. */
   private observeArrival(fetched: Sample, lastCheckedAt: number, observation: Observation): void {
     const { receivedAt } = observation;
-    const blockTime = this.getBlockTime(receivedAt);
+    const blockTime = this.activity.getBlockTime(this.contract, receivedAt);
     // The latest block is no older than the block time.
     const missedAt = blockTime ? this.checkedAt - blockTime : lastCheckedAt;
     const rounding = blockTime ? 0 : ([60_000, RESOLUTION].find((unit) => fetched.publishedAt % unit === 0) ?? 0);
@@ -175,12 +166,13 @@ export class Evidence {
     const { contract } = this;
     const { receivedAt, date, wallClock } = observation;
     if (getMaxInterval(contract, fetched)[1] || !fetched.publishedAt || contract.isDelayed) return;
+    this.leaseAt = Math.min(this.leaseAt, this.publishedBefore + this.activity.getMaxAge(contract, receivedAt));
     const existedAt = this.getExistenceTime(fetched, observation);
-    if (this.getBlockTime(receivedAt)) {
+    if (this.activity.getBlockTime(contract, receivedAt)) {
       // Until the blocks advance, either the node is stuck or the device's clock is fast.
       const calendarAt = date || this.hasAdvanced ? Infinity : receivedAt - (wallClock - fetched.publishedAt);
       // A healthy node can have every block some seconds after its timestamp.
-      const isPrompt = this.hasAdvanced && this.publishedBefore - (fetched.publishedAt - this.dateClock.low) <= FRESHNESS_BOUND_MS;
+      const isPrompt = date !== 0 && this.hasAdvanced && this.publishedBefore - (fetched.publishedAt - this.dateClock.low) <= FRESHNESS_BOUND_MS;
       this.leaseAt = Math.min(this.leaseAt, (isPrompt ? this.publishedBefore : Math.min(existedAt, calendarAt)) + contract.blockTime);
     } else if (receivedAt <= this.lag.until) {
       this.leaseAt = Math.min(this.leaseAt, Math.max(existedAt + getMinInterval(contract, this.maxDelay) - this.earliness, this.checkedAt - this.lag.max));
@@ -210,7 +202,7 @@ export class Evidence {
     [this.leaseAt, this.confirmedAt, this.publishedAfter, this.publishedBefore] = [unknown, unknown, [unknown, unknown], receivedAt];
     [this.minDelay, this.maxDelay, this.hasAdvanced, this.hitSentAt] = [0, this.contract.jitter, false, 0];
     [this.misses, this.nextMiss, this.locatedAt] = [[unknown, unknown, unknown], unknown, unknown];
-    [this.lateness, this.lag, this.lateArrivals] = [new Lateness(), { min: 0, max: 0, until: 0 }, new Shortfall()];
+    [this.lateness, this.lag, this.lateArrivals, this.activity] = [new Lateness(), { min: 0, max: 0, until: 0 }, new Shortfall(), new Activity()];
   }
 
   /** Carries the bounds on the publication of `known` over to that of `fetched`. */
@@ -312,7 +304,7 @@ export class Evidence {
     if (previousHigh !== undefined && previousHigh - high < RESOLUTION) high = Math.max(high, previousHigh);
     // The rounding of `asOf` cancels out in its own conversion, but not in that of the next version's time.
     const exactHigh = clock.isExact ? high : high + RESOLUTION;
-    high = this.dateClock.raiseOffset(high, 0, observation);
+    high = this.raiseOffset(high, 0, observation);
     const isKnownLater = known?.version === fetched.version && hasSameContent(known, fetched) && known.asOf > fetched.asOf && known.asOf <= receivedAt + high;
     const latest = isKnownLater ? known : fetched;
     this.leaseAt = Math.max(latest.asOf - high, getEarliestNext(contract, latest, this.maxDelay) - this.getAdvance() - Math.max(high, exactHigh));
@@ -367,7 +359,7 @@ export class Evidence {
 
   /** Returns a time at which `fetched` existed, which a calendar can show to be long before its first receipt. */
   private getLatestPublication({ publishedAt }: Sample, { receivedAt, date, wallClock }: Observation): number {
-    const minTime = date ? date - RESOLUTION : this.hasAdvanced ? 0 : wallClock - WALL_CLOCK_TOLERANCE;
+    const minTime = date ? date - RESOLUTION : this.hasAdvanced && this.contract.isDelayed ? 0 : wallClock - WALL_CLOCK_TOLERANCE;
     return Math.min(this.publishedBefore, receivedAt - (publishedAt && Math.max(minTime - publishedAt, 0)));
   }
 }
