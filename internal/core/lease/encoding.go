@@ -52,7 +52,7 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 		e.encodeRareFields(w, stamp)
 	}
 	if e.hasVersionHistory() {
-		w.PutByte(e.hintCount<<4 | e.briefVersionCount)
+		w.PutRaw([]byte{e.lateMissCount, e.hintCount<<4 | e.briefVersionCount})
 		w.PutDuration(min(e.longestAge, unknownAge))
 	}
 	votes := e.calendarVoteCount<<6 | e.floorVoteCount<<1
@@ -72,7 +72,7 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 }
 
 func (e *Evidence) hasVersionHistory() bool {
-	return e.hintCount != 0 || e.briefVersionCount != 0 || e.longestAge != 0
+	return e.hintCount != 0 || e.briefVersionCount != 0 || e.longestAge != 0 || e.lateMissCount != 0
 }
 
 // listRareFields returns the fields that are zero in most feeds.
@@ -153,6 +153,7 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 		e.decodeRareFields(r, stamp)
 	}
 	if isSet&(1<<15) != 0 {
+		e.lateMissCount = min(r.GetByte(), CalendarTestCount)
 		counts := r.GetByte()
 		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), min(counts&15, continuousVersionCount), max(r.GetDuration(), 0)
 	}

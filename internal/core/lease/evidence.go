@@ -259,6 +259,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 	shift := interval - interval/driftDivisor
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
 	foundAt := e.limitFoundTime(limit - e.getWindow())
+	e.countLateMiss(shift, e.limitFoundTime(before))
 	e.carry(slotCount*shift, foundAt, min(limit, foundAt+e.getWindow()+resolution/2), unknown)
 	e.LeaseAt, e.publishedBefore, e.publishedAfter = unknown, before, [2]wire.Time{unknown, unknown}
 	for _, after := range candidates {
@@ -379,6 +380,9 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		// The version is late, and the schedule asks again after a quarter of the jitter. The lease lasts until that
 		// answer is delivered, but never assumes a publication later than the earliest that was seen.
 		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, before+interval+e.maxDelay-e.roundTrip-resolution))
+	}
+	if isCovered && e.isCalendarBinding(o) {
+		earliest = min(earliest, e.getNextDueTime(contract, interval))
 	}
 	e.LeaseAt = max(e.LeaseAt, earliest)
 }

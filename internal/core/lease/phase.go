@@ -21,7 +21,13 @@ type location struct {
 	locatedAt wire.Time
 	// calendarAt is when the last fetcher's calendar read the known version's PublishedAt, or zero if the responses refute that.
 	calendarAt wire.Time
+	// lateMissCount versions were missing at the end of the calendar's window, and before any hit's time.
+	lateMissCount uint8
 }
+
+// CalendarTestCount versions must be missing at the end of the calendar's window before a lease relies on a later phase.
+// If half of the answers lag, that happens to 1 feed in 64.
+const CalendarTestCount = 6
 
 // Phase is what the responses show of the time at which the known version of a timed feed without AsOf appeared.
 type Phase struct {
@@ -44,6 +50,9 @@ func (e *Evidence) GetPhase(known *record.Record) Phase {
 	case known.PublishedAt != 0:
 		phase.CalendarAt, phase.TrustedMissAt = e.calendarAt, min(e.publishedAfter[1], e.getMissLimit())
 		phase.IsLocated = e.publishedBefore-e.locatedAt <= e.getWindow()/2
+		if e.isLaterThanCalendar(phase.HitAt) && e.lateMissCount < CalendarTestCount {
+			phase.TrustedMissAt = min(phase.TrustedMissAt, e.calendarAt)
+		}
 	case e.hitSentAt != 0:
 		phase.TrustedMissAt = e.locatedAt
 	default:
@@ -73,6 +82,7 @@ func (l *location) carry(shift time.Duration, foundAt, limit, unknown wire.Time)
 func (e *Evidence) observeWitnesses(contract *record.Contract, fetched *record.Record, o *Observation) {
 	if o.ExistedAt != 0 && o.SiblingCount >= len(e.misses) {
 		// Each of their requests was a chance to find a version earlier.
+		e.lateMissCount = CalendarTestCount
 		e.locatedAt = max(e.misses[2], min(e.publishedBefore, o.ExistedAt)-e.getWindow()/4)
 	}
 	maxInterval, isTimed := getMaxInterval(contract, fetched)
@@ -82,10 +92,32 @@ func (e *Evidence) observeWitnesses(contract *record.Contract, fetched *record.R
 	e.calendarAt = o.ReceivedAt - toDuration(cmp.Or(o.Date, o.WallClock)-fetched.PublishedAt)
 	// The first response can be a whole version behind.
 	isLate := e.calendarAt > e.publishedBefore+resolution
-	isEarly := e.calendarAt < max(e.publishedBefore-2*maxInterval+contract.Jitter, e.locatedAt-e.getWindow())
+	isOverruled := e.calendarAt < e.locatedAt-e.getWindow() && e.lateMissCount == CalendarTestCount
+	isEarly := e.calendarAt < e.publishedBefore-2*maxInterval+contract.Jitter || isOverruled
 	if !isTimed || fetched.PublishedAt == 0 || isLate || isEarly {
 		e.calendarAt = 0
 	}
+}
+
+// countLateMiss precedes carry, for a version that follows the known one by shift and that a request from hitAt has found.
+func (e *Evidence) countLateMiss(shift time.Duration, hitAt wire.Time) {
+	if e.isLaterThanCalendar(hitAt-shift) && e.nextMiss >= e.calendarAt+shift+e.getWindow()-resolution/2 && e.nextMiss < hitAt {
+		e.lateMissCount = min(e.lateMissCount+1, CalendarTestCount)
+	}
+}
+
+// isLaterThanCalendar reports whether the earliest hit, at hitAt, is after the calendar's window. Either the device is fast or the answers lag.
+func (e *Evidence) isLaterThanCalendar(hitAt wire.Time) bool {
+	return e.calendarAt != 0 && hitAt > e.calendarAt+e.getWindow()+resolution/2
+}
+
+// isCalendarBinding reports whether the misses may be from lagging replicas, so that a lease ends when the calendar expects the next version.
+func (e *Evidence) isCalendarBinding(o *Observation) bool {
+	if e.isLaterThanCalendar(e.limitFoundTime(e.publishedBefore)) {
+		return e.lateMissCount < CalendarTestCount
+	}
+	hasLateMiss := e.publishedAfter[0] > e.calendarAt+e.getWindow()+resolution
+	return e.calendarAt != 0 && (hasLateMiss || o.Replicas.HasLag(o.ReceivedAt) || isRecentLag(e.LagSeenAt, o.ReceivedAt))
 }
 
 // getWindow returns how much the time from a version's PublishedAt to its appearance can vary.

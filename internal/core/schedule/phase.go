@@ -17,8 +17,8 @@ const (
 	// After settledHitCount requests in a row have found their version, each probe is half as large again as the last.
 	settledHitCount = 8
 	minProbe        = 4 * time.Millisecond
-	// maxCalendarTestCount allows for one answer from a lagging replica.
-	maxCalendarTestCount = 2
+	// maxCalendarTestCount is as many as a lease needs to overrule the calendar.
+	maxCalendarTestCount = lease.CalendarTestCount
 	// shiftDecay is the number of requests over which a delay that early requests caused is forgotten.
 	shiftDecay = 48
 )

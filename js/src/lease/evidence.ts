@@ -23,6 +23,8 @@ const MAX_CORRECTION = 2000;
 /** A response has stalled if it takes over MIN_STALL_TIME, and STALL_FACTOR times as long as the previous one. */
 const MIN_STALL_TIME = 1300;
 const STALL_FACTOR = 3;
+/** This many versions must be missing at the end of the calendar's window before a lease relies on a later phase. */
+const CALENDAR_TEST_COUNT = 6;
 
 /** lease.Evidence: what a feed's responses have shown. */
 export class Evidence {
@@ -47,6 +49,8 @@ export class Evidence {
   private locatedAt = 0;
   /** When the calendar read its `publishedAt`, or zero if the responses refute that. */
   private calendarAt = 0;
+  /** The number of versions that were missing at the end of the calendar's window, and before any hit's time. */
+  private lateMissCount = 0;
   /** The earliest time at which a request that found its version was sent, carried forward by the publish times or else by the declared period, or zero. */
   private hitSentAt = 0;
   /** Its `publishedAt` lies between `minDelay` and `maxDelay` after its nominal time. */
@@ -201,7 +205,7 @@ export class Evidence {
     const unknown = receivedAt - UNKNOWN_AGE;
     [this.leaseAt, this.confirmedAt, this.publishedAfter, this.publishedBefore] = [unknown, unknown, [unknown, unknown], receivedAt];
     [this.minDelay, this.maxDelay, this.hasAdvanced, this.hitSentAt] = [0, this.contract.jitter, false, 0];
-    [this.misses, this.nextMiss, this.locatedAt] = [[unknown, unknown, unknown], unknown, unknown];
+    [this.misses, this.nextMiss, this.locatedAt, this.lateMissCount] = [[unknown, unknown, unknown], unknown, unknown, 0];
     [this.lateness, this.lag, this.lateArrivals, this.activity] = [new Lateness(), { min: 0, max: 0, until: 0 }, new Shortfall(), new Activity()];
   }
 
@@ -236,6 +240,8 @@ export class Evidence {
       const isRefutedByDate = isExact && date && this.confirmedAt > receivedAt - (date - fetched.publishedAt) + this.maxDelay - this.minDelay;
       if (isRefutedByDate || Math.max(...candidates) > limit + (isExact ? RESOLUTION / 4 : RESOLUTION)) this.lagSeenAt = receivedAt;
     }
+    const isLateMiss = this.nextMiss >= this.calendarAt + shift + this.maxDelay - this.minDelay - RESOLUTION / 2 && this.nextMiss < this.limitFoundTime(before);
+    if (isLateMiss && this.isLaterThanCalendar(this.limitFoundTime(before) - shift)) this.lateMissCount++;
     const unknown = receivedAt - UNKNOWN_AGE;
     const [first = unknown, second = unknown] = candidates.filter((after) => after > unknown && after <= limit).sort((a, b) => b - a);
     [this.leaseAt, this.publishedBefore, this.publishedAfter] = [unknown, before, [first, second]];
@@ -319,13 +325,14 @@ export class Evidence {
     const window = this.maxDelay - this.minDelay;
     if (this.checkedAt < this.limitFoundTime(this.publishedBefore) + maxInterval - contract.jitter) this.nextMiss = this.checkedAt;
     const calendarAt = observation.receivedAt - age;
-    const minCalendarAt = Math.max(this.publishedBefore - 2 * maxInterval + contract.jitter, this.locatedAt - window);
+    const minCalendarAt = Math.max(this.publishedBefore - 2 * maxInterval + contract.jitter, this.lateMissCount >= CALENDAR_TEST_COUNT ? this.locatedAt - window : 0);
     this.calendarAt = hasPhase && calendarAt >= minCalendarAt && calendarAt <= this.publishedBefore + RESOLUTION ? calendarAt : 0;
     // A newer version must exist, so the response may be from a replica that lacks it.
     if (maxInterval !== 0 && this.checkedAt > this.getLatestPublication(fetched, observation) + maxInterval) return;
     // Either the response lags or the device's clock is fast.
     const seemsOverdue = hasPhase && !this.hasAdvanced && age > maxInterval;
-    const mayLag = seemsOverdue || observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
+    const hasLag = observation.hasLaggingSibling || (this.lagSeenAt !== 0 && observation.receivedAt - this.lagSeenAt < LAG_MEMORY);
+    const mayLag = seemsOverdue || hasLag;
     const isCovered = isTimed && contract.jitter + this.getAdvance() <= MAX_COVERED_WINDOW;
     // If any one response may lag, a bound needs a second one or the calendar.
     const needsTwo = mayLag && (!isCovered || this.calendarAt === 0);
@@ -341,13 +348,25 @@ export class Evidence {
       // From when the next version is due, a lagging replica can lack it. Without a calendar, the earliest hit is taken for a late one.
       const nextDueAt = (this.calendarAt || this.publishedBefore - window) + interval + (contract.timing === 'declared' ? window : 0);
       earliest = Math.max(secondAfter + interval, Math.min(Math.max(earliest, confirmedAt), nextDueAt));
-      this.isInDoubt = confirmedAt > earliest;
-      earliest = this.limitMiss(earliest - interval, mayLag, hasPhase, fetched, observation) + interval;
+      const maxEarliest = this.isCalendarBinding(hasLag) ? nextDueAt : Infinity;
+      this.isInDoubt = confirmedAt > Math.min(earliest, maxEarliest);
+      earliest = Math.min(this.limitMiss(earliest - interval, mayLag, hasPhase, fetched, observation) + interval, maxEarliest);
     } else if (!isCovered || this.publishedBefore - after > MAX_COVERED_WINDOW) {
       // One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
       earliest = Math.max(earliest, confirmedAt);
     }
     this.leaseAt = Math.max(this.leaseAt, earliest);
+  }
+
+  /** Reports whether the earliest hit, at `hitAt`, is after the calendar's window. Either the device is fast or the answers lag. */
+  private isLaterThanCalendar(hitAt: number): boolean {
+    return this.calendarAt !== 0 && hitAt > this.calendarAt + this.maxDelay - this.minDelay + RESOLUTION / 2;
+  }
+
+  /** Reports whether the misses may be from lagging replicas, so that a lease ends when the calendar expects the next version. */
+  private isCalendarBinding(hasLag: boolean): boolean {
+    if (this.isLaterThanCalendar(this.limitFoundTime(this.publishedBefore))) return this.lateMissCount < CALENDAR_TEST_COUNT;
+    return this.calendarAt !== 0 && (hasLag || this.publishedAfter[0] > this.calendarAt + this.maxDelay - this.minDelay + RESOLUTION);
   }
 
   /** Returns the latest time at which a miss counts: near a located phase, or within the calendar's window. */
