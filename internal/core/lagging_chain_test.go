@@ -93,6 +93,7 @@ func TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated(t *testing.T) {
 		{chainCase{hasStuckNode: true}, 1.55, 0.4},
 		{chainCase{behindFraction: 0.02}, 1.25, 0.93},
 		{chainCase{behindFraction: 0.1}, 1.3, 0.9},
+		{chainCase{behindFraction: 0.5}, 1.3, 0.3},
 		{chainCase{behindFraction: 0.1, isPrivate: true}, 1.3, 0.9},
 		{chainCase{behindFraction: 0.02, clockError: 40 * time.Second}, 1.3, 0.85},
 		{chainCase{behindFraction: 0.02, clockError: 6 * time.Second}, 1.3, 0.85},
@@ -113,7 +114,7 @@ func TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated(t *testing.T) {
 				meanRequests, meanLive = meanRequests+result.requestsPerBlock/seedCount, meanLive+result.liveFraction/seedCount
 			}
 			t.Logf("%.3f requests per block, over 1.3 in %d of %d runs; live fraction %.3f", meanRequests, costlyCount, seedCount, meanLive)
-			if meanRequests > test.maxMeanRequests || !isLiveEnough(t, meanLive, test.minMeanLive) {
+			if !isRequestRatioMet(t, meanRequests, test.maxMeanRequests) || !isLiveEnough(t, meanLive, test.minMeanLive) {
 				t.Errorf("expected at most %v requests per block and a live fraction of at least %v", test.maxMeanRequests, test.minMeanLive)
 			}
 		})

@@ -178,14 +178,14 @@ test('a sampled source is stale from 5 s after each sample', async () => {
   expect(server.requestTimes).toHaveLength(3);
 });
 
-test('only a response whose asOf time advances has a lease, if the wall clock says that it is old', async () => {
-  let asOf = 1_000_000_000_000;
+test('a response without Date has no lease until its asOf time is within a minute of the wall clock', async () => {
+  let asOf = Date.now() - 600_000;
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf }));
   const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } }));
   asOf += 4000;
   await advance(12_000);
-  expect(states).toEqual(['loading', 'stale expired v1 100', 'live v1 100', 'stale expired v1 100']);
-  asOf += 12_000;
+  expect(states).toEqual(['loading', 'stale expired v1 100']);
+  asOf = Date.now() - 30_000;
   await advance(4000);
   expect(states.at(-1)).toBe('live v1 100');
 });

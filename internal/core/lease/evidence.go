@@ -369,7 +369,9 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	case e.publishedBefore-after > maxCoveredWindow:
 		// The phase is still unknown, so only an answer from before the next version may have existed counts.
 		// The first two can both lag, unless the calendar shows that they are current.
-		if confirmedAt <= min(e.publishedBefore, e.limitFoundTime(before)+interval) && (!hasPhase || e.hasAdvanced || e.calendarAt != 0) {
+		// A located phase is this far behind after a hit in a later slot than its version's, which known lag explains.
+		isSlotMissing := !hasPhase && mayLag && !IsUnbounded(e.locatedAt, o.ReceivedAt)
+		if !isSlotMissing && confirmedAt <= min(e.publishedBefore, e.limitFoundTime(before)+interval) && (!hasPhase || e.hasAdvanced || e.calendarAt != 0) {
 			if e.calendarAt != 0 {
 				confirmedAt = min(confirmedAt, e.getNextDueTime(contract, interval))
 				confirmedAt = e.limitByDate(confirmedAt-interval, mayLag, fetched, o) + interval
