@@ -29,7 +29,7 @@ type bypass struct {
 func (p *Peer) bypassStaleParents() {
 	for _, entry := range p.feeds.entries {
 		f, b := entry.feed, &entry.feed.bypass
-		if !f.isWatched || f.parent == nil || !f.descriptor.IsSigned() {
+		if !f.isWatched || f.parent == nil || !f.descriptor.IsSigned() || p.mayAwaitSlowUpdate(f, f.displayedAt) {
 			continue
 		}
 		if b.isActive = b.isActive && f.backup != nil; (b.isActive && f.backupWinCount > 0) || p.now-b.staleSeenAt > bypassResetTime {

@@ -46,22 +46,20 @@ func TestReplicaThatWatchesALargeFeedGetsOneCopy(t *testing.T) {
 
 func TestLargestContentIsSavedAndBoughtOnceOnSlowUplinks(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "record-9", "versions were saved for", func(t *testing.T) {
-		for seed := range uint64(3) {
-			n := newSeededTestNetwork(t, seed, 8)
-			n.contentBytes = 262_000
-			n.limitUplinks(125_000)
-			descriptor := newTestDescriptor("eth")
-			descriptor.Contract.Period = 12 * time.Second
-			n.subscribeAll(descriptor)
-			n.run(20 * time.Second)
-			n.requestTimes = nil
-			savedCount, versionCount := n.countSavedVersions(descriptor, 4*time.Minute)
-			if updateCount := versionCount + 5; savedCount < versionCount || 2*len(n.requestTimes) > 3*updateCount {
-				t.Errorf("%d of %d versions were saved for %d requests, expected all for at most %d", savedCount, versionCount, len(n.requestTimes), 3*updateCount/2)
-			}
+	for seed := range uint64(3) {
+		n := newSeededTestNetwork(t, seed, 8)
+		n.contentBytes = 262_000
+		n.limitUplinks(125_000)
+		descriptor := newTestDescriptor("eth")
+		descriptor.Contract.Period = 12 * time.Second
+		n.subscribeAll(descriptor)
+		n.run(20 * time.Second)
+		n.requestTimes = nil
+		savedCount, versionCount := n.countSavedVersions(descriptor, 4*time.Minute)
+		if updateCount := versionCount + 5; savedCount < versionCount || 2*len(n.requestTimes) > 3*updateCount {
+			t.Errorf("%d of %d versions were saved for %d requests, expected all for at most %d", savedCount, versionCount, len(n.requestTimes), 3*updateCount/2)
 		}
-	})
+	}
 }
 
 // measureRelayedSaves has three tabs, so no spare can take the part of the replica whose link is relayed.

@@ -123,7 +123,8 @@ func (p *Peer) repairFeed(f *feed) {
 		if margin := p.getOverdueMargin(); p.now-l.GetAckTime() > margin && (p.now-l.GetHeardTime() > margin || p.now-l.GetAckTime() > FreshnessBound) {
 			p.probeLink(l)
 		}
-	case f.isLarge() && l.IsReceivingFragments(p.now) && p.now < f.notice.dueAt+2*FreshnessBound:
+	case f.isLarge() && l.IsReceivingFragments(p.now) && p.now < f.notice.dueAt+2*FreshnessBound,
+		l.isUsable() && !l.IsSilent() && p.mayAwaitSlowUpdate(f, f.acceptedAt):
 		// A backup would send the content a second time.
 		f.repairAt = p.now + p.getBackupDelay()
 		return

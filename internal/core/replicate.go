@@ -173,8 +173,11 @@ func (p *Peer) replicate(f *feed) {
 	p.reviewSpares(f)
 	replicas := f.listReplicas()
 	for index, r := range replicas {
-		p.sendNewest(f, r)
-		p.repairReplica(f, r, replicas, index >= len(replicas)-len(h.spares))
+		isSpare := index >= len(replicas)-len(h.spares)
+		if !isSpare || !p.delaysSpares(f) {
+			p.sendNewest(f, r)
+		}
+		p.repairReplica(f, r, replicas, isSpare)
 	}
 }
 
@@ -248,7 +251,7 @@ func (p *Peer) reviewSpares(f *feed) {
 		}
 		return
 	}
-	if p.isCongested() {
+	if p.isCongested() || (!isStalled && p.delaysSpares(f)) {
 		return
 	}
 	h.spareAt = p.now + saveTimeout + estimateTransferTime(h.history.Get(overdue[len(overdue)-1]).Record)

@@ -270,7 +270,7 @@ func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
 	}
 	deadline := received.servedAt + p.getDeliveryTimeout(received.contentBytes)
 	e.pendingUntil, e.actAt = deadline+FreshnessBound, p.now+p.getStep()/2
-	if p.hearMember(f, m) {
+	if p.hearFetcher(f, m, received) {
 		e.shortlist.Announce(m.origin.Peer, p.id, deadline, p.now, p.getTiming(f))
 	}
 }
@@ -301,7 +301,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	}
 	if order < 0 || (order == 0 && e.hasRound() && (received.isOvertaken || p.isPremature(f, m.origin.Peer, o) || o.servedAt < e.answeredAt)) {
 		if isAnnounced {
-			p.hearMember(f, m)
+			p.hearFetcher(f, m, received)
 			p.releaseRequest(f, m.origin.Peer, received, current)
 			p.mergeConcurrentRound(f, received)
 			if hasSameLedger(&f.descriptor.Contract, e.record, current) {
@@ -324,7 +324,7 @@ func (p *Peer) applyResult(f *feed, m *routed, received *result) {
 	}
 	// Any peer can pass on a version. One that only some members listed for that would shift them into the others' steps.
 	if isAnnounced || own == nil || e.shortlist.IsRanked(m.origin.Peer) {
-		p.hearMember(f, m)
+		p.hearFetcher(f, m, received)
 	}
 	hasOtherCount := order > 0 && hasSameLedger(&f.descriptor.Contract, e.record, current)
 	p.completeRound(f, m.origin.Peer, received)

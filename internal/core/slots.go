@@ -88,7 +88,14 @@ func (p *Peer) getUplinkLoad(added *feed) float64 {
 			}
 		}
 	}
-	return p.uplinkLoad + getLoad(added)
+	addedCount := 1
+	if p.saturatesUplink(added) {
+		// The children on the route leave only for a slot, so a holder that they fill must still offer one.
+		for _, c := range added.node.ListChildren() {
+			addedCount -= compareBools(!c.IsPlaced, false)
+		}
+	}
+	return p.uplinkLoad + float64(addedCount)*getLoad(added)
 }
 
 // getUpdateInterval returns about the time between f's updates.
