@@ -50,7 +50,8 @@ type Options struct {
 	// StateDirectory keeps the last value of each feed, so that it shows
 	// after a restart and no older one follows it, and the versions that the peer
 	// holds for the mesh. Only one Mesh can use a directory at a time. If it is
-	// empty, both are kept only until Close. A value that is over 5 s old first
+	// empty, both are kept only until Close, and the peer does not count toward
+	// a saved version. A value that is over 5 s old first
 	// waits for the mesh, because the directory may be an old copy; see docs/go.md.
 	StateDirectory string
 	// BindAddress restricts links to one local address. The zero value means every interface.

@@ -106,7 +106,7 @@ type SubscribeOptions struct {
 	CredentialsID uint32
 	// Restored is the Encoded field of the last Record displayed for this feed,
 	// by this peer or before a restart. No older version is displayed.
-	// It may have been signed under another FeedID, by an earlier release.
+	// It may have been signed under another FeedID, by an earlier release. Without its content it is never displayed itself.
 	Restored []byte
 	// RestoredEpoch is the Value.Epoch with which Restored was displayed.
 	RestoredEpoch uint64

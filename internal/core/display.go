@@ -54,7 +54,7 @@ type floor struct {
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
 func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
-	if restored, err := record.Decode(options.Restored); err == nil && restored.HasContent && sha256.Sum256(restored.Content) == restored.Hash {
+	if restored, err := record.Decode(options.Restored); err == nil && (!restored.HasContent || sha256.Sum256(restored.Content) == restored.Hash) {
 		isOld := options.IsRestoredFromCopy || options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
 		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld, isFromCopy: options.IsRestoredFromCopy}
 		if f.descriptor.IsSigned() {
@@ -140,7 +140,7 @@ func (p *Peer) releaseRestored(f *feed) bool {
 	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
 	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier.
 	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
-	if f.floor != nil && (!isWaiting || !f.floor.isOld) {
+	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld) {
 		return true
 	}
 	if p.now < f.catchUpUntil {

@@ -86,6 +86,8 @@ func openStore(directory string) (store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("state directory %s: %w", directory, err), database.Close())
 	}
+	// A full disk must not prevent the start, and the next transaction reports any damage.
+	_ = dropUnusedContent(database)
 	return diskStore{database, device}, nil
 }
 
