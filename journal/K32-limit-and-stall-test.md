@@ -3,7 +3,7 @@
 **From** the project's earlier records. No disagreement was observed.
 
 **Fix.** `lease.HasStalled` and `lease.GetStallTime`, `schedule.ComputeVersionLimit` and `Ledger.CountRequests` replace the copies in the core and in `batch`. The behavior is unchanged, so the existing tests cover them.
-The lease code of the TypeScript poller keeps its own stall test.
+`Evidence.Observe` had kept a copy of the condition with the same constants, which could not disagree; it now calls `HasStalled` too. The lease code of the TypeScript poller keeps its own stall test.
 
 **Go against TypeScript.** The shared table did not cover that test: all lease tests passed with it disabled in TypeScript. `testdata/lease-cases.json` now has a case on each side of both thresholds.
 Their lease ends were recorded from TypeScript, so they show that the two implementations agree, and not that either is right.

@@ -12,13 +12,14 @@ Any feed without a period or a hint now also measures its lag when a new version
 The first refutation shortens only its own lease, so one lagging replica does not make a feed that rarely changes stale.
 
 Tests: `TestStalledOrLaggingNodeOfAFastChainIsNotLive`, `TestPublishTimesShowTheLagOfASampledSource`, `TestResultsOfASampledChainHaveItsBlockTime`, six shared cases.
-Cost: a chain that makes blocks on demand is stale in its first gap (`freshness-5-7-idle-and-old-chains.md`). Without `Date`, a device whose clock is fast is live from the second sample.
+Cost: a chain that makes blocks on demand is stale in its first gap (`freshness-5-7-idle-and-old-chains.md`).
+That file also covers a node that has always lagged and sends no `Date`.
 
-## What remains
+## A sampled HTTP source without `maxIntervalMs`
 
-| | execution A | execution B | choice |
-| --- | --- | --- | --- |
-| no `Date` | The node is current, and the device's clock is 10 minutes fast. | The device is right, and the node has always been 10 minutes behind. | Live once blocks advance. `TestNodeThatAlwaysLagsWithoutDateIsNotLive` is expected to fail. |
-| a sampled HTTP source without `maxIntervalMs` | The market has closed. | The provider has stalled. | Live, until a later publish time refutes it. |
+A closed market and a stalled provider give the same responses, and we had picked live. Stale for every rest would fail the feeds that change rarely, for which `sampled` is meant too.
+So the feed's history decides (`lease/activity.go`): after eight versions with publish times that were each replaced within 5 s, no lease starts later in a version's life than any of those lasted.
+A version that proves to have lasted longer suspends the rule for an hour.
 
-`TestStalledSampledSourceWithoutMaxIntervalIsNotLive` is expected to fail for the second row.
+Tests: `TestStalledSampledSourceWithoutMaxIntervalIsNotLive`, two shared cases. Cost: the first rest of a busy feed is stale until its next version, unless `maxIntervalMs` allows that rest.
+The stall of a feed that has rested, or has no publish times, remains. `TestStalledSampledSourceThatHasRestedIsNotLive` is expected to fail.

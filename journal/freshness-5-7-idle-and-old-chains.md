@@ -3,7 +3,14 @@
 Ids: freshness-5, freshness-7. Found by the freshness tester (a model), in the fix of field-2.
 
 **5.** A chain that makes blocks only on demand looks like a stalled node, until its next block: a stalled node resumes with old timestamps or many blocks, and an idle chain with one block and a new timestamp.
-Such a pair suspends the block time for an hour. `Date` also counted against a chain whose blocks arrive 3 s after their timestamps; it now does only beyond 5 s.
-Tests: `TestStalledOrLaggingNodeOfAFastChainIsNotLive`, and two shared cases. Cost: the first gap is still stale, a stall of a chain that idles is not marked, and a node that has always lagged by under 5 s is late by as much.
+Such a pair replaces the block time with the longest such gap for an hour. At first it suspended the rule, so one pause of a busy chain hid every stall for that hour. `Date` also counted against a chain whose blocks arrive 3 s after their timestamps; it now does only beyond 5 s.
+Tests: `TestStalledOrLaggingNodeOfAFastChainIsNotLive`, `TestStalledSampledSourceWithoutMaxIntervalIsNotLive`, and three shared cases. Cost: a gap that is longer than all before it is stale.
+A stall of a chain that idles is marked 5 s after its longest gap, which can be late by up to that gap. A node that has always lagged by under 5 s is late by as much: its responses are those of a healthy chain whose blocks take that long to arrive, which must stay live.
 
-**7** has no fix that keeps a device with a fast clock live. `field-2-stalled-fast-chain.md` has the pair of executions and the test.
+**7.** Without `Date`, a node that has always been 10 minutes behind gives the responses of a current one to a device that is 10 minutes fast. We had picked live, once the versions advanced.
+Only a wrong device loses by the other choice, so the calendar, less a minute, now bounds the provider's clock from below for `as_of` and publish times alike (`lease/calendar.go`).
+The round counts the fetchers whose calendars agreed, so a fast device takes no lease from the others unless it makes three requests in a row.
+
+Tests: `TestNodeThatAlwaysLagsWithoutDateIsNotLive`, `TestOneFastDeviceLeavesOtherTabsLive`, four shared cases.
+Cost: without `Date`, a device that is over a minute fast is stale for what it fetches itself, and so is a development chain whose timestamps are in the past.
+A lag of under a minute remains, because the scenarios' ordinary devices are up to 30 s wrong. `TestNodeThatAlwaysLagsByUnderAMinuteWithoutDateIsNotLive` is expected to fail.

@@ -18,6 +18,5 @@ We did not read the stream to its last line: no line says that it is the last on
 Tests: `TestDelayedReplyToALongPollIsAsOldAsItsDelay`, `TestBacklogOfALongPollIsNotLive`.
 Cost: a provider whose heartbeats are over 3 s apart is stale until its second one.
 
-What remains: with neither times, heartbeats nor a longest interval, a version that was published after 9 s and one that was published after 1 s and delayed by 8 s are the same bytes at the same time.
-
-`TestDelayedReplyWithoutTimesHeartbeatsOrMaxIntervalIsNotLive` is expected to fail for that case.
+With neither times, heartbeats nor a longest interval, a version that was published after 9 s and one that was published after 1 s and delayed by 8 s are the same bytes at the same time.
+We had picked live. Such a reply is now as old as its request. Test: `TestDelayedReplyWithoutTimesHeartbeatsOrMaxIntervalIsNotLive`. Cost: that provider is live only for 5 s from each request, so not at all for a version that it held for longer.

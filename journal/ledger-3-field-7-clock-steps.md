@@ -16,6 +16,6 @@ Tests: `TestFeedsAreLiveAfterTheProvidersClockIsCorrected` (9 kinds of source, 3
 
 ## What remains
 
-A versioned feed without `Date` steps back by less than the time to its next version, and now agrees with the device. In its twin the device's clock is that much slow, and the replicas have begun to lag by as much.
-`TestLaggingReplicaWithTimesNeverExtendsLeaseOrStartsEpoch` has such runs, so a feed with a longest interval keeps the shorter leases.
-A feed without one, an unversioned one or a signed one would never recover otherwise, and follows the device. That proved too generous, and `freshness-1-2-8-lag-taken-for-a-clock-step.md` narrows it.
+Without `Date`, a feed steps back by less than the time to its next version, or has no versions, and now agrees with the device. In its twin the device's clock is that much slow, and the replicas have begun to lag by as much.
+Such feeds first followed the device, which showed the twin live (`freshness-1-2-8-lag-taken-for-a-clock-step.md`). They now keep the shorter leases, and are stale after a step of over 5 s.
+`TestUnversionedFeedWithoutDateIsLiveAfterTheProvidersClockIsCorrected` is expected to fail.

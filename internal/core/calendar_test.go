@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
@@ -29,45 +30,58 @@ func TestOneFastDeviceLeavesOtherTabsLive(t *testing.T) {
 	}, "unsigned", "signed", "batched")
 }
 
+// replayServer makes the provider answer with the records of age ago, and returns the feed's descriptor.
+type replayServer func(n *testNetwork, age time.Duration) *Descriptor
+
+func buildSignedServer(hasAsOf bool) replayServer {
+	return func(n *testNetwork, age time.Duration) *Descriptor {
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			result := n.buildEarlier(age, func() FetchResult { return n.buildResponse(descriptor) })
+			if !hasAsOf {
+				result.AsOf = 0
+				result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
+			}
+			return result
+		}
+		return newTestDescriptor("eth")
+	}
+}
+
+// checkReplay requires that a tab whose only neighbor sends the records of age ago is live only if age is zero.
+func checkReplay(t *testing.T, serve replayServer, age time.Duration) {
+	n := newTestNetwork(t, 0)
+	n.now = time.Hour
+	n.grow(1)
+	descriptor, relay := serve(n, age), n.tabs[0]
+	relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-age)
+	watcher := n.addTab(Options{IsReceiveOnly: true})
+	id := n.subscribeAll(descriptor)
+	liveTime := n.measureLiveTime(watcher, id, time.Minute)
+	if watcher.values[id].Record == nil || (age > 0 && liveTime > 0) || (age == 0 && liveTime < 45*time.Second) {
+		t.Errorf("records that were %v old were live for %v of a minute", age, liveTime)
+	}
+}
+
 func TestOnlyNeighborCannotReplaySignedRecordsAsLive(t *testing.T) {
 	t.Parallel()
-	serveSigned := func(hasAsOf bool) func(*testNetwork, time.Duration) *Descriptor {
-		return func(n *testNetwork, age time.Duration) *Descriptor {
-			n.respond = func(descriptor *Descriptor) FetchResult {
-				result := n.buildEarlier(age, func() FetchResult { return n.buildResponse(descriptor) })
-				if !hasAsOf {
-					result.AsOf = 0
-					result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
-				}
-				return result
-			}
-			return newTestDescriptor("eth")
-		}
-	}
 	for name, test := range map[string]struct {
-		serve func(*testNetwork, time.Duration) *Descriptor
-		age   time.Duration
+		serve replayServer
+		ages  []time.Duration
 	}{
-		"oracle":        {(*testNetwork).serveOracle, 30 * time.Second},
-		"oracle, brief": {(*testNetwork).serveOracle, 6 * time.Second},
-		"as_of":         {serveSigned(true), 30 * time.Second},
-		"no as_of":      {serveSigned(false), 2 * time.Minute},
+		"oracle":   {(*testNetwork).serveOracle, []time.Duration{0, 6 * time.Second, 30 * time.Second}},
+		"as_of":    {buildSignedServer(true), []time.Duration{0, 30 * time.Second}},
+		"no as_of": {buildSignedServer(false), []time.Duration{0, 2 * time.Minute}},
 	} {
-		for _, age := range []time.Duration{0, test.age} {
+		for _, age := range test.ages {
 			t.Run(fmt.Sprint(name, "/", age), func(t *testing.T) {
 				t.Parallel()
-				n := newTestNetwork(t, 0)
-				n.now = time.Hour
-				n.grow(1)
-				descriptor, relay := test.serve(n, age), n.tabs[0]
-				relay.peer.options.WallClock = relay.peer.options.WallClock.Add(-age)
-				watcher := n.addTab(Options{IsReceiveOnly: true})
-				id := n.subscribeAll(descriptor)
-				liveTime := n.measureLiveTime(watcher, id, time.Minute)
-				if watcher.values[id].Record == nil || (age > 0 && liveTime > 0) || (age == 0 && liveTime < 45*time.Second) {
-					t.Errorf("records that were %v old were live for %v of a minute", age, liveTime)
-				}
+				checkReplay(t, test.serve, age)
 			})
 		}
 	}
+}
+
+func TestOnlyNeighborCannotDelayASignedSourceWithoutAsOf(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K7", "30s old were live for [1-9]", func(t *testing.T) { checkReplay(t, buildSignedServer(false), 30*time.Second) })
 }

@@ -28,3 +28,12 @@ func TestUnversionedFeedWithoutDateIsLiveAfterTheProvidersClockIsCorrected(t *te
 		timesCase{contract: unversionedContract, interval: time.Second, fields: "a", getClockError: returnUntilFault(10 * time.Second), minFinalLive: 0.9}.run(t, "unsigned")
 	})
 }
+
+// The responses are also those of a provider that has corrected its time zone.
+func TestAbruptLagOfMinutesIsNotLiveOnDevicesThatAreAsSlow(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "freshness-2", "a mark was late by [1-9]", func(t *testing.T) {
+		const lag = 2 * time.Minute
+		timesCase{contract: unversionedContract, interval: time.Second, fields: "a", getLag: during(time.Hour, lag), deviceError: -lag}.run(t, "unsigned")
+	})
+}
