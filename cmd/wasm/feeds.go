@@ -133,7 +133,7 @@ func (d *driver) Display(value core.Value) {
 }
 
 func deliverRecord(handle uint32, epoch uint64, record *core.Record, origin core.Origin) {
-	hostDeliverRecord(handle, float64(epoch), record.Version, record.Revision, float64(record.PublishedAt), uint32(origin),
+	hostDeliverRecord(handle, float64(epoch), record.Version, record.Revision, float64(record.PublishedAt), float64(record.AsOf), uint32(origin),
 		viewBytes(record.Content), viewBytes(record.Encoded))
 }
 
@@ -167,7 +167,7 @@ func (d *driver) reportFreshness() {
 // hostDeliverRecord passes a version to the subscription or the Get with handle.
 //
 //go:wasmimport fetchmesh deliverRecord
-func hostDeliverRecord(handle uint32, epoch float64, version, revision uint64, publishedAt float64, origin uint32, content, encoded string)
+func hostDeliverRecord(handle uint32, epoch float64, version, revision uint64, publishedAt, asOf float64, origin uint32, content, encoded string)
 
 //go:wasmimport fetchmesh reportFreshness
 func hostReportFreshness(handle uint32, status, itemError string, staleTimeMs float64)

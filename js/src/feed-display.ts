@@ -6,7 +6,7 @@ import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
-import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
+import { WALL_CLOCK_TOLERANCE, WITHDRAWAL_TIME } from './lease/history.ts';
 import { OwnerChange } from './owner-change.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
@@ -62,6 +62,8 @@ export class FeedDisplay<T> {
   private confirmedBy: Deadline | undefined;
   /** The `performance.now()` at which the mesh delivered `lastEntry`, unless it is from a poll or from storage. */
   private deliveredAt: number | undefined;
+  /** The publish time of a record that precedes `lastEntry`, and the `performance.now()` since which the mesh has had it. */
+  private earlierPublication: { publishedAt: number; time: number } | undefined;
   private readonly ownerChange = new OwnerChange();
   private isProcessing = false;
   private needsProcessing = false;
@@ -166,6 +168,7 @@ export class FeedDisplay<T> {
     if (!last) return entry;
     const isOrderedByCore = last.record !== undefined;
     const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
+    if (!feed.isVersioned && !isOrderedByCore && this.isFromLaggingReplica(candidate, last)) return undefined;
     if (entry.version > last.version && !isOrderedByCore && this.mayBeWithdrawn(candidate, last)) return undefined;
     // The core also counts the epochs of records that the page has refused.
     if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch === last.epoch ? entry : { ...entry, epoch: last.epoch };
@@ -183,6 +186,15 @@ export class FeedDisplay<T> {
     if (!isLater) return undefined;
     if (!feed.isVersioned) return { ...asLast, version: last.version + 1n };
     return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
+  }
+
+  /** For a source without versions, reports whether a record was published before `last`, unless the provider has withdrawn that by the rule of `History`. */
+  private isFromLaggingReplica(candidate: Candidate<T>, { content, publishedAt: lastTime = 0 }: StoredEntry): boolean {
+    const { publishedAt = Infinity, asOf } = candidate.entry;
+    if (publishedAt >= lastTime || lastTime > Date.now() + WALL_CLOCK_TOLERANCE || (content && areBytesEqual(content, candidate.entry.content))) return false;
+    if (this.earlierPublication?.publishedAt !== publishedAt) this.earlierPublication = { publishedAt, time: performance.now() };
+    const isCurrent = isLive(candidate) && (asOf !== undefined || this.feed.contract.hasMaxLag);
+    return !isCurrent || performance.now() - this.earlierPublication.time < WITHDRAWAL_TIME;
   }
 
   /** Reports whether a higher version can be from a numbering that the provider had left when it returned `last`. */
@@ -211,7 +223,7 @@ export class FeedDisplay<T> {
 
   private async show(candidate: Candidate<T>, entry: Entry): Promise<void> {
     const { lastEntry: last, feed } = this;
-    this.contradiction = undefined;
+    this.contradiction = this.earlierPublication = undefined;
     const isShown = this.value && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
     const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
     const confirmedBy = candidate.polled?.sendTime;

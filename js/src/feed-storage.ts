@@ -15,8 +15,8 @@ function isStorageDenied(error: unknown): boolean {
 }
 
 /** A private feed keeps only what orders its versions. */
-function removePrivateData({ epoch, version, revision, publishedAt }: StoredEntry): StoredEntry {
-  return { epoch, version, revision, content: undefined, publishedAt, record: undefined };
+function removePrivateData({ epoch, version, revision, publishedAt, asOf }: StoredEntry): StoredEntry {
+  return { epoch, version, revision, content: undefined, publishedAt, asOf, record: undefined };
 }
 
 /** The last shown entry of one feed: whole in IndexedDB, and its position in localStorage too. */

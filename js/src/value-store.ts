@@ -11,6 +11,8 @@ export interface Entry {
   revision: bigint;
   content: Uint8Array;
   publishedAt: number | undefined;
+  /** The provider's time at which the entry was current when it was first shown. Earlier releases did not store it. */
+  asOf?: number | undefined;
   /** The core's encoded record, if the version came through the mesh engine. */
   record: Uint8Array | undefined;
 }

@@ -44,11 +44,11 @@ export class FakeWorker {
   }
 
   /** Delivers a live version to the last subscription. Its record is its content. */
-  async display(version: number, data: unknown, { leaseMs = 5000, sentAtWallMs = Date.now(), epoch = 0, publishedAt = undefined as number | undefined } = {}): Promise<void> {
+  async display(version: number, data: unknown, { leaseMs = 5000, sentAtWallMs = Date.now(), epoch = 0, publishedAt = undefined as number | undefined, asOf = undefined as number | undefined } = {}): Promise<void> {
     const handle = this.getHandle();
     const content = new TextEncoder().encode(JSON.stringify(data));
     this.send(
-      { type: 'record', handle, origin: 'peer', entry: { epoch, version: BigInt(version), revision: 0n, content, record: content, publishedAt } },
+      { type: 'record', handle, origin: 'peer', entry: { epoch, version: BigInt(version), revision: 0n, content, record: content, publishedAt, asOf } },
       { type: 'freshness', handle, status: 'live', leaseMs, sentAtWallMs },
     );
     await runTasks();

@@ -30,7 +30,7 @@ class OracleModule {
     const imports: Partial<WasmImports> = {
       ...this.curve.createImports(peer),
       fetch: (_request, _handle, ...slices) => this.outputs.push(peer.readRequest(slices)),
-      deliverRecord: (_handle, _epoch, version, _revision, signedAt, _origin, address, size) => {
+      deliverRecord: (_handle, _epoch, version, _revision, signedAt, _asOf, _origin, address, size) => {
         this.outputs.push({ version: BigInt.asUintN(64, version), publishedAt: signedAt, asOf: signedAt, content: peer.viewBytes(address, size).slice() });
       },
       failDirect: (address, size, isRejected) => this.outputs.push(new ProviderError(peer.readText(address, size), isRejected ? 'rejected' : 'failed')),

@@ -36,8 +36,8 @@ export class ProviderStates {
   }
 }
 
-export function toSample({ epoch, version, revision, content, publishedAt = 0 }: StoredEntry): Sample {
-  return { epoch, version, revision, content, publishedAt, asOf: 0, nextAt: 0 };
+export function toSample({ epoch, version, revision, content, publishedAt = 0, asOf = 0 }: StoredEntry): Sample {
+  return { epoch, version, revision, content, publishedAt, asOf, nextAt: 0 };
 }
 
 function isAtSamePosition(a: Sample | undefined, b: StoredEntry | undefined): boolean {
@@ -86,7 +86,8 @@ export class PollJudge {
     const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0, ageMs, date = 0 } = response.reading;
     const fetched: Sample = { epoch: 0, version, revision: 0n, content, publishedAt, asOf, nextAt };
     const receivedAt = response.receivedAt + CLOCK_BASE_MS;
-    const hasLaggingSibling = [...provider.lagSeenAt].some(([id, seenAt]) => id !== feed.id && receivedAt - seenAt < LAG_MEMORY);
+    for (const [id, seenAt] of provider.lagSeenAt) if (receivedAt - seenAt >= LAG_MEMORY) provider.lagSeenAt.delete(id);
+    const hasLaggingSibling = [...provider.lagSeenAt.keys()].some((id) => id !== feed.id);
     const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling };
 
     let { known } = this;

@@ -10,7 +10,7 @@ export const WALL_CLOCK_TOLERANCE = 60_000;
 export const CONTRADICTION_COUNT = 3;
 export const CONTRADICTION_TIME = 5000;
 /** How long a feed without versions must return one earlier publication. A replica that merely lags moves on to the next. */
-const WITHDRAWAL_TIME = 60_000;
+export const WITHDRAWAL_TIME = 60_000;
 /** How many times faster than so far a version must grow to be held back. */
 const JUMP_FACTOR = 16;
 /** The ratio of two versions that needs no history to be a jump. */

@@ -55,7 +55,7 @@ export interface WasmImports {
   sendToTracker(index: number, ...message: Slice): void;
   startTrackerTimeout(): void;
   cancelTrackerTimeout(): void;
-  deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
+  deliverRecord(handle: number, epoch: number, version: bigint, revision: bigint, publishedAt: number, asOf: number, origin: number, ...contentAndRecord: [...Slice, ...Slice]): void;
   reportFreshness(handle: number, ...statusItemErrorAndStaleTime: [...Slice, ...Slice, number]): void;
   failSubscription(handle: number, ...message: Slice): void;
   failGet(handle: number, ...message: Slice): void;

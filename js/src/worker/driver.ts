@@ -157,12 +157,13 @@ export class Driver {
       startTrackerTimeout: () => trackers.startTimeout(),
       cancelTrackerTimeout: () => trackers.cancelTimeout(),
 
-      deliverRecord: (handle, epoch, version, revision, publishedAt, origin, contentAddress, contentSize, ...record) => {
+      deliverRecord: (handle, epoch, version, revision, publishedAt, asOf, origin, contentAddress, contentSize, ...record) => {
         const entry = {
           epoch,
           version: toUnsigned(version),
           revision: toUnsigned(revision),
           publishedAt: publishedAt || undefined,
+          asOf: asOf || undefined,
           content: peer.viewBytes(contentAddress, contentSize).slice(),
           record: peer.viewBytes(...record).slice(),
         };
