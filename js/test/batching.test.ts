@@ -183,3 +183,21 @@ test('feeds stay divided for a provider that refuses every large request', async
   expectLive(mesh, source, listIds(48));
   expect(await countRequests(10)).toBe(80);
 });
+
+test('older items of a batch refute its unchanged ones', async () => {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' }, timing: { mode: 'sampled', periodMs: PERIOD_MS } });
+  const [mesh, ids] = [openMesh({ mode: 'direct' }), ['quiet', ...listIds(4)]];
+  let getVersion = (): number => Math.floor(Date.now() / 1000);
+  respond = () => Response.json(Object.fromEntries(ids.map((id) => [id, { price: id, version: id === 'quiet' ? 1 : getVersion() }])));
+  subscribeAll(mesh, source, ids);
+  await advance(10_100);
+  expectLive(mesh, source, ids);
+  const laggingVersion = getVersion() - 6;
+  getVersion = () => laggingVersion;
+  await advance(5000);
+  expect(mesh.getState(source.withParameters({ id: 'quiet' })).status).toBe('stale');
+  getVersion = () => Math.floor(Date.now() / 1000);
+  // After a lagging replica, a lease needs two answers.
+  await advance(2 * PERIOD_MS);
+  expectLive(mesh, source, ids);
+});

@@ -3,6 +3,7 @@ import { toError, withTimeout } from '../errors.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
 import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
+import type { BatchReadings } from './batch-versions.ts';
 import { ProviderError } from './provider-error.ts';
 import { parseRetryAfter } from './retry-after.ts';
 
@@ -22,6 +23,8 @@ export interface PolledResponse {
   /** `sentAt` on both clocks. */
   sendTime: Deadline;
   isRedirected?: boolean;
+  /** All readings of its request. */
+  batchReadings?: BatchReadings;
 }
 
 export interface DirectResult<T> extends PolledResponse {
@@ -72,11 +75,14 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     const [receivedAt, wallClock, isRedirected] = [performance.now(), Date.now(), response.redirected];
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
     const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
+    // Every item is read before the first result is returned.
+    const batchReadings = new Map<string, Reading>();
     const decodeItem = async (feed: FeedDefinition<T>, index: number): Promise<DirectResult<T>> => {
       const reading = readItem(index);
+      batchReadings.set(feed.id, reading);
       const { length } = reading.content;
       if (length > MAX_CONTENT_BYTES) throw new ProviderError(`content has ${length} bytes, expected at most ${MAX_CONTENT_BYTES}`, 'rejected');
-      return { reading, sentAt, receivedAt, wallClock, sendTime, isRedirected, data: await feed.decode(reading.content) };
+      return { reading, sentAt, receivedAt, wallClock, sendTime, isRedirected, batchReadings, data: await feed.decode(reading.content) };
     };
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {

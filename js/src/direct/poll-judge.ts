@@ -6,6 +6,7 @@ import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/e
 import { hasSameContent, isAccepted, isCurrentAfter } from '../lease/history.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { StoredEntry } from '../value-store.ts';
+import { BatchVersions } from './batch-versions.ts';
 import type { PolledResponse } from './fetch-reading.ts';
 
 /** Added to the monotonic clock, so that zero means unset and times before the page's start are positive. */
@@ -18,6 +19,7 @@ interface ProviderState {
   readonly clock: Clock;
   /** When each feed last met a lagging replica, by its id. */
   readonly lagSeenAt: Map<string, number>;
+  readonly batchVersions: BatchVersions;
 }
 
 /** The state of each provider that the page polls. */
@@ -30,7 +32,7 @@ export class ProviderStates {
     this.wallOffsetMs = Date.now() - performance.now();
     if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) this.states.clear();
     const name = `${options.scope} ${options.provider ?? key}`;
-    const state = this.states.get(name) ?? { clock: new Clock(), lagSeenAt: new Map() };
+    const state = this.states.get(name) ?? { clock: new Clock(), lagSeenAt: new Map(), batchVersions: new BatchVersions() };
     this.states.set(name, state);
     return state;
   }
@@ -88,7 +90,8 @@ export class PollJudge {
     const receivedAt = response.receivedAt + CLOCK_BASE_MS;
     for (const [id, seenAt] of provider.lagSeenAt) if (receivedAt - seenAt >= LAG_MEMORY) provider.lagSeenAt.delete(id);
     const hasLaggingSibling = [...provider.lagSeenAt.keys()].some((id) => id !== feed.id);
-    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling };
+    const isOutdated = response.batchReadings !== undefined && provider.batchVersions.isOutdated(response.batchReadings, receivedAt);
+    const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling, isOutdated };
 
     let { known } = this;
     // The request may have been answered before the one whose result the mesh has delivered meanwhile.
@@ -109,6 +112,7 @@ export class PollJudge {
     // The known sample of a version is the one with the latest `asOf`.
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
     this.contradiction = undefined;
+    if (feed.format.batch && !contract.isUnversioned) provider.batchVersions.setKnown(feed.id, fetched, receivedAt);
     const lease = response.sendTime.extend(evidence.leaseAt + FRESHNESS_BOUND_MS - observation.sentAt);
     if (evidence.isInDoubt) this.onDoubt?.(lease);
     return { sample: fetched, lease };

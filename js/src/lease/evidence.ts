@@ -96,7 +96,9 @@ export class Evidence {
     this.roundTrip = receivedAt - sentAt;
     if (!isAccepted(verdict)) return verdict;
     const missedAt = this.checkedAt;
-    this.checkedAt = response.generatedAfter;
+    const isOutdated = observation.isOutdated && !fetched.asOf && age === undefined && !this.contract.hasMaxLag && known !== undefined && missedAt !== 0;
+    if (!isOutdated) this.checkedAt = response.generatedAfter;
+    else if (verdict === 'same') return verdict;
     [known, fetched] = this.credibility.reviewTimes(this.contract, known, fetched, this.confirmedAt && this.publishedBefore, observation);
     this.isInDoubt = false;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;

@@ -10,4 +10,6 @@ export interface Observation {
   wallClock: number;
   /** Set if another feed of the provider met a lagging replica within LAG_MEMORY. */
   hasLaggingSibling: boolean;
+  /** Set if other items of the response show it to be from a lagging replica. */
+  isOutdated: boolean;
 }

@@ -1,0 +1,36 @@
+import type { Sample } from '../lease/contract.ts';
+import type { Reading } from '../sources/feed-definition.ts';
+
+/** How long the version of a feed that is no longer polled is kept. */
+const VERSION_MEMORY_MS = 120_000;
+
+/** The readings of one request, by feed id. */
+export type BatchReadings = ReadonlyMap<string, Reading>;
+
+/** core.hasOlderVersions: compares the items of a batch with the known versions of one provider's feeds. */
+export class BatchVersions {
+  private readonly known = new Map<string, { version: bigint; publishedAt: number; acceptedAt: number }>();
+  /** Each batch is compared once, before any of its items is accepted. */
+  private readonly verdicts = new WeakMap<BatchReadings, boolean>();
+
+  setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number): void {
+    this.known.set(id, { version, publishedAt, acceptedAt });
+  }
+
+  /** Reports whether `batch` is from a lagging replica: several of its items, and an eighth of them all, are behind their known versions. */
+  isOutdated(batch: BatchReadings, now: number): boolean {
+    const verdict = this.verdicts.get(batch) ?? this.countOlderItems(batch, now) >= Math.max(2, Math.floor(batch.size / 8));
+    this.verdicts.set(batch, verdict);
+    return verdict;
+  }
+
+  private countOlderItems(batch: BatchReadings, now: number): number {
+    let olderCount = 0;
+    for (const [id, known] of this.known) {
+      const { version, publishedAt = 0 } = batch.get(id) ?? {};
+      if (version !== undefined && version < known.version && publishedAt <= known.publishedAt) olderCount++;
+      else if (now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
+    }
+    return olderCount;
+  }
+}
