@@ -13,8 +13,8 @@ const QUIET_TIME_MS = 20_000;
 export class Contradiction {
   private count = 0;
   private first: { version: bigint; time: number } | undefined;
-  /** The last sample's publish time, and since when the samples have had it. */
-  private publication: { publishedAt: number; time: number } | undefined;
+  /** The last sample's position, and since when the samples have had it. */
+  private last: { version: bigint; publishedAt: number; time: number } | undefined;
   private readonly contract: Contract;
 
   constructor(contract: Contract) {
@@ -26,7 +26,8 @@ export class Contradiction {
     const now = performance.now();
     const first = (this.first ??= { version: current.version, time: now });
     const elapsedMs = now - first.time;
-    if (this.publication?.publishedAt !== current.publishedAt) this.publication = { publishedAt: current.publishedAt, time: now };
+    if (this.last?.version !== current.version || this.last.publishedAt !== current.publishedAt) this.last = { version: current.version, publishedAt: current.publishedAt, time: now };
+    const unchangedMs = now - this.last.time;
     const isRepeated = ++this.count >= CONTRADICTION_COUNT && elapsedMs >= CONTRADICTION_TIME;
     const hasTimes = shown.publishedAt !== 0 && current.publishedAt !== 0;
     const isShownInFuture = shown.publishedAt > Math.max(Date.now(), current.publishedAt) + WALL_CLOCK_TOLERANCE;
@@ -42,11 +43,12 @@ export class Contradiction {
     }
     // An earlier time that advances will pass the shown one.
     if (hasTimes && !isShownFromPeer) return false;
-    const growth = Number(current.version - first.version);
+    // A sequence that has stopped will not reach the shown version.
+    const growth = unchangedMs < MAX_CATCH_UP_MS ? Number(current.version - first.version) : 0;
     if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / elapsedMs)) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
     // Without versions, only its publish times show that a replica advances.
-    const quietMs = this.contract.isUnversioned ? now - this.publication.time : elapsedMs;
+    const quietMs = this.contract.isUnversioned ? unchangedMs : elapsedMs;
     return isRepeated && !(hasLostTime && !isShownFromPeer) && quietMs >= QUIET_TIME_MS && (maxInterval === 0 || maxInterval > quietMs);
   }
 }

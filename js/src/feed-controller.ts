@@ -45,6 +45,8 @@ export class FeedController<T> implements EngineSubscriber {
   private expiryTimer: ReturnType<typeof setTimeout> | undefined;
   private handoverTimer: ReturnType<typeof setTimeout> | undefined;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
+  /** That of the first listener's definition. */
+  private readonly decode: FeedDefinition<T>['decode'];
   private readonly storage: FeedStorage;
   private readonly display: FeedDisplay<T>;
   private readonly context: FeedContext;
@@ -67,6 +69,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   constructor(feed: FeedDefinition<T>, context: FeedContext) {
     this.feed = feed;
+    this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
     this.storage = new FeedStorage(feed, context.store, context.options.namespace);
     this.display = new FeedDisplay(
@@ -206,7 +209,9 @@ export class FeedController<T> implements EngineSubscriber {
 
   /** Takes the credentials of the oldest listener, or without one those of `defaultFeed`. Other settings than `fetch` restart the transports. */
   private updateCredentials(defaultFeed: FeedDefinition<T>): void {
-    const [feed = defaultFeed] = this.listeners.values();
+    const [oldest = defaultFeed] = this.listeners.values();
+    // Polls, records and the stored value must be decoded alike.
+    const feed = { ...oldest, decode: this.decode, hasVerifier: this.feed.hasVerifier };
     if (feed.requestSettings === this.feed.requestSettings && Boolean(feed.options.fetch) === Boolean(this.feed.options.fetch)) {
       // The engine's requests read `fetch` from `this.feed`.
       this.feed = feed;

@@ -24,6 +24,22 @@ function toLowerCaseKeys(name: string, value: unknown): Record<string, unknown> 
   return Object.fromEntries(Object.entries(value).map(([key, member]) => [key.toLowerCase(), member]));
 }
 
+/** Reports whether at most `limit` insertions, deletions and substitutions turn `a` into `b`. */
+function isWithinEditDistance(a: string, b: string, limit: number): boolean {
+  if (Math.abs(a.length - b.length) > limit) return false;
+  if (a === '' || b === '') return true;
+  if (a[0] === b[0]) return isWithinEditDistance(a.slice(1), b.slice(1), limit);
+  return limit > 0 && [[a.slice(1), b], [a, b.slice(1)], [a.slice(1), b.slice(1)]].some(([x = '', y = '']) => isWithinEditDistance(x, y, limit - 1));
+}
+
+/** Returns the field `name`. Throws if it is missing and another is a misspelling of it, because its default would undo a restriction. */
+function getRestriction(fields: Record<string, unknown>, name: string): unknown {
+  const key = name.toLowerCase();
+  const misspelled = key in fields ? undefined : Object.keys(fields).find((other) => isWithinEditDistance(other.replace(/[^a-z]/g, ''), key, 2));
+  if (misspelled !== undefined) throw new TypeError(`the field "${misspelled}" is unknown, expected "${name}"`);
+  return fields[key] ?? undefined;
+}
+
 function parseNumber(name: string, value: unknown, maximum: number): number {
   const number = typeof value === 'string' && /\d/.test(value) && !Number.isNaN(Number(value)) ? Number(value) : value;
   checkRange(name, number, 0, maximum);
@@ -73,10 +89,10 @@ export function parseRemoteConfig(text: string, previousCap = Infinity, previous
       DEFAULT_ROLLBACK_WINDOW_MS,
     ),
     maxRequestsPerMinute: parseField(
-      () => parseNumber('maxRequestsPerMinute', fields.maxrequestsperminute ?? Infinity, Infinity),
+      () => parseNumber('maxRequestsPerMinute', getRestriction(fields, 'maxRequestsPerMinute') ?? Infinity, Infinity),
       previousCap < Infinity ? previousCap : FALLBACK_REQUESTS_PER_MINUTE,
     ),
-    signers: parseField(() => (fields.signers === undefined || fields.signers === null ? undefined : parseSigners(fields.signers)), previousSigners),
+    signers: parseField(() => (getRestriction(fields, 'signers') === undefined ? undefined : parseSigners(fields.signers)), previousSigners),
   };
   return { config, problems };
 }

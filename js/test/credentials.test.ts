@@ -205,3 +205,44 @@ test('web-3: a token that is derived during the render, one pass after the feed 
   await act(() => advance(500));
   expect([result.current, requestUsers]).toEqual(['bob', ['alice', 'bob']]);
 });
+
+test("web-10: one user's Retry-After does not stop the next user, whose token is in fetch", async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const throttled = declareAccount('cookie', '', { fetch: () => Promise.resolve(new Response('', { status: 429, headers: { 'Retry-After': '600' } })) });
+  const unsubscribe = mesh.subscribe(throttled, () => undefined);
+  await advance(100);
+  unsubscribe();
+  const feeds = [declareAccount('fetch', 'bob'), throttled];
+  for (const feed of feeds) mesh.subscribe(feed, () => undefined);
+  await advance(100);
+  expect(feeds.map((feed) => mesh.getState(feed))).toMatchObject([{ status: 'live', data: 'bob' }, { staleReason: 'provider_throttled' }]);
+});
+
+test("web-9: the next user's feed loads although its version rises and then stays one below the previous user's", async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  let version = 10;
+  const declare = (user: string): Feed<string> => declareAccount('cookie', '', { response: { version: 'version', content: 'user' }, fetch: () => Promise.resolve(Response.json({ version, user })) });
+  const unsubscribe = mesh.subscribe(declare('alice'), () => undefined);
+  await advance(100);
+  unsubscribe();
+  const feed = declare('bob');
+  version = 8;
+  mesh.subscribe(feed, () => undefined);
+  await advance(5000);
+  version = 9;
+  await advance(55_000);
+  expect(mesh.getState(feed).status).toBe('loading');
+  await advance(8000);
+  expect(mesh.getState(feed)).toMatchObject({ status: 'live', data: 'bob', epoch: 1 });
+});
+
+test("polls keep the first listener's parse after it has left", async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const declare = (suffix: string): Feed<string> => declareAccount('cookie', '', { scope: 'public', trust: 'trustPeers', parse: (user) => `${String(user)} ${suffix}` });
+  const unsubscribe = mesh.subscribe(declare('first'), () => undefined);
+  mesh.subscribe(declare('second'), () => undefined);
+  unsubscribe();
+  cookie = 'alice';
+  await advance(100);
+  expect(mesh.getState(declare('second')).data).toBe('alice first');
+});

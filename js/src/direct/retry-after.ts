@@ -1,5 +1,6 @@
 import { Deadline } from '../deadline.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
+import { getCredentialsKey } from '../sources/request-settings.ts';
 import { ProviderError } from './provider-error.ts';
 
 const MAX_RETRY_AFTER_MS = 86_400_000;
@@ -30,12 +31,12 @@ export class RetryDelays {
   add(feed: FeedDefinition, error: ProviderError): void {
     if (error.retryAfterMs <= (this.get(feed)?.retryAfterMs ?? 0)) return;
     for (const [key, { deadline }] of this.delays) if (deadline.hasPassed()) this.delays.delete(key);
-    this.delays.set(feed.requestSettings + (error.kind === 'throttled' ? '' : feed.id), { deadline: Deadline.after(error.retryAfterMs), error });
+    this.delays.set(getCredentialsKey(feed) + (error.kind === 'throttled' ? '' : feed.id), { deadline: Deadline.after(error.retryAfterMs), error });
   }
 
   /** Returns the failure whose delay has not ended, with the remaining time. */
   get(feed: FeedDefinition): ProviderError | undefined {
-    for (const key of [feed.requestSettings, feed.requestSettings + feed.id]) {
+    for (const key of [getCredentialsKey(feed), getCredentialsKey(feed) + feed.id]) {
       const delay = this.delays.get(key);
       const remainingMs = delay?.deadline.getRemainingMs() ?? 0;
       if (delay && remainingMs > 0) return new ProviderError(delay.error.message, delay.error.kind, remainingMs);

@@ -14,8 +14,13 @@ export function describeRequestSettings({ url, headers = {}, secrets = {}, pollI
  * Returns a key that is equal for feeds that may share one state. A public feed has the same data for all credentials.
  * A private feed does not, and its `fetch` function may add credentials.
  */
-export function getSubscriptionKey({ id, requestSettings, options: { scope, fetch } }: FeedDefinition): string {
-  if (scope === 'public') return id;
-  if (fetch && !functionIds.has(fetch)) functionIds.set(fetch, ++functionCount);
-  return `${id}${requestSettings}${fetch ? functionIds.get(fetch) : ''}`;
+export function getSubscriptionKey(feed: FeedDefinition): string {
+  return feed.options.scope === 'public' ? feed.id : feed.id + getCredentialsKey(feed);
+}
+
+/** Returns a key that is equal for requests with the same URL template and credentials, of which a private feed's `fetch` is one. */
+export function getCredentialsKey({ requestSettings, options: { scope, fetch } }: FeedDefinition): string {
+  if (scope === 'public' || !fetch) return requestSettings;
+  if (!functionIds.has(fetch)) functionIds.set(fetch, ++functionCount);
+  return `${requestSettings}${functionIds.get(fetch)}`;
 }
