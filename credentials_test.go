@@ -52,6 +52,30 @@ func TestPrivateSubscriptionDoesNotRestoreAnotherUsersValue(t *testing.T) {
 	}
 }
 
+// web-7.
+func TestStoredValueStaysInItsScope(t *testing.T) {
+	t.Parallel()
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		user := request.Header.Get("User")
+		fmt.Fprintf(writer, `{"version":%d,"content":%q}`, len(user), user)
+	}))
+	mesh := startMesh(t, Options{StateDirectory: t.TempDir(), Trackers: []string{meshtest.StartTracker(t)}})
+	var last State[string]
+	for _, step := range []struct{ scope, user string }{{"private", "alice"}, {"public", "all"}, {"private", "al"}} {
+		document := `{` + sampledSource + `,"scope":"` + step.scope + `","trust":"trustPeers","url":"` + url + `","headers":{"User":"` + step.user + `"}}`
+		subscription := subscribeFeed(t, mesh, parseFeed(t, document, FeedOptions[string]{}))
+		if state := subscription.State(); state.HasValue && state.Data != step.user {
+			t.Errorf("%+v: the first state is %+v", step, state)
+		}
+		state := waitForStatus(t, subscription, StatusLive)
+		if state.Data != step.user || last.HasValue && state.Epoch <= last.Epoch {
+			t.Errorf("%+v: got %+v after %+v, expected its own lower version in a new epoch", step, state, last)
+		}
+		last = state
+		subscription.Close()
+	}
+}
+
 func TestRemainingSubscriptionSuppliesCredentialsAndValidation(t *testing.T) {
 	t.Parallel()
 	var lastKey atomic.Value

@@ -14,8 +14,11 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
-// ownersBucket maps the FeedID of a private feed to the result of computeOwnerTag for its record. It may be absent.
+// ownersBucket maps a FeedID to the result of computeOwnerTag for its record. It may be absent, and has no entry for a record of an earlier release.
 var ownersBucket = []byte("owners")
+
+// publicOwnerTag marks a public feed's record, because a source has the same feed ids in both scopes.
+var publicOwnerTag = []byte{0}
 
 // An owner tag is a hash of the credentials and the record, followed for a feed with Fetch by processID and the function's index.
 const credentialsHashBytes = 16
@@ -67,13 +70,13 @@ func selectOwner(id core.FeedID, feed *Feed) *owner {
 // computeOwnerTag also covers the record, so that a tag does not vouch for what a release without tags has written since.
 func computeOwnerTag(o *owner, encoded []byte) []byte {
 	if o == nil {
-		return nil
+		return publicOwnerTag
 	}
 	sum := sha256.Sum256(slices.Concat(o.credentials, encoded))
 	return slices.Concat(sum[:credentialsHashBytes], o.fetchID)
 }
 
-// foreignFloor is what a private feed keeps of a stored value that it must not show.
+// foreignFloor is what a feed keeps of a stored value that it must not show.
 type foreignFloor struct {
 	// epoch and version are the position of a value that was fetched with other credentials.
 	epoch, version uint64
@@ -82,15 +85,17 @@ type foreignFloor struct {
 	isRestoredHidden bool
 }
 
-// separateForeignValue removes the record from stored if it is another owner's. One without a tag belongs to the first that asks.
+// separateForeignValue removes the record from stored if it is another owner's, or of the other scope. One without a tag belongs to the first that asks.
 func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 	tag := computeOwnerTag(o, stored.record)
-	if o == nil || stored.ownerTag == nil || bytes.Equal(stored.ownerTag, tag) {
+	if stored.ownerTag == nil || bytes.Equal(stored.ownerTag, tag) {
 		return foreignFloor{}
 	}
 	// The Fetch of another process may or may not have had the same credentials.
-	if fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes]); hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
-		return foreignFloor{isRestoredHidden: true}
+	if o != nil {
+		if fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes]); hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
+			return foreignFloor{isRestoredHidden: true}
+		}
 	}
 	floor := buildForeignFloor(*stored)
 	*stored = storedValue{}

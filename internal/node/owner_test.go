@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -49,4 +50,13 @@ func TestHiddenValueThatTheProviderContradictsIsLeftInANewEpoch(t *testing.T) {
 	if state := waitUntilLive(t, second, 0); state.Epoch != 1 || state.Record.Version != 6 {
 		t.Errorf("got epoch %d and version %d, expected 1 and 6", state.Epoch, state.Record.Version)
 	}
+}
+
+func TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials(t *testing.T) {
+	knownbug.ExpectFailure(t, "web-4", "the record of an unknown owner is shown", func(t *testing.T) {
+		stored := storedValue{record: []byte("record")}
+		if floor := separateForeignValue(&owner{credentials: []byte("bob")}, &stored); !floor.isRestoredHidden && stored.record != nil {
+			t.Error("the record of an unknown owner is shown")
+		}
+	})
 }

@@ -50,7 +50,7 @@ var (
 type storedValue struct {
 	record []byte
 	epoch  uint64
-	// ownerTag is set for a private feed, unless an earlier release has written it.
+	// ownerTag is nil if an earlier release has written the record.
 	ownerTag []byte
 	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
 	age time.Duration
