@@ -51,3 +51,33 @@ func TestFeedsThatWaitForAnotherFeedsRetryAfterShowThrottled(t *testing.T) {
 		}
 	}
 }
+
+func TestOneThrottledDeviceDoesNotStopAFeedAfterOtherDevicesHaveFailed(t *testing.T) {
+	t.Parallel()
+	for _, retryAfter := range []time.Duration{30 * time.Second, 10 * time.Minute} {
+		n := newTestNetwork(t, 8)
+		descriptor := newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(2 * time.Minute)
+		// Three devices get errors, and then a fourth is throttled. The provider serves all later requests.
+		hasFailed := map[*testTab]bool{}
+		for _, tab := range n.tabs {
+			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				if len(hasFailed) == 4 {
+					return result, 0
+				}
+				if hasFailed[tab] = true; len(hasFailed) == 4 {
+					return FetchResult{Outcome: OutcomeThrottled, RetryAfter: retryAfter}, 0
+				}
+				return FetchResult{Outcome: OutcomeFailed}, 0
+			}
+		}
+		for deadline := n.now + 2*time.Minute; len(hasFailed) < 4; n.run(sampleInterval) {
+			if n.now > deadline {
+				t.Fatalf("%d devices have failed, expected 4", len(hasFailed))
+			}
+		}
+		n.run(20 * time.Second)
+		n.requireLive(n.tabs, descriptor)
+	}
+}

@@ -62,10 +62,17 @@ func (l *FailureLog) Add(failure Failure) (isFeedFailure bool) {
 // LimitRetryAfter returns how much of one device's Retry-After applies to all. A provider that limits each
 // address serves the other devices, so only maxFailureCount of them show that it limits the whole account.
 func (l *FailureLog) LimitRetryAfter(retryAfter time.Duration) time.Duration {
+	// The devices with another kind of failure than the last have not been told to wait.
+	count := 0
+	for _, failure := range l.failures[:l.count] {
+		if failure.Kind == l.failures[l.count-1].Kind {
+			count++
+		}
+	}
 	switch {
-	case l.count == maxFailureCount || retryAfter <= maxUnprobedDelay:
+	case count == maxFailureCount || (count > 1 && retryAfter <= maxUnprobedDelay):
 		return retryAfter
-	case l.count == maxFailureCount-1:
+	case count == maxFailureCount-1:
 		return min(retryAfter, secondProbeDelay)
 	}
 	return min(retryAfter, firstProbeDelay)
