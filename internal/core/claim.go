@@ -247,7 +247,11 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 		// The result overtook the announcement.
 		return
 	}
-	e.shortlist.Announce(fetcher, p.id, announcedAt+min(c.duration, requestTimeout), p.now, p.getTiming(f))
+	deadline := announcedAt + min(c.duration, requestTimeout)
+	e.shortlist.Announce(fetcher, p.id, deadline, p.now, p.getTiming(f))
+	if c.kind == claimRequest && f.descriptor.Contract.Timing == record.TimingLongPoll {
+		e.lastPoll = announcedPoll{fetcher, c.requestID, announcedAt - c.elapsed, deadline}
+	}
 	if !e.isAnnouncedBy(fetcher, c.requestID) {
 		e.announcedIDs.add(c.requestID ^ uint32(fetcher))
 		e.ledger.AddRequest(c.requestID, announcedAt-c.elapsed, c.share)

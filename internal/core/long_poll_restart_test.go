@@ -60,3 +60,35 @@ func TestLongPollFollowsARestartedNumbering(t *testing.T) {
 		}
 	}
 }
+
+// countingHost counts the requests of a longPollHost.
+type countingHost struct {
+	longPollHost
+	requestCount *int
+}
+
+func (h countingHost) Fetch(request FetchRequest) {
+	*h.requestCount++
+	h.longPollHost.Fetch(request)
+}
+
+func TestLongPollWithoutAMinIntervalCostsOneRequestPerUpdate(t *testing.T) {
+	const duration, period = 5 * time.Minute, 3 * time.Second
+	for _, kind := range []string{"signed", "times", "no times"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n, requestCount := newTestNetwork(t, 4), 0
+			s := newTestSource(n, period, kind)
+			s.descriptor.Contract.Timing = record.TimingLongPoll
+			for _, tab := range n.tabs {
+				tab.peer.host = countingHost{longPollHost{tab, s, true}, &requestCount}
+			}
+			n.subscribeAll(s.descriptor)
+			n.run(duration)
+			if cost := float64(requestCount) / float64(duration/period); cost > 1.05 {
+				t.Errorf("an update cost %.2f requests, expected at most 1.05", cost)
+			}
+			s.requireRecovery(FreshnessBound)
+		})
+	}
+}

@@ -199,6 +199,9 @@ func (p *Peer) completeRound(f *feed, fetcher PeerID, done *result) {
 	p.startRound(f, done.round)
 	if done.isHeartbeat {
 		e.shortlist.Announce(fetcher, p.id, e.getDueTime()+e.responseTime, p.now, p.getTiming(f))
+	} else if poll := e.lastPoll; poll.sentAt > done.servedAt && poll.deadline > p.now && !e.observationIDs.contains(poll.requestID) {
+		// The next poll starts at once, so its announcement can overtake this result.
+		e.shortlist.Announce(poll.fetcher, p.id, poll.deadline, p.now, p.getTiming(f))
 	}
 }
 

@@ -46,6 +46,8 @@ type electionState struct {
 	isHolder bool
 	// observationIDs and announcedIDs name the last results and announced requests.
 	observationIDs, announcedIDs recentIDs
+	// lastPoll is the last long poll that was announced.
+	lastPoll announcedPoll
 	// blockedUntil is the last time at which the ledger or the share was seen to allow no request.
 	blockedUntil Time
 	knownTops    []top
@@ -56,6 +58,13 @@ type electionState struct {
 	holderStateAt Time
 	unconfirmed   ownRequest
 	rebase        rebaseState
+}
+
+// announcedPoll is a long poll whose fetcher the others wait for until deadline.
+type announcedPoll struct {
+	fetcher          PeerID
+	requestID        uint32
+	sentAt, deadline Time
 }
 
 type recentIDs [8]uint32
