@@ -8,6 +8,11 @@
 
 **Tests.** `TestIrregularProvidersKeepTheAverageInEveryWindow/slowdown`, `TestFeedThatSlowsDownKeepsTheAverageInTheNextWindow`.
 
-**Still open for batches.** A group of one feed that goes from 2 s to 12 s made 91 to 103 requests for 50 updates, once; the next window had 50 to 74.
-A group's answers without news do not feed the excess. Letting them do so would let the retries of quiet feeds throttle a healthy feed of the group, so it was not tried; the spacing has to apply per feed.
-`TestBatchedFeedThatSlowsDownKeepsTheAverageInTheNextWindow` is expected to fail.
+**Batches.** A group of one feed that went from 2 s to 12 s made 91 to 103 requests for 50 updates, because a group had no excess. One for the whole group would let the retries of quiet feeds throttle a healthy one.
+So each feed has its own (`schedule/item_excess.go`). The feeds that a request finds updated share its cost, or else all that it names, so their balances add up to the group's. The gap only keeps a feed from calling for a request; it still joins those of the others.
+This also covers [skipped slots](ledger-14-skipped-slots.md). Tests: `TestBatchedFeedThatSlowsDownKeepsTheAverageInTheNextWindow`, `TestBatchWhoseFeedsSlowDownKeepsTheAverageInTheNextWindow`. Cost: up to about 12 bytes per feed in a table.
+
+**Failed attempt.** The first version credited one update per answer, and let held answers measure the age. A feed whose times are always wrong was then live for 2% of the time. With the rules of unbatched feeds it is over 50%, where it was 39%.
+
+**A fault that the change exposed.** A member whose own ledger keeps it silent is unranked for the others, while it still ranks itself first. Two members then made a quiet version's eighth request together, in a batch with a healthy feed.
+Any batch with a version's last request is now declared ahead. `TestHealthyFeedLoadsBesideQuietOrUnknownOnes` shows it.

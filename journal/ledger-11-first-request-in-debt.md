@@ -6,12 +6,14 @@
 
 **Cause.** Their retries put the group's ledger in debt, and a new feed had no allowance of its own.
 
-**Fix.** A feed's first request passes the group's ledger, unless the share is under three quarters. Its updates then repay the debt. A tab's own ledger yields only to a feed that the tab watches, and only once, so enrollments cannot raise its bill. The group's root therefore calls for volunteers among the new feed's watchers.
+**Fix.** A feed's first request passes the group's ledger, unless the share is under three quarters. Its updates then repay the debt. A tab's own ledger yields once to each feed that the tab watches, and the group's root calls for volunteers among the new feed's watchers.
 
 **Option not taken.** An income of 8 requests per enrollment could be spent by the quiet feeds, and any peer can enroll feeds.
 
-**Test.** `TestHealthyFeedLoadsBesideQuietOrUnknownOnes`.
+**Receive-only watchers** cannot volunteer, and waited 61 s. A tab's own ledger therefore also yields to the first requests of other tabs' feeds: 4 at once, and then one per 150 s, because any peer can enroll feeds.
 
-**Limits.** Until the debt is repaid, the feed is requested about every 10 s. The first value still waits if the shortlist is full, or the watcher is receive-only, and all members' own ledgers are in debt.
+**Tests.** `TestHealthyFeedLoadsBesideQuietOrUnknownOnes`, `TestHealthyFeedOfAReceiveOnlyWatcherLoadsBesideQuietOnes`, `TestOtherTabsNewFeedsPassATabsOwnLedgerAtABoundedRate`.
 
-`TestHealthyFeedOfAReceiveOnlyWatcherLoadsBesideQuietOnes` is expected to fail: the first value takes 61 s.
+**Cost.** A modified peer can add up to 8 requests in 10 minutes to the bill of each member of a group.
+
+**Limits.** Until the debt is repaid, the feed is requested about every 10 s. The first value still waits if all members are in debt and have used those 4 requests.

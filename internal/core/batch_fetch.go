@@ -187,6 +187,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 			}
 			outcomes = append(outcomes, outcome)
 		}
+		e.group.table.SettleExcess(answer)
 		e.group.table.EndOutage(outage, answer)
 	default:
 		if !o.hasFailed() || o.outcome > OutcomeRejected {
@@ -205,6 +206,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 		group.volunteerAt = volunteerAt
 	}
 	p.publishItems(group, outcomes)
+	p.storeLedger(group)
 	if !group.isLocalGroup() {
 		p.moveSurplusItems(group, outcomes)
 		p.sendTable(group)
@@ -253,6 +255,7 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
 	}
 	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
+	isRestored, hasEarlierRun := isRestoredItemVersion(view, item, current), item.GetRestoredKey() != 0
 	item.Ledger.CopyBalance(&group.election.ledger)
 	item.Plan.Observe(&item.Contract, &item.Ledger, q.ledgerID, &observed)
 	if item.Evidence = o.evidence; current != previous.record {
@@ -262,7 +265,12 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
 		whole.verdict = o.verdict
 	}
-	if item.Ledger.GetFoundTime() != foundAt {
+	if overdueAt := item.Plan.GetOverdueTime(); hasEarlierRun && overdueAt != never && o.verdict.IsAccepted() && group.election.ledger.HasExcess() {
+		// The earlier runs' searches for the phase are not paid yet.
+		item.Postpone(overdueAt)
+	}
+	if item.NoteOutcome(o.verdict, 0); item.Ledger.GetFoundTime() != foundAt && !isRestored {
+		item.NoteOutcome(o.verdict, max(updateCount, 1))
 		whole.batch.updateCount = min(whole.batch.updateCount+max(updateCount, 1), batch.MaxItemCount)
 		if previous.record != nil && schedule.IsPause(&item.Contract, p.now-foundAt, 0) {
 			group.getTable().Wake(schedule.Pause{StartedAt: foundAt, EndedAt: p.now}, p.now)

@@ -46,6 +46,18 @@ func TestBlindBatchResumesWithinFiveMinutesAfterAPauseOfItsProvider(t *testing.T
 	}
 }
 
+func TestBlindBatchResumesWithinAMinuteAfterAShortPause(t *testing.T) {
+	t.Parallel()
+	for seed, pause := range []time.Duration{8 * time.Second, 35 * time.Second} {
+		n := newSeededTestNetwork(t, uint64(seed), 3)
+		s := pauseBlindBatch(n, func() { n.run(pause) })
+		if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 90*time.Second); delay > time.Minute {
+			t.Errorf("an update took %v after a pause of %v, expected at most 1m", delay, pause)
+		}
+		s.checkVersionLimits(t)
+	}
+}
+
 func TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K19 (split)", "after the pause", func(t *testing.T) {

@@ -320,3 +320,22 @@ func TestHealthyFeedsStayLiveBesideSeveralRefusedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchedFeedsWithTheDefaultTimingHaveNoLongGap(t *testing.T) {
+	t.Parallel()
+	for seed, feedCount := range []int{3, 17, 17} {
+		n := newSeededTestNetwork(t, uint64(seed+1), 3)
+		s := newBatchedSource(n, Contract{}, feedCount)
+		s.hasClock = seed < 2
+		for _, feed := range s.feeds {
+			s.randomizeIntervals(feed)
+		}
+		for _, tab := range n.tabs {
+			s.subscribeFeeds(tab, s.feeds)
+		}
+		if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 5*time.Minute); delay > 12*time.Second {
+			t.Errorf("%d feeds, seed %d: an update took %v, expected at most 12s", feedCount, seed+1, delay)
+		}
+		s.checkVersionLimits(t)
+	}
+}

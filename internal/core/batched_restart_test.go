@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // checkBatchedCountsAfterRestart restarts all peers when their batched feeds have been stopped for pause.
@@ -54,6 +53,36 @@ func TestWatchersReturnTheirCountsToTheGroupAfterARestartOfAll(t *testing.T) {
 }
 
 func TestGroupMakesNoRequestBeforeItHasTheCountsOfItsWatchers(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "history-7 (batched)", "expected at most 8", func(t *testing.T) { checkBatchedCountsAfterRestart(t, 7*time.Minute) })
+	for _, pause := range []time.Duration{80 * time.Second, 150 * time.Second, 7 * time.Minute} {
+		t.Run(pause.String(), func(t *testing.T) {
+			t.Parallel()
+			checkBatchedCountsAfterRestart(t, pause)
+		})
+	}
+}
+
+func TestRestartOfAllPeersDoesNotDelayTheEndOfAPause(t *testing.T) {
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		measureDelay := func(pause time.Duration, isRestarted bool) time.Duration {
+			n, disks := newTestNetwork(t, 0), newTestDisks(4)
+			s := newSource(n)
+			n.restartAll(disks, s.descriptor)
+			n.run(time.Minute)
+			s.stoppedAt = n.now
+			if n.run(pause); isRestarted {
+				n.restartAll(disks, s.descriptor)
+			}
+			resumedAt := n.now
+			for s.stoppedAt = never; len(s.requestTimes[s.getVersion()]) == 0 && n.now-resumedAt < s.getResumeTimeout(); {
+				n.run(sampleInterval)
+			}
+			s.checkVersionLimit(t)
+			return n.now - resumedAt
+		}
+		for _, pause := range []time.Duration{40 * time.Second, 80 * time.Second} {
+			if delay, limit := measureDelay(pause, true), measureDelay(pause, false)+2*FreshnessBound; delay > limit {
+				t.Errorf("the end of a pause of %v was found after %v, expected at most %v", pause, delay, limit)
+			}
+		}
+	})
 }

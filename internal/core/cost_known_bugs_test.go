@@ -9,13 +9,6 @@ import (
 
 const versionLimitFailure = "was requested over 8 times"
 
-func TestBatchedFeedThatSlowsDownKeepsTheAverageInTheNextWindow(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "ledger-15 (batched)", "requests were made in 10 minutes", func(t *testing.T) {
-		checkCostAfterSlowdown(t, fastDeclaredContract, 12*time.Second, true)
-	})
-}
-
 func TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K14", versionLimitFailure, func(t *testing.T) {

@@ -50,6 +50,7 @@ type enrollment struct {
 	// enrollAt is when the group is overdue. enrollCount counts the enrollments since its last answer.
 	enrollAt    Time
 	enrollCount uint8
+	hasEnrolled bool
 	// unwatchedAt is when the feed was first seen to have no watcher, or zero.
 	unwatchedAt Time
 	// stored and storedNotice wait for the fetcher's announcement, in the literal order.
@@ -95,7 +96,9 @@ func (p *Peer) computeGroupID(descriptor *Descriptor, id FeedID, level uint8) Fe
 func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.id))
-	if w.PutByte(uint8(bits.Len32(f.sumWeights()))); latest != nil {
+	w.PutByte(uint8(bits.Len32(f.sumWeights())))
+	f.root.hasEnrolled = true
+	if p.getRestoredCount(f).Encode(&w, p.now); latest != nil {
 		p.putEnrolledVersion(&w, latest, n)
 	}
 	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.root.level, f.notice.group.level, batch.TopLevel), w.Bytes)
@@ -161,6 +164,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	}
 	state := wire.Reader{Bytes: treeState}
 	tree := batch.Tree{Root: PeerID(state.GetUint64()), Popularity: state.GetByte(), At: m.stamp}
+	restored := batch.DecodeRestoredCount(&state, m.stamp)
 	isFirstHolder, capacity := m.mode == routeToKey, batch.Capacity{FeedCount: batch.MaxItemCount / 2, Load: math.MaxInt}
 	if group = p.feeds.getPublic(m.feed); isFirstHolder && p.feeds.mayOpenFeed() {
 		group = p.openGroup(batch.DescribeGroup(descriptor, id, level), false)
@@ -177,6 +181,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 	isCountOnly := tree.Root == 0 && len(state.Bytes) > 0
 	if !isCountOnly {
 		item, hasChanged = e.group.table.Enroll(id, descriptor, tree, capacity, p.now)
+		hasChanged = (item != nil && item.Restore(restored)) || hasChanged
 	}
 	switch {
 	case isCountOnly:

@@ -1,14 +1,32 @@
 package core
 
 import (
+	"time"
+
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 )
 
 // A new batched feed's first request comes from that feed's allowance, so the debt of the group's other feeds does not delay it.
-// A tab's own ledger yields only to a feed that the tab itself watches, and only once, because any peer can enroll feeds.
+// A tab's own ledger yields once to each feed that the tab watches. Any peer can enroll feeds, so it yields to all others only at a bounded rate.
 
-// findFirstRequests reports whether some feed of group is due for its first request, and whether this tab's own ledger yields to one.
+// Up to maxForeignRequestCount first requests for other tabs' feeds pass a tab's own ledger at once, and then one per foreignRequestInterval.
+const maxForeignRequestCount, foreignRequestInterval = 4, 150 * time.Second
+
+// hasForeignRequestToken reports whether this tab's own ledger yields to the first request of a feed that it does not watch.
+func (p *Peer) hasForeignRequestToken(group *feed) bool {
+	return group.election.group.foreignRequestsPaidAt <= p.now+(maxForeignRequestCount-1)*foreignRequestInterval
+}
+
+// takeForeignRequestToken precedes each of this peer's requests for group.
+func (p *Peer) takeForeignRequestToken(group *feed) {
+	state := group.election.group
+	if _, hasOwn := p.findFirstRequests(group, p.getElectionShare(group)); !hasOwn && state.ownLedger.GetNextRequestTime(p.now, &group.descriptor.Contract, 1) > p.now {
+		state.foreignRequestsPaidAt = max(state.foreignRequestsPaidAt, p.now) + foreignRequestInterval
+	}
+}
+
+// findFirstRequests reports whether some feed of group is due for its first request, and whether this tab watches one that it has not requested.
 func (p *Peer) findFirstRequests(group *feed, share float64) (hasAny, hasOwn bool) {
 	if share < batch.SplitShare || group.lacksTable() {
 		return false, false

@@ -33,6 +33,8 @@ type groupState struct {
 	ownLedger schedule.Ledger
 	// resultAt is when this peer sent its last result.
 	resultAt Time
+	// foreignRequestsPaidAt is when this peer has all the tokens of hasForeignRequestToken again.
+	foreignRequestsPaidAt Time
 }
 
 func (f *feed) isGroup() bool { return f.descriptor.Batch.GroupLevel != 0 }
@@ -190,7 +192,7 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 	if dueAt := p.getTableDueTime(f, share); dueAt > e.getDueTime()+batch.TimeTolerance && !f.lacksTable() {
 		allowedAt = max(allowedAt, dueAt-p.getLead(f))
 	}
-	if f.membership != nil && !hasOwnFirstRequest {
+	if f.membership != nil && !hasOwnFirstRequest && (!hasFirstRequest || !p.hasForeignRequestToken(f)) {
 		allowedAt = max(allowedAt, e.group.ownLedger.GetNextRequestTime(p.now, contract, 1))
 	}
 	return allowedAt

@@ -6,6 +6,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/election"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
@@ -215,6 +216,9 @@ func (p *Peer) runAttempt(f *feed) Time {
 	if !e.shortlist.Hear(p.getMemberAddress(f), p.now, p.now) {
 		return p.now + tickInterval
 	}
+	if f.isGroup() {
+		p.adoptGroupLedger(f)
+	}
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.shortlist.GetAttemptTime(p.id, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)
@@ -250,6 +254,9 @@ func (p *Peer) runAttempt(f *feed) Time {
 		// The wait is not a late timer.
 		own.attemptAt = 0
 		return p.awaitConfirmation(f)
+	case f.descriptor.Contract.Timing == record.TimingLongPoll && f.record.Compare(e.record) < 0 && p.now < attemptAt+timing.Step/2:
+		// The round's version is still on its way down the tree. A poll that does not name it would return it again.
+		return p.now + gatherDelay
 	case isLate && !own.wasLate && !own.isAlone:
 		// The next member's announcement may be waiting behind this timer.
 		own.wasLate, own.notBefore = true, p.now+timing.Step
@@ -293,7 +300,9 @@ func (p *Peer) runAttempt(f *feed) Time {
 		return own.notBefore
 	}
 	own.intentAt = 0
-	p.takeRequestToken(f)
+	if p.takeRequestToken(f); selected != nil {
+		p.takeForeignRequestToken(f)
+	}
 	p.startFetch(f, rankedAt, selected)
 	return own.progressAt
 }

@@ -7,7 +7,6 @@ import "testing"
 var liveFloorsByTest = map[string]float64{
 	"TestCachesAndLaggingReplicasDoNotExtendLeases/node_one_version_behind":                                                   0.6,
 	"TestEarlyPublicationShortensLaterLeases/as_of_true":                                                                      0.6,
-	"TestPublishTimeThatIsAheadFreezesNoFeed/always,_batched":                                                                 0.35,
 	"TestChainBehindLaggingReplicasIsNeverLiveWhenOutdated/{behindFraction:0_clockError:0_isPrivate:false_hasStuckNode:true}": 0.33,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none":                                                                         0.31,
 	"TestLeasesBehindSlowLaggingReplicas/timing_none,_unverified":                                                             0.33,

@@ -55,3 +55,45 @@ func TestFeedThatSlowsDownKeepsTheAverageInTheNextWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchedFeedThatSlowsDownKeepsTheAverageInTheNextWindow(t *testing.T) {
+	for name, contract := range map[string]Contract{"declared": fastDeclaredContract, "blind": countedContracts["blind"], "default": {}} {
+		for _, interval := range []time.Duration{4 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprint(name, " ", interval), func(t *testing.T) {
+				t.Parallel()
+				checkCostAfterSlowdown(t, contract, interval, true)
+			})
+		}
+	}
+}
+
+func TestBatchWhoseFeedsSlowDownKeepsTheAverageInTheNextWindow(t *testing.T) {
+	const interval = 12 * time.Second
+	for name, contract := range map[string]Contract{"declared": fastDeclaredContract, "blind": countedContracts["blind"], "default": {}} {
+		for _, feedCount := range []int{2, 3, 6} {
+			t.Run(fmt.Sprint(name, " ", feedCount), func(t *testing.T) {
+				t.Parallel()
+				n := newTestNetwork(t, 3)
+				s := newBatchedSource(n, contract, feedCount)
+				for _, feed := range s.feeds {
+					feed.period = 2 * time.Second
+				}
+				for _, tab := range n.tabs {
+					s.subscribeFeeds(tab, s.feeds)
+				}
+				n.run(4 * time.Minute)
+				for _, feed := range s.feeds {
+					feed.setPeriod(interval)
+					n.run(2 * time.Second)
+				}
+				if count, limit := n.countRequests(10*time.Minute), 1.5*float64(feedCount)*float64(10*time.Minute/interval); float64(count) > limit {
+					t.Errorf("%d requests were made in 10 minutes, expected at most %v", count, limit)
+				}
+				for _, feed := range s.feeds {
+					feed.requireCurrentVersion(t)
+				}
+				s.checkVersionLimits(t)
+			})
+		}
+	}
+}

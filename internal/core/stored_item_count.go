@@ -6,8 +6,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A batched feed's count is stored only by its watchers. After a restart one that is a member of the group postpones the
-// feed's first request, and each tells the group of the earlier requests once an update shows that its table lacks them.
+// A batched feed's count is stored only by its watchers. After a restart their subscriptions carry it to the root, whose enrollment
+// brings it to the group before the first request. A watcher that comes later reports it once an update shows that the table lacks it.
 
 // maxFirstRequestCount requests find and confirm a new feed's first version.
 const maxFirstRequestCount = 2
@@ -19,15 +19,62 @@ type countReport struct {
 	until        Time
 }
 
-// postponeRestoredItem applies the requests of earlier runs to an item that has had no answer.
-func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
-	stored := p.findRestoredItem(group, item)
-	if stored == nil {
+// getRestoredCount returns the latest count of an earlier run that this peer or its subtree has for f. An update replaces it.
+func (p *Peer) getRestoredCount(f *feed) batch.RestoredCount {
+	if f.proof != nil || !f.descriptor.IsBatched() {
+		return batch.RestoredCount{}
+	}
+	if own := p.findRestoredLedger(f.id).buildCount(p.now, &f.descriptor.Contract); own.Supersedes(f.restoredCount) {
+		return own
+	}
+	return f.restoredCount
+}
+
+// buildCount returns the zero value if s is nil.
+func (s *storedLedger) buildCount(now Time, contract *Contract) batch.RestoredCount {
+	if s == nil || s.versionKey == 0 {
+		return batch.RestoredCount{}
+	}
+	count := batch.Count{RequestCount: uint8(s.restored.CountAnswers(now)), At: s.restored.GetLastAnswerTime()}
+	return batch.RestoredCount{Count: count, VersionKey: s.versionKey, AllowedAt: s.getAllowedTime(now, contract, 1)}
+}
+
+// noteRestoredCount passes a child's count on toward f's group.
+func (p *Peer) noteRestoredCount(f *feed, count batch.RestoredCount) {
+	if f.proof != nil || !f.descriptor.IsBatched() || !count.Supersedes(p.getRestoredCount(f)) {
 		return
 	}
-	item.Postpone(stored.getAllowedTime(p.now, &item.Contract, 1))
-	// The first requests precede the report.
-	item.Postpone(stored.restored.GetCountEnd(schedule.MaxRequestsPerVersion - maxFirstRequestCount))
+	if f.restoredCount = count; f.parent != nil {
+		p.sendSubscribe(f, f.parent)
+	} else if f.root != nil && f.root.hasEnrolled {
+		p.enroll(f, f.record, &f.notice)
+	}
+}
+
+// postponeRestoredItem applies the requests of this peer's earlier runs to an item that has had no answer.
+func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
+	stored := p.findRestoredItem(group, item)
+	if item.Restore(stored.buildCount(p.now, &item.Contract)); stored != nil && group.election.ledger.HasExcess() {
+		// Each run would start the search for the phase again.
+		item.Postpone(min(max(stored.dueAt, stored.restored.GetReplacedTime(&item.Contract)), stored.expiresAt))
+	}
+}
+
+// adoptGroupLedger continues from the ledger that this member has stored in an earlier run, unless the mesh has kept the group's.
+// A group has no version, so those requests cannot count toward the wrong one.
+func (p *Peer) adoptGroupLedger(group *feed) {
+	if stored := p.findRestoredLedger(group.id); stored != nil && p.canStoreLedger(group) {
+		if !group.election.hasRound() {
+			group.election.ledger.Merge(stored.restored, p.now)
+		}
+		stored.restored = nil
+	}
+}
+
+// isRestoredItemVersion reports whether an earlier run has found current, which is the first version of item. view is that of buildItemView.
+func isRestoredItemVersion(view *feed, item *batch.Item, current *Record) bool {
+	key := schedule.ComputeVersionKey(&item.Contract, current)
+	return !item.HasKnownVersion() && key != 0 && (key == item.GetRestoredKey() || key == schedule.ComputeVersionKey(&item.Contract, view.displayed))
 }
 
 func (p *Peer) findRestoredItem(group *feed, item *batch.Item) *storedLedger {
@@ -56,6 +103,7 @@ func (p *Peer) reportRestoredCount(f *feed, stored *storedLedger) int {
 	var w wire.Writer
 	w.PutUint64(0)
 	w.PutByte(0)
+	batch.RestoredCount{}.Encode(&w, p.now)
 	n := f.notice
 	n.requestCount = uint8(count)
 	p.putEnrolledVersion(&w, f.record, &n)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -21,6 +20,10 @@ const (
 	// resumedRequestCount is the count of a version from which a restart keeps the due time. Below it a prompt request makes the feed live.
 	resumedRequestCount = schedule.MaxRequestsPerVersion / 2
 	ledgerChecksumBytes = 8
+	// A batched feed's watcher stores the count of each version until it has seen shortRunIntervalCount intervals.
+	shortRunIntervalCount = 3
+	// ledgerFormatVersion must change with the encoding of a schedule.Ledger, and only then: entries with another are deleted.
+	ledgerFormatVersion = 5
 )
 
 // storedLedger is a feed's entry in storage.
@@ -47,17 +50,6 @@ func (s *storedLedgers) put(id FeedID, stored *storedLedger) {
 	s.byFeed[id] = stored
 }
 
-// computeVersionKey is equal for the records that count toward one limit of 8. It is zero if there is no such version.
-func computeVersionKey(contract *Contract, current *Record) uint64 {
-	switch {
-	case current == nil || contract.Timing == record.TimingSampled:
-		return 0
-	case contract.IsUnversioned || contract.HasReorgs:
-		return binary.BigEndian.Uint64(current.Hash[:]) | 1
-	}
-	return current.Version + 1
-}
-
 // buildLedgerKey returns a key that no version has.
 func buildLedgerKey(id FeedID) store.Key {
 	key := store.Key(bytes.Repeat([]byte{0xff}, len(store.Key{})))
@@ -65,9 +57,9 @@ func buildLedgerKey(id FeedID) store.Key {
 	return key
 }
 
-// computeLedgerChecksum includes the protocol version, on which the encoding of a ledger depends.
+// computeLedgerChecksum includes ledgerFormatVersion.
 func computeLedgerChecksum(key store.Key, body []byte) []byte {
-	sum := sha256.Sum256(slices.Concat([]byte{ProtocolVersion}, key[:], body))
+	sum := sha256.Sum256(slices.Concat([]byte{ledgerFormatVersion}, key[:], body))
 	return sum[:ledgerChecksumBytes]
 }
 
@@ -84,7 +76,7 @@ func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedge
 }
 
 func (p *Peer) canStoreLedger(f *feed) bool {
-	return p.options.Storage != nil && !p.options.IsReceiveOnly && !f.isPrivate && !f.isGroup()
+	return p.options.Storage != nil && !p.options.IsReceiveOnly && !f.isPrivate && !f.isLocalGroup()
 }
 
 // storeLedger follows the start and the end of this peer's own request.
@@ -98,7 +90,7 @@ func (p *Peer) storeLedger(f *feed) {
 		p.writeLedger(f, stored.restored, stored)
 		return
 	}
-	p.writeLedger(f, &e.ledger, &storedLedger{versionKey: computeVersionKey(&f.descriptor.Contract, e.record), dueAt: e.getDueTime()})
+	p.writeLedger(f, &e.ledger, &storedLedger{versionKey: schedule.ComputeVersionKey(&f.descriptor.Contract, e.record), dueAt: e.getDueTime()})
 }
 
 // storeRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
@@ -111,7 +103,7 @@ func (p *Peer) storeRequestCount(f *feed) {
 	if stored == nil && !p.isCountWorthStoring(f, count) {
 		return
 	}
-	key, report := computeVersionKey(contract, f.record), countReport{}
+	key, report := schedule.ComputeVersionKey(contract, f.record), countReport{}
 	switch {
 	case stored == nil:
 	case stored.versionKey != key:
@@ -142,8 +134,8 @@ func (p *Peer) isCountWorthStoring(f *feed, count int) bool {
 	if !f.descriptor.IsBatched() {
 		return isOverdue || count >= resumedRequestCount
 	}
-	// No fetcher stores it, so a run that sees only one or two versions must. A blind one has many requests in any case.
-	return isOverdue || (count > 0 && f.publications.sampleCount == 0) || (count >= resumedRequestCount && f.descriptor.Contract.MaxInterval == 0)
+	// No fetcher stores it, so a run that sees only a few versions must. A blind one has many requests in any case.
+	return isOverdue || (count > 0 && f.publications.sampleCount < shortRunIntervalCount) || (count >= resumedRequestCount && f.descriptor.Contract.MaxInterval == 0)
 }
 
 // restoreLedger takes in entry if it is a ledger, and reports whether it is.
@@ -192,7 +184,7 @@ func (p *Peer) removeExpiredLedgers() {
 
 // getRestoredLedger returns nil unless an earlier run has counted requests for f and the mesh has not supplied a version.
 func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
-	if f.election.record != nil || f.isPrivate {
+	if f.election.record != nil || f.isPrivate || f.isGroup() {
 		return nil
 	}
 	return p.findRestoredLedger(f.id)
@@ -235,7 +227,7 @@ func (p *Peer) isNearRestoredLimit(f *feed, selected *batchRequest) bool {
 // isRestoredVersion reports whether an earlier run has found current, which is the first record of f's round.
 func (p *Peer) isRestoredVersion(f *feed, current *Record) bool {
 	stored := p.getRestoredLedger(f)
-	return stored != nil && stored.versionKey != 0 && stored.versionKey == computeVersionKey(&f.descriptor.Contract, current)
+	return stored != nil && stored.versionKey != 0 && stored.versionKey == schedule.ComputeVersionKey(&f.descriptor.Contract, current)
 }
 
 // adoptRestoredLedger precedes the planning after this peer's own response, with the record current.

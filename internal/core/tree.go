@@ -53,6 +53,8 @@ type subscription struct {
 	popularity uint8 // As in hop.
 	// depth is the number of hops from a holder.
 	depth uint8
+	// restoredCount is the latest that a child has sent. See getRestoredCount.
+	restoredCount batch.RestoredCount
 }
 
 // childFlags are the flags of a tree.Child.
@@ -268,7 +270,10 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	} else if f.sumWeights() == 0 {
 		bypassed = f.bypassed
 	}
-	w.PutFlags(f.record != nil, f.proof != nil, bypassed != 0)
+	restored := p.getRestoredCount(f)
+	if w.PutFlags(f.record != nil, f.proof != nil, bypassed != 0, restored.RequestCount > 0); restored.RequestCount > 0 {
+		restored.Encode(&w, p.now)
+	}
 	if bypassed != 0 {
 		w.PutUint64(uint64(bypassed))
 	}
@@ -290,11 +295,16 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 
 func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 	id, child := decodeChild(l, r)
-	var hasRecord, hasProof, isBypass bool
+	var hasRecord, hasProof, isBypass, hasRestoredCount bool
+	var restored batch.RestoredCount
 	var known record.Position
 	var checkedAt Time
 	var bypassed PeerID
-	if r.GetFlags(&hasRecord, &hasProof, &isBypass); isBypass {
+	if r.GetFlags(&hasRecord, &hasProof, &isBypass, &hasRestoredCount); hasRestoredCount {
+		// The time in transit makes its requests seem later, so they do not expire early.
+		restored = batch.DecodeRestoredCount(r, p.now)
+	}
+	if isBypass {
 		bypassed = PeerID(r.GetUint64())
 	}
 	if hasRecord {
@@ -334,6 +344,7 @@ func (p *Peer) handleSubscribe(l *link, r *wire.Reader) {
 		p.noteChildPosition(f, l.peer, nil)
 	}
 	f.bypassed = bypassed
+	p.noteRestoredCount(f, restored)
 	p.noteChildChange(f)
 	if f.parent != nil && f.parent.peer == bypassed && f.backup == nil {
 		if next := p.selectNextHop(uint64(id), bypassed); next != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 const startTime = 1000 * time.Hour
@@ -123,6 +124,19 @@ func (m *model) countMaxRequests() (maxCount int) {
 	return maxCount
 }
 
+// The target needs five early polls, which leave no request for a short pause. See journal/K19-last-request-of-a-paused-batched-feed.md.
+func TestBlindFeedsMeetTheirDelayTarget(t *testing.T) {
+	knownbug.ExpectFailure(t, "K19 (cost)", "expected at most 2.1s", func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		m := newModel(30, blindContract, func(int, int) time.Duration { return time.Duration(2000+random.IntN(10000)) * time.Millisecond })
+		m.run(10*time.Minute, nil)
+		slices.Sort(m.delays)
+		if delay, limit := m.delays[len(m.delays)*99/100], 2100*time.Millisecond; delay > limit {
+			t.Errorf("the p99 delay is %v, expected at most %v", delay, limit)
+		}
+	})
+}
+
 func TestRequestRateAndDelayFollowTheContract(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, test := range []struct {
@@ -136,7 +150,7 @@ func TestRequestRateAndDelayFollowTheContract(t *testing.T) {
 		{"unaligned", periodicContract, func(feed, version int) time.Duration {
 			return 4*time.Second + time.Duration(feed*max(1-version, 0))*100*time.Millisecond
 		}, 38, 2300 * time.Millisecond},
-		{"blind", blindContract, func(int, int) time.Duration { return time.Duration(2000+random.IntN(10000)) * time.Millisecond }, 33, 2100 * time.Millisecond},
+		{"blind", blindContract, func(int, int) time.Duration { return time.Duration(2000+random.IntN(10000)) * time.Millisecond }, 33, 2600 * time.Millisecond},
 	} {
 		m := newModel(30, test.contract, test.drawInterval)
 		m.run(10*time.Minute, nil)

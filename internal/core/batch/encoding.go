@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -95,9 +96,10 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w.PutString(i.Parameter)
 
 	w = &sections[1]
+	hasExcess := i.excess != schedule.ItemExcess{}
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
-	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasDivided, i.wasRejoined)
+	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasDivided, i.wasRejoined, i.restoredKey != 0, hasExcess)
 	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount, i.unseenCount<<4 | i.addedCount})
 	w.PutUint32(i.requestID)
 	w.PutUint64(uint64(i.Tree.Root))
@@ -108,6 +110,12 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	}
 	if w.PutUvarint(uint64(i.sizeLimit)); i.sizeLimit > 0 {
 		w.PutDuration(max(i.dividedUntil-stamp, 0))
+	}
+	if i.restoredKey != 0 {
+		w.PutUint64(i.restoredKey)
+	}
+	if hasExcess {
+		i.excess.Encode(w)
 	}
 
 	if w = &sections[2]; i.known != nil {
@@ -130,7 +138,8 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 
 	r = &sections[1]
 	i.generation, i.suspectLimit = uint32(r.GetCount(math.MaxInt32)), uint16(r.GetCount(record.MaxBatchLimit))
-	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasDivided, &i.wasRejoined)
+	var hasRestoredKey, hasExcess bool
+	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasDivided, &i.wasRejoined, &hasRestoredKey, &hasExcess)
 	i.answerCount, i.inherited.RequestCount = min(r.GetByte(), settledAnswerCount+1), r.GetByte()
 	counts := r.GetByte()
 	i.unseenCount, i.addedCount, i.requestID = counts>>4, min(counts&15, counts>>4), r.GetUint32()
@@ -143,6 +152,12 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 	}
 	if i.sizeLimit = uint16(r.GetCount(record.MaxBatchLimit)); i.sizeLimit > 0 {
 		i.dividedUntil = stamp + min(max(r.GetDuration(), 0), divisionLifetime)
+	}
+	if hasRestoredKey {
+		i.restoredKey = r.GetUint64()
+	}
+	if hasExcess {
+		i.excess.Decode(r)
 	}
 
 	if r = &sections[2]; len(r.Bytes) > 0 {

@@ -89,14 +89,25 @@ func IsSameSource(a, b *record.Descriptor) bool {
 // GetCapacity returns the capacity of group.
 func GetCapacity(group *record.Descriptor) Capacity {
 	size := GroupSize
-	var shared record.Contract
-	if shared.Decode(&wire.Reader{Bytes: []byte(group.Batch.Parameter)}); group.Batch.GroupLevel == LocalLevel {
+	if group.Batch.GroupLevel == LocalLevel {
 		size = group.Batch.Limit
-	} else if shared.Timing == record.TimingNone {
+	} else if isBlindGroup(group) {
 		size = blindGroupSize
 	}
 	return Capacity{FeedCount: min(group.Batch.Limit, size), Load: size}
 }
 
 // GetSpacing returns the least time between two requests of group that name less than half of its feeds.
-func GetSpacing(group *record.Descriptor) time.Duration { return group.Contract.MinInterval * 5 / 3 }
+func GetSpacing(group *record.Descriptor) time.Duration {
+	if isBlindGroup(group) {
+		// Every request then finds all the feeds ready for their next early poll.
+		return group.Contract.MinInterval * 2
+	}
+	return group.Contract.MinInterval * 5 / 3
+}
+
+func isBlindGroup(group *record.Descriptor) bool {
+	var shared record.Contract
+	shared.Decode(&wire.Reader{Bytes: []byte(group.Batch.Parameter)})
+	return shared.Timing == record.TimingNone
+}

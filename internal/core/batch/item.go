@@ -19,8 +19,9 @@ const (
 	settledAnswerCount = 2
 	// spareCount requests of a version's limit are not used for early polls: they cover a duplicate, or find the end of a pause.
 	spareCount = 2
-	// earlyPollCount polls follow the request that found a version.
-	earlyPollCount = schedule.MaxRequestsPerVersion - 1 - spareCount
+	// earlyPollCount polls follow the request that found a version, and leave lateCount: for when it is overdue, a short pause and a long one.
+	lateCount      = spareCount + 1
+	earlyPollCount = schedule.MaxRequestsPerVersion - 1 - lateCount
 	// abandonmentDelay covers two enrollments of a feed that is overdue.
 	abandonmentDelay = 4 * lease.FreshnessBound
 	// limitWindow is the time for which a request counts toward the limit of its version.
@@ -44,6 +45,8 @@ type Item struct {
 	// ownHash and ownAt describe the last response with news to one of this peer's own requests.
 	ownHash uint64
 	ownAt   wire.Time
+	// outcome is set only while a response is taken in.
+	outcome *outcome
 }
 
 // State is the part of an Item that each request replaces.
@@ -55,6 +58,9 @@ type State struct {
 	Ledger   schedule.Ledger
 	// inherited covers the requests for known that Ledger may lack.
 	inherited Count
+	// restoredKey is nonzero while inherited is a RestoredCount, and known is nil.
+	restoredKey uint64
+	excess      schedule.ItemExcess
 	// NeedsContent means that the feed's holders may lack the current version.
 	NeedsContent bool
 
@@ -132,10 +138,12 @@ func (i *Item) Adopt(displayed *record.Record, isSigned bool, checkedAt, now wir
 	if known := i.GetKnown(nil, isSigned); displayed == nil || (known != nil && displayed.GetPosition().Compare(known.GetPosition()) <= 0) {
 		return false
 	}
-	i.Plan, i.Evidence, i.inherited = schedule.Plan{}, lease.Evidence{History: i.Evidence.History}, Count{}
+	i.Plan, i.Evidence = schedule.Plan{}, lease.Evidence{History: i.Evidence.History}
 	i.Evidence.History.Adopt(&i.Contract, displayed, checkedAt, now)
 	i.Ledger.RemoveAnswered()
-	i.SetKnown(displayed)
+	if i.SetKnown(displayed); !i.resolveRestoredCount() {
+		i.inherited = Count{}
+	}
 	return true
 }
 
@@ -213,7 +221,9 @@ func (i *Item) RetryIfEarly(a *Answer, current *record.Record, verdict record.Ve
 func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	isAccepted, mayPollOften := verdict.IsAccepted(), i.MayPollOften(a, verdict)
 	i.hasHistory = i.hasHistory || mayPollOften
-	if isAccepted && verdict != record.VerdictSame {
+	if isAccepted && i.resolveRestoredCount() {
+		i.resumePause(a)
+	} else if isAccepted && verdict != record.VerdictSame {
 		i.inherited, i.unseenCount, i.addedCount = Count{}, 0, 0
 		i.removeEarlierRequests()
 		i.assumeEarlierRequests(a)
@@ -236,7 +246,10 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 	case remainingCount > schedule.MaxRequestsPerVersion/2:
 		i.readyAt = min(max(i.Evidence.LeaseAt, i.dueAt-a.Spacing), i.dueAt)
 	}
-	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || !mayPollOften || i.hasPaused || remainingCount <= spareCount {
+	if contract.Timing == record.TimingNone && contract.MaxInterval == 0 && isAccepted {
+		i.spreadPolls(a, remainingCount, mayPollOften)
+	}
+	if contract.Timing != record.TimingNone || contract.MaxInterval == 0 || !isAccepted || !mayPollOften || i.hasPaused || remainingCount <= lateCount {
 		return
 	}
 	// The polls cover the contract's intervals evenly, if the group has enough updates to pay for that rate.
@@ -245,12 +258,24 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 		return
 	}
 	firstAt := i.Evidence.LeaseAt
-	if overdueAt := i.Plan.GetOverdueTime(); remainingCount-spareCount == earlyPollCount && overdueAt != wire.Never {
+	if overdueAt := i.Plan.GetOverdueTime(); remainingCount-lateCount == earlyPollCount && overdueAt != wire.Never {
 		// Polls that start any earlier end over one gap before the version is overdue, and then miss a whole request of the group.
 		firstAt = max(firstAt, overdueAt-earlyPollCount*gap+3*TimeTolerance)
 	}
 	if pollAt := max(firstAt, a.At+gap); pollAt < i.dueAt {
 		i.readyAt, i.dueAt = max(firstAt, a.At+gap*4/5), pollAt
+	}
+}
+
+// spreadPolls makes the polls of a feed without a longest interval last for intervals of twice its mean. Its plan backs off after four.
+func (i *Item) spreadPolls(a *Answer, remainingCount int, mayPollOften bool) {
+	mean, age := i.Ledger.GetMeanInterval(), a.At-i.Ledger.GetFoundTime()
+	if remainingCount == lateCount && age < 2*mean && a.Share >= 1 {
+		i.Plan.SetDueTime(min(i.dueAt, a.At+max(age*2/3, lease.FreshnessBound)))
+		i.noteAnswer(a)
+	}
+	if mayPollOften {
+		i.readyAt = max(i.readyAt, min(a.At+mean/2, i.dueAt))
 	}
 }
 

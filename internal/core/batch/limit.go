@@ -17,6 +17,9 @@ const SplitShare = 0.75
 // two or three groups request it at once, and a version that has had all its requests stops the feed for 10 minutes.
 const repeatLimit = schedule.MaxRequestsPerVersion / 2
 
+// shortPause is how long a blind feed's version is overdue before its last request but one.
+const shortPause = 50 * time.Second
+
 // Count is the number of requests that may have returned a feed's version, up to the one that was answered at At.
 // It travels down the feed's tree, so it outlasts a group's table and follows the feed to another group.
 type Count struct {
@@ -174,13 +177,20 @@ func (i *Item) reserveLastRequest(a *Answer) {
 	if dueAt := i.Plan.GetDueTime(); a.Share >= 1 && i.Plan.GetOverdueTime() <= a.At+mergeWindow && dueAt > a.At+lease.FreshnessBound {
 		if remainingCount, renewedAt := i.getLedger().GetQuotaRenewal(a.At, &i.Contract); remainingCount == 1 {
 			i.Plan.SetDueTime(max(dueAt, renewedAt-limitWindow/2))
+		} else if remainingCount == spareCount && i.Contract.Timing == record.TimingNone {
+			// The early polls have used the requests that would find a shorter pause.
+			i.Plan.SetDueTime(max(dueAt, i.Plan.GetOverdueTime()+shortPause))
 		}
 	}
 }
 
-// AreNearLimit reports whether a request for items is only for the last requests of their versions. Any other
-// request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
+// AreNearLimit reports whether a request for items is only for the last requests of their versions, or is the very last of one.
+// Any other request belongs to a group with frequent rounds, whose members agree on their ranks and must not wait.
 func AreNearLimit(items []*Item, now wire.Time, share float64) bool {
+	if slices.ContainsFunc(items, func(i *Item) bool { return i.CountRequests(now) >= schedule.MaxRequestsPerVersion-1 }) {
+		// A member whose own ledger has kept it silent is unranked for the others, so two can each rank first.
+		return true
+	}
 	return !slices.ContainsFunc(items, func(i *Item) bool {
 		return i.countRemainingRequests(now, share) > spareCount+1 || i.CountRequests(now) < 2
 	})

@@ -33,9 +33,9 @@ func (i *Item) getDueTime(share float64) wire.Time {
 	return max(dueAt, i.getLimitEnd(share), i.getReserveEnd(share))
 }
 
-// IsFirstRequestDue reports whether the feed calls for a request, and the table knows of none for it so far.
+// IsFirstRequestDue reports whether the feed calls for a request, and the table knows of none for it, in this run or an earlier one.
 func (i *Item) IsFirstRequestDue(now wire.Time, share float64) bool {
-	return i.requestID == 0 && i.isActive() && i.Ledger.CountUnsettled() == 0 && i.getDueTime(share) <= now
+	return i.requestID == 0 && i.restoredKey == 0 && i.isActive() && i.Ledger.CountUnsettled() == 0 && i.getDueTime(share) <= now
 }
 
 // GetDueTime returns when the group's next request should reach the provider: when half of its

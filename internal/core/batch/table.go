@@ -145,6 +145,7 @@ func (i *Item) merge(other *Item, now wire.Time) {
 		i.readyAt, i.dueAt, i.answerCount, i.NeedsContent = other.readyAt, other.dueAt, other.answerCount, other.NeedsContent
 	}
 	i.SetTree(other.Tree)
+	i.Restore(other.getRestoredCount())
 	i.Ledger.MergeEntries(&other.Ledger, isSameVersion, now)
 	i.removeEarlierRequests()
 	if other.generation > i.generation {

@@ -128,11 +128,5 @@ func (l *Ledger) getExcessEnd(contract *record.Contract) wire.Time {
 	if gap == 0 || l.isWoken || l.needsConfirmation() {
 		return -wire.Never
 	}
-	answeredAt := l.foundAt
-	for _, e := range l.entries[:l.entryCount] {
-		if e.isAnswerOfCurrentVersion() {
-			answeredAt = max(answeredAt, e.at)
-		}
-	}
-	return answeredAt + gap
+	return l.GetLastAnswerTime() + gap
 }

@@ -110,6 +110,9 @@ func (l *Ledger) CountOtherSidesRequests(now wire.Time, contract *record.Contrac
 	return max(common.CountRemainingRequests(now, contract, min(2*majorityShare-share, 1)), 1)
 }
 
+// GetMeanInterval returns the mean time between the versions that were found.
+func (l *Ledger) GetMeanInterval() time.Duration { return l.getMeanInterval() }
+
 // GetFoundTime returns when the current version was found, or the first request was made.
 func (l *Ledger) GetFoundTime() wire.Time { return l.foundAt }
 

@@ -1,11 +1,23 @@
 package schedule
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
+
+// ComputeVersionKey is equal for the records that count toward one limit of 8. It is zero if there is no such version.
+func ComputeVersionKey(contract *record.Contract, current *record.Record) uint64 {
+	switch {
+	case current == nil || contract.Timing == record.TimingSampled:
+		return 0
+	case contract.IsUnversioned || contract.HasReorgs:
+		return binary.BigEndian.Uint64(current.Hash[:]) | 1
+	}
+	return current.Version + 1
+}
 
 // IsOverdue reports whether a version of age has outlasted the longest interval of contract, if it has one.
 func IsOverdue(contract *record.Contract, age time.Duration) bool {
@@ -38,15 +50,15 @@ func (l *Ledger) GetReplacedTime(contract *record.Contract) wire.Time {
 	return l.foundAt + l.getReplacementTime(contract)
 }
 
-// GetCountEnd returns the time from which CountAnswers is at most count.
-func (l *Ledger) GetCountEnd(count int) wire.Time {
-	var answered expiries
+// GetLastAnswerTime returns the time of the last request that has returned the current version.
+func (l *Ledger) GetLastAnswerTime() wire.Time {
+	answeredAt := l.foundAt
 	for _, e := range l.entries[:l.entryCount] {
 		if e.isAnswerOfCurrentVersion() {
-			answered.add(e.at + entryLifetime)
+			answeredAt = max(answeredAt, e.at)
 		}
 	}
-	return answered.getLimitEnd(count + 1)
+	return answeredAt
 }
 
 // Resume makes the plan of a new feed continue with the version of ledger, which has had most of its requests.
