@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -55,9 +56,10 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 }
 
 // checkBatch sends one request for the first two feeds of a batched group, which shows whether the provider understands the list.
-func (c *check) checkBatch(ctx context.Context, probe node.Feed, group []*provider.Feed) {
+// It returns false if the provider has refused or failed that request.
+func (c *check) checkBatch(ctx context.Context, probe node.Feed, group []*provider.Feed) bool {
 	if len(group) < 2 || probe.Descriptor.Batch.Limit < 2 || c.HasFailure() || ctx.Err() != nil || !c.caps.admitRequest(probe.Source) {
-		return
+		return true
 	}
 	c.PaidRequestCount++
 	request := core.FetchRequest{Items: []core.FetchItem{{Parameter: group[0].Descriptor.GetParameter()}, {Parameter: group[1].Descriptor.GetParameter()}}}
@@ -67,12 +69,22 @@ func (c *check) checkBatch(ctx context.Context, probe node.Feed, group []*provid
 		c.add(LevelOK, "a request for two feeds succeeds")
 	} else if err == nil || result.Outcome == core.OutcomeRejected {
 		c.add(LevelFail, "feed %q fails in a request with feed %q: check batch.separator and that feed", group[0].Descriptor.Name, group[1].Descriptor.Name)
+	} else {
+		c.add(LevelWarn, "observation ended at the request for two feeds: %v", err)
 	}
+	return err == nil
 }
 
 // collectSamples polls the first feed of group, and stops at the first failure so that it does not pile onto a failing provider.
 func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, options *Options) []sample {
 	feed := group[0]
+	admitExtraRequest := func() bool {
+		isAllowed := c.caps.admitRequest(feed.Source)
+		if isAllowed {
+			c.PaidRequestCount++
+		}
+		return isAllowed
+	}
 	// A browser checks CORS on each response of a chain of redirects, and each request of it is paid.
 	var headers, redirectHeaders []http.Header
 	client := &http.Client{Transport: originTransport(options.Origin), Timeout: probeTimeout, CheckRedirect: func(request *http.Request, previous []*http.Request) error {
@@ -82,9 +94,10 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		if err := node.CheckRedirect(request, previous); err != nil {
 			return err
 		}
+		if !admitExtraRequest() {
+			return errors.New("maxRequestsPerMinute allows no request for the target of a redirect")
+		}
 		redirectHeaders = append(redirectHeaders, request.Response.Header)
-		c.caps.admitRequest(feed.Source)
-		c.PaidRequestCount++
 		return nil
 	}}
 	var lastStatus int
@@ -95,13 +108,7 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		}
 		return response, err
 	}}
-	probe.AdmitExtraRequest = func() bool {
-		isAllowed := c.caps.admitRequest(feed.Source)
-		if isAllowed {
-			c.PaidRequestCount++
-		}
-		return isAllowed
-	}
+	probe.AdmitExtraRequest = admitExtraRequest
 	interval := options.SampleInterval
 	if limit := feed.Source.MaxRequestsPerMinute; limit > 0 {
 		// A cap may be a fraction so small that its interval would overflow.
@@ -137,7 +144,9 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 			c.add(LevelOK, "feed %q has %d bytes of valid content after %v", feed.Descriptor.Name, len(result.Content), time.Since(sentAt).Round(time.Millisecond))
 			c.checkRedirects(feed, redirectHeaders, options.Origin)
 			c.checkCORS(ctx, client, feed, headers[0], options.Origin)
-			c.checkBatch(ctx, probe, group)
+			if !c.checkBatch(ctx, probe, group) {
+				break
+			}
 		}
 		if sentAt.Add(interval).After(end) {
 			break

@@ -141,3 +141,38 @@ func TestBatchedSourceIsObservedOnceAndWithTwoValues(t *testing.T) {
 		}
 	}
 }
+
+// tooling-5.
+func TestThrottledBatchEndsTheObservation(t *testing.T) {
+	url, requestCount := startCountingProvider(t, func(writer http.ResponseWriter, number int64) {
+		if number == 2 {
+			writer.WriteHeader(http.StatusTooManyRequests)
+		}
+		fmt.Fprint(writer, `{"a":1,"b":1}`)
+	})
+	source, err := provider.ParseSource([]byte(`{"key":"k","scope":"public","trust":"trustPeers","url":"` + url + `/?ids={id}","response":{"content":"{id}"},` +
+		`"timing":{"minIntervalMs":2000},"batch":{"parameter":"id","limit":9,"allowedPattern":"[a-z]"}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := Options{Origin: "http://app.test", Duration: time.Second, SampleInterval: time.Millisecond, TabCount: 1, PollInterval: time.Second}
+	for _, id := range []string{"a", "b"} {
+		feed, _ := source.NewFeed(map[string]string{"id": id})
+		options.Feeds = append(options.Feeds, feed)
+	}
+	if expectFindings(t, Run(t.Context(), options), "warn: observation ended at the request for two feeds"); requestCount.Load() != 2 {
+		t.Errorf("sent %d requests, expected 2", requestCount.Load())
+	}
+}
+
+// tooling-6.
+func TestRedirectsStayWithinTheCap(t *testing.T) {
+	url, requestCount := startCountingProvider(t, func(writer http.ResponseWriter, number int64) {
+		writer.Header().Set("Location", fmt.Sprint("/", number))
+		writer.WriteHeader(http.StatusFound)
+	})
+	options := Options{MaxRequestsPerMinute: new(1.0), Feeds: []*provider.Feed{newFeed(t, `"scope":"public","url":"`+url+`"`)}, Origin: "http://app.test", SampleInterval: time.Second}
+	if report := Run(t.Context(), options); !report.HasFailure() || requestCount.Load() != 1 {
+		t.Errorf("sent %d requests with the report %+v, expected 1 and a failure", requestCount.Load(), report)
+	}
+}

@@ -29,6 +29,12 @@ func putChecksum(transaction *bbolt.Tx, feed core.FeedID) error {
 	return putEntry(transaction, checksumsBucket, feed, slices.Concat(computeChecksum(transaction, feed), getEntry(transaction, savedBucket, feed)))
 }
 
+// isRewritten reports whether a release without checksums has written the feed's record since its checksum.
+func isRewritten(transaction *bbolt.Tx, feed core.FeedID) bool {
+	entry, savedAt := getEntry(transaction, checksumsBucket, feed), getEntry(transaction, savedBucket, feed)
+	return len(entry) >= checksumBytes && savedAt != nil && !bytes.Equal(entry[checksumBytes:], savedAt)
+}
+
 // verifyChecksums returns an error if a record or an epoch, and so the lowest version that its feed may show, has changed or is missing.
 func verifyChecksums(transaction *bbolt.Tx) error {
 	bucket := transaction.Bucket(checksumsBucket)
@@ -38,9 +44,7 @@ func verifyChecksums(transaction *bbolt.Tx) error {
 	return bucket.ForEach(func(key, entry []byte) error {
 		if len(key) == 8 && len(entry) >= checksumBytes {
 			feed := core.FeedID(binary.BigEndian.Uint64(key))
-			savedAt := getEntry(transaction, savedBucket, feed)
-			isRewritten := savedAt != nil && !bytes.Equal(entry[checksumBytes:], savedAt)
-			if isRewritten || bytes.Equal(entry[:checksumBytes], computeChecksum(transaction, feed)) {
+			if isRewritten(transaction, feed) || bytes.Equal(entry[:checksumBytes], computeChecksum(transaction, feed)) {
 				return nil
 			}
 		}

@@ -91,9 +91,10 @@ func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 	if stored.ownerTag == nil || bytes.Equal(stored.ownerTag, tag) {
 		return foreignFloor{}
 	}
-	// The Fetch of another process may or may not have had the same credentials.
+	// The Fetch of another process, or the release that ran during a rollback, may or may not have had the same credentials.
 	if o != nil {
-		if fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes]); hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
+		fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes])
+		if stored.isOwnerTagOutdated || hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
 			return foreignFloor{isRestoredHidden: true}
 		}
 	}

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
+
+	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -59,4 +63,21 @@ func TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials(t *testing.T) 
 			t.Error("the record of an unknown owner is shown")
 		}
 	})
+}
+
+// tooling-12.
+func TestRecordThatARollbackHasWrittenStaysTheFloor(t *testing.T) {
+	s, err := openStore(t.TempDir())
+	requireSuccess(t, err)
+	defer s.close()
+	alice := &owner{credentials: []byte("alice")}
+	requireSuccess(t, s.save(map[core.FeedID]storedValue{1: {record: []byte("first"), ownerTag: computeOwnerTag(alice, []byte("first"))}}))
+	requireSuccess(t, s.(diskStore).database.Update(func(transaction *bbolt.Tx) error {
+		return errors.Join(putEntry(transaction, recordsBucket, 1, []byte("later")), putEntry(transaction, savedBucket, 1, binary.BigEndian.AppendUint64(nil, 1)))
+	}))
+	stored, err := s.load(1, 0)
+	requireSuccess(t, err)
+	if floor := separateForeignValue(alice, &stored); !floor.isRestoredHidden || string(stored.record) != "later" {
+		t.Errorf("got %+v and the record %q, expected the later record, hidden", floor, stored.record)
+	}
 }

@@ -52,6 +52,8 @@ type storedValue struct {
 	epoch  uint64
 	// ownerTag is nil if an earlier release has written the record.
 	ownerTag []byte
+	// isOwnerTagOutdated is set if an earlier release has replaced the record that ownerTag belongs to.
+	isOwnerTagOutdated bool
 	// age is the time since the write, or unknownAge. Only diskStore.load sets it.
 	age time.Duration
 	// isFromCopy means that the database has been replaced by a copy since the write. Only diskStore.load sets it.
@@ -251,6 +253,7 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 
 func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
 	value := storedValue{record: getEntry(transaction, recordsBucket, feed), ownerTag: getEntry(transaction, ownersBucket, feed), age: unknownAge}
+	value.isOwnerTagOutdated = isRewritten(transaction, feed)
 	if epoch := getEntry(transaction, epochsBucket, feed); len(epoch) == 8 {
 		value.epoch = binary.BigEndian.Uint64(epoch)
 	}
