@@ -53,6 +53,8 @@ Any root now starts a confirmation, also without the record, and it counts if on
 | only a caught-up root confirms | 2,557 ms |
 | with witnesses | 1,116 ms; 3 of 1,787 calls over 2 s |
 
+At 2,000 tabs for 1 minute (seeds 7101 to 7103) the p99 went from 5.2–7.0 s to 1.3–1.4 s, and 6 of 3,553 calls still took 7 s. 700 further seeds of the property test returned no withdrawn content.
+
 We also looked for feeds that need no confirmation. There are none with version numbers: a provider without reorgs can still restart its numbering.
 
 ## Tests
