@@ -9,8 +9,9 @@ A stall of a chain that idles is marked 5 s after its longest gap, which can be 
 
 **7.** Without `Date`, a node that has always been 10 minutes behind gives the responses of a current one to a device that is 10 minutes fast. We had picked live, once the versions advanced.
 Only a wrong device loses by the other choice, so the calendar, less a minute, now bounds the provider's clock from below for `as_of` and publish times alike (`lease/calendar.go`).
-The round counts the fetchers whose calendars agreed, so a fast device takes no lease from the others unless it makes three requests in a row.
+A fetcher that is ahead of the median of its neighbors' calendars uses that median; each peer tells its neighbors the time to 8 s, in 4 bytes.
+We first let the round count the fetchers whose calendars agreed. A feed keeps its fetcher for long, so one fast device made its feeds stale for all: 9% of the time in seed 61 of `TestRandomFaults`, where a seventh of the clocks jump by an hour.
 
-Tests: `TestNodeThatAlwaysLagsWithoutDateIsNotLive`, `TestOneFastDeviceLeavesOtherTabsLive`, four shared cases.
-Cost: without `Date`, a device that is over a minute fast is stale for what it fetches itself, and so is a development chain whose timestamps are in the past.
+Tests: `TestNodeThatAlwaysLagsWithoutDateIsNotLive`, `TestOneFastDeviceAmongCorrectOnesIsLive`, four shared cases.
+Cost: without `Date`, a device that is over a minute fast is stale if it polls or has under two neighbors, and so is a development chain whose timestamps are in the past.
 A lag of under a minute remains, because the scenarios' ordinary devices are up to 30 s wrong. `TestNodeThatAlwaysLagsByUnderAMinuteWithoutDateIsNotLive` is expected to fail.

@@ -22,12 +22,13 @@ func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
 	}, "unsigned", "signed", "batched", "private")
 }
 
-func TestOneFastDeviceLeavesOtherTabsLive(t *testing.T) {
+func TestOneFastDeviceAmongCorrectOnesIsLive(t *testing.T) {
 	const blockTime = 250 * time.Millisecond
 	runTimesCases(t, map[string]timesCase{
-		"a fast chain": {contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, firstDeviceError: time.Hour, minFinalLive: 0.9},
-		"as_of":        {contract: declaredContract, fields: "pa", firstDeviceError: time.Hour, minFinalLive: 0.9},
-	}, "unsigned", "signed", "batched")
+		"a fast chain": {contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, firstDeviceError: time.Hour, minFinalLive: 0.99},
+		"as_of":        {contract: declaredContract, fields: "pa", firstDeviceError: time.Hour, minFinalLive: 0.99},
+		"declared":     {contract: declaredContract, fields: "p", firstDeviceError: time.Hour, minFinalLive: 0.9},
+	}, "unsigned", "signed", "batched", "private")
 }
 
 // replayServer makes the provider answer with the records of age ago, and returns the feed's descriptor.

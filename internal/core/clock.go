@@ -23,6 +23,8 @@ const (
 	clockSettleTime = 2 * time.Second
 	// timingSampleCount requests give the estimate that times the next one.
 	timingSampleCount = 7
+	// calendarUnit is the resolution of the calendar time that neighbors are told. A finer one would help to identify a device.
+	calendarUnit = 8 * time.Second
 )
 
 // providerKey is a hash of Descriptor.Provider. The lowest bit marks the
@@ -136,6 +138,21 @@ func (p *Peer) isClockTrusted(c *providerClock) bool {
 // getWallClock returns the device's calendar time in Unix milliseconds.
 func (p *Peer) getWallClock() int64 { return p.options.WallClock.Add(p.now - p.startedAt).UnixMilli() }
 
+// measureCalendarLead returns how far the device's calendar is ahead of the median of it and its neighbors', or zero.
+// It keeps a fast fetcher from taking every response for an old one. Neighbors cannot make a response older by it.
+func (p *Peer) measureCalendarLead() time.Duration {
+	var buffer [64]time.Duration
+	own := time.Duration(p.getWallClock())*time.Millisecond - p.now
+	offsets := append(buffer[:0], own)
+	for _, l := range p.links.all {
+		if l.calendarOffset != 0 {
+			offsets = append(offsets, l.calendarOffset+calendarUnit)
+		}
+	}
+	slices.Sort(offsets)
+	return max(own-offsets[len(offsets)/2], 0)
+}
+
 // sampleUpdateClock takes a sample from a record that another peer fetched, and that came with n.
 func (p *Peer) sampleUpdateClock(f *feed, received *Record, n notice) {
 	order := received.Compare(f.record)
@@ -193,7 +210,7 @@ func (c *providerClock) addReport(report clockReport) {
 	c.bounds.SetReported(lows[len(c.reports)/2], len(c.reports), report.receivedAt)
 }
 
-// encodeClocks writes, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
+// encodeClocks writes the calendar time and, for each provider, a time that its clock has passed, the evidence on its replicas and a recent pause.
 // That time rests on this peer's own samples and never on a report, so errors do not accumulate from neighbor to neighbor.
 func (p *Peer) encodeClocks(w *wire.Writer) {
 	var entries wire.Writer
@@ -226,12 +243,16 @@ func (p *Peer) encodeClocks(w *wire.Writer) {
 		}
 	}
 	w.PutUint32(toStamp(p.now))
+	w.PutUint32(uint32(p.getWallClock() / calendarUnit.Milliseconds()))
 	w.PutByte(count)
 	w.PutRaw(entries.Bytes)
 }
 
 func (p *Peer) mergeClocks(l *link, r *wire.Reader) {
 	readAt := p.fromStamp(r.GetUint32(), l.GetClockOffset())
+	if reading := time.Duration(r.GetUint32()); !r.HasFailed && reading < math.MaxInt64/calendarUnit {
+		l.calendarOffset = reading*calendarUnit - readAt
+	}
 	for range min(int(r.GetByte()), maxSharedClockCount) {
 		provider := providerKey(r.GetUint64())
 		var hasReading, hasReplicas, hasPause bool

@@ -6,7 +6,7 @@ import "github.com/fetchmesh/fetchmesh/internal/core/lease"
 func (p *Peer) buildLeaseObservation(q *request, result *FetchResult) lease.Observation {
 	return lease.Observation{
 		SentAt: q.sentAt, ReceivedAt: p.now, IsHeld: q.isLongPoll, IsShared: !q.feed.isPrivate, SiblingCount: p.countSiblings(q.feed),
-		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(), IsOutdated: result.isOutdated,
+		Age: result.Age, HasAge: result.HasAge, Date: result.Date, WallClock: p.getWallClock(), CalendarLead: p.measureCalendarLead(), IsOutdated: result.isOutdated,
 		BlockTime: max(result.BlockTime, 0), IsDelayed: result.IsDelayed, ValidationTime: min(max(result.ValidationTime, 0), p.now-q.sentAt),
 	}
 }

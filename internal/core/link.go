@@ -49,6 +49,9 @@ type link struct {
 	helloCount, remoteHelloCount uint32
 	greeting                     []byte // The estimates in the hello, until the clock offset is known.
 
+	// calendarOffset is the neighbor's calendar time minus the local time, or zero if unknown.
+	calendarOffset time.Duration
+
 	device        uint32
 	isEstablished bool
 	isFull        bool

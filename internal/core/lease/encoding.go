@@ -55,7 +55,7 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 		w.PutRaw([]byte{e.lateMissCount, e.hintCount<<4 | e.briefVersionCount})
 		w.PutDuration(min(e.longestAge, unknownAge))
 	}
-	votes := e.calendarVoteCount<<6 | e.floorVoteCount<<1
+	votes := e.floorVoteCount << 1
 	if e.isLagShown {
 		votes++
 	}
@@ -158,7 +158,7 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), min(counts&15, continuousVersionCount), max(r.GetDuration(), 0)
 	}
 	votes := r.GetByte()
-	if e.calendarVoteCount = votes >> 6; votes&shortfallFlag != 0 {
+	if votes&shortfallFlag != 0 {
 		r.GetFlags(&e.isBehind, &e.isStepShown)
 	}
 	if e.floorVoteCount, e.isLagShown = votes>>1&maxFloorVoteCount, votes&1 != 0; e.hasFloor() {

@@ -35,6 +35,8 @@ type Observation struct {
 	HasAge bool
 	// Date is the HTTP Date header or zero, and WallClock the device's calendar time at ReceivedAt, both in Unix milliseconds.
 	Date, WallClock int64
+	// CalendarLead is how far WallClock is ahead of the median of this device and its neighbors, or zero.
+	CalendarLead time.Duration
 	// Replicas is what all feeds of the endpoint have shown.
 	Replicas Replicas
 	// IsShared means that many tabs rely on the lease, and that a schedule repeats a request which gave none.
@@ -97,8 +99,6 @@ type Evidence struct {
 	steppedOffset time.Duration
 	steppedAt     wire.Time
 	date          dateClock
-	// calendarVoteCount is the recent number of responses whose times agreed with their fetchers' calendars, less those that were old by them.
-	calendarVoteCount uint8
 	clockFloor
 	credibility
 	publishLag
@@ -140,7 +140,6 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	}
 	known, fetched = e.reviewTimes(contract, known, fetched, o)
 	e.carryBounds(contract, known, fetched, verdict, &hit)
-	e.addCalendarVote(fetched, o)
 	if fetched.AsOf == 0 {
 		if known != nil && missedAt != 0 && fetched.IsPublishedAfter(known) {
 			e.observeActivity(contract, known, fetched, missedAt, o)
@@ -396,8 +395,10 @@ func (e *Evidence) getLatestPublication(fetched *record.Record, o *Observation) 
 	case fetched.PublishedAt == 0:
 	case o.Date != 0:
 		minTime = toDuration(o.Date) - resolution
-	case !e.hasAdvanced || e.isBehindCalendar(o):
+	case !e.hasAdvanced:
 		minTime = toDuration(o.WallClock) - record.WallClockTolerance
+	case !o.IsDelayed:
+		minTime = o.ReceivedAt + o.getMinCalendarOffset()
 	}
 	return min(e.publishedBefore, o.ReceivedAt-max(minTime-toDuration(fetched.PublishedAt), 0))
 }
