@@ -160,7 +160,8 @@ func (p *Peer) announceRound(f *feed, origin Origin) {
 // acceptAnnouncement is acceptUpdate for a record whose content may be in the store.
 func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin Origin) {
 	// A replica that gets fragmented content only from the root is an ordinary child, which is served in the order of its weight.
-	isDirect := f.root != nil || announced.HasContent || !f.isLarge()
+	// The content of its own request says nothing about whether other fetchers send it a copy.
+	isDirect := f.root != nil || (announced.HasContent && announced != f.record) || !f.isLarge()
 	if content := f.findContent(announced); !announced.HasContent && content.Compare(f.record) > 0 {
 		if announced = p.verifyRecord(f, encodeWithContent(announced, content), p.id); announced == nil {
 			return
