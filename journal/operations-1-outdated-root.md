@@ -20,3 +20,6 @@ The fix of [freshness-11](freshness-11-outdated-majority.md) then closed the cos
 and routes that skip many routers can end at several roots.
 
 **Test.** `TestOracleIsSavedAtItsUsualCostAlthoughItsClosestRoutersLackTheSigners` is expected to fail.
+
+**Forwarding unverified publications** (`passOnUnverified`) narrowed the promise that relays reject forgeries. We removed it again to restore that: updated tabs were live for 32 to 62% of the time (five simulated seeds) in place of over 97%, so it stays.
+A relay without the new set gets the same result from a rotated proof as from a forged one, so it drops both or neither. No watcher shows either, and no holder stores it.

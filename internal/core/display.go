@@ -217,6 +217,10 @@ func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
 		// A reorg can lead to an earlier publish time, so isWithdrawnFork decides.
 		return false
 	}
+	if !f.descriptor.Contract.IsUnversioned && f.record.Version < f.displayed.Version && f.notice.checkedAt < f.servedBefore-overlapMargin {
+		// It was requested first. Its publish time can still be the later one, if the provider has set its clock back since.
+		return true
+	}
 	if f.record.Epoch == f.displayed.Epoch {
 		// A slow response is judged without the record that another member has fetched meanwhile.
 		return p.isPublishedBeforeDisplayed(f) && f.notice.leaseAt <= f.displayedAt
@@ -227,12 +231,12 @@ func (p *Peer) mayPrecedeDisplayed(f *feed) bool {
 	return f.record.Version < f.displayed.Version && !f.record.IsPublishedAfter(f.displayed) && f.notice.leaseAt <= f.displayedAt+record.ContradictionTime
 }
 
-// overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have a later publish
-// time, or have been current after the restore. A lower one must also pass the test that fetchers apply to responses, which a lagging replica fails.
+// overrulesFloor reports whether the live or later f.record replaces a restored record that may be newer. It must have been current after
+// the restore or, unless its version is lower, have a later publish time. A lower one that has none must also pass the test that fetchers apply to responses, which a lagging replica fails.
 func (p *Peer) overrulesFloor(f *feed) bool {
 	contract, s := &f.descriptor.Contract, f.floor
 	switch {
-	case f.notice.leaseAt <= s.restoredAt && !f.record.IsPublishedAfter(f.displayed):
+	case f.notice.leaseAt <= s.restoredAt && (!f.record.IsPublishedAfter(f.displayed) || (!contract.IsUnversioned && f.record.Version < f.displayed.Version)):
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
 	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f) && !p.confirmWithdrawal(f):
@@ -241,7 +245,11 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	case p.isRestoredAhead(f):
 		// The next update is renumbered.
 		return false
-	case f.record.Version > f.displayed.Version || f.record.Compare(f.displayed) > 0:
+	case f.record.Version > f.displayed.Version:
+		// A higher version with an earlier time is left over from a numbering that the provider has withdrawn.
+		return contract.IsUnversioned || !p.isPublishedBeforeDisplayed(f)
+	case f.record.Compare(f.displayed) > 0 && (contract.IsUnversioned || f.record.Version == f.displayed.Version || f.record.IsPublishedAfter(f.displayed)):
+		// A higher epoch alone lowers no version, because the restored record may be from another round.
 		return true
 	case p.now-s.reviewedAt < floorReviewInterval:
 		return false

@@ -78,10 +78,12 @@ type Peer struct {
 	relayBuffer        []byte
 	store              *store.Store
 	unstoredItems      unstoredItems
-	recentAnswers      []recentAnswer
-	signingKey         ed25519.PrivateKey // Derived on first use.
-	startedAt          Time
-	options            Options
+	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
+	signersRevision uint32
+	recentAnswers   []recentAnswer
+	signingKey      ed25519.PrivateKey // Derived on first use.
+	startedAt       Time
+	options         Options
 	// isVolatile means that the peer has no storage, and so does not count toward a saved version.
 	isVolatile bool
 }
@@ -302,6 +304,7 @@ func (p *Peer) runTick() {
 	p.bypassStaleParents()
 	p.expireFetches()
 	p.holdUnstoredItems()
+	p.reviewSigners()
 	p.noteCutOff()
 	p.removeIdleFeeds()
 	p.limitRelayState()

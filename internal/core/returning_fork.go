@@ -57,7 +57,8 @@ func (p *Peer) reviewFork(f *feed, published, content *Record, n *notice) (rebas
 		*timer = forkTimer{}
 		return nil, false
 	}
-	if timer.measureDuration(published, n.checkedAt) < storedForkTime {
+	// No epoch overrules the times of a record without a timed revision.
+	if timer.measureDuration(published, n.checkedAt) < storedForkTime || (isEarlier && !stored.HasTimedRevision()) {
 		return nil, true
 	}
 	n.recordAge = max(n.recordAge-time.Duration(max(stored.Revision, published.Revision)-published.Revision)*time.Millisecond, 0)

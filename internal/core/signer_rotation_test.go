@@ -129,3 +129,37 @@ func TestBatchedOracleIsLiveSoonAfterARotationThatMostTabsLack(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "freshness-11", "an updated tab was live for", func(t *testing.T) { requireLiveAfterRotation(t, 100, 10) })
 }
+
+func TestRemovedSignersTimeInTheFutureDoesNotStopTheFeed(t *testing.T) {
+	runWithAndWithoutBatches(t, "oracle", func(t *testing.T, batchLimit int) {
+		n := newTestNetwork(t, 5)
+		descriptor := n.serveOracle(0)
+		descriptor.Batch.Limit = batchLimit
+		n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+		for _, tab := range n.tabs {
+			tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+		}
+		id := descriptor.ComputeID("test")
+		n.allowsNewEpochs = true
+		n.run(20 * time.Second)
+		n.serveOracle(-24 * time.Hour)
+		if n.run(20 * time.Second); n.tabs[0].values[id].Record.PublishedAt < testEpoch+time.Hour.Milliseconds() {
+			t.Fatal("the time in the future was not accepted")
+		}
+		// The operator updates one peer after another.
+		for _, tab := range n.tabs {
+			n.rotateOracle(descriptor, []*testTab{tab})
+			n.run(3 * time.Second)
+		}
+		n.run(30 * time.Second)
+		version := n.tabs[0].values[id].Record.Version
+		for _, tab := range n.tabs {
+			if liveTime := n.measureLiveTime(tab, id, 4*time.Second); liveTime < 3*time.Second || tab.values[id].Record.PublishedAt > testEpoch+n.now.Milliseconds() {
+				t.Errorf("tab %d was live for %v of 4 s, and shows the publish time %d", tab.index, liveTime, tab.values[id].Record.PublishedAt)
+			}
+		}
+		if savedCount := n.countSavedSince(id, version); savedCount < 8 {
+			t.Errorf("%d of 10 versions were saved, expected at least 8", savedCount)
+		}
+	})
+}

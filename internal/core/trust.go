@@ -92,8 +92,11 @@ func (p *Peer) parseResult(f *feed, result *FetchResult) *Record {
 // It reports false if the response has no valid record.
 func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (current *Record, isValid bool) {
 	f, e := q.feed, q.feed.election
-	o.evidence = e.evidence
 	fetched := p.parseResult(f, result)
+	if fetched != nil && f.descriptor.IsBatched() {
+		p.dropUnprovenItem(f, fetched.PublishedAt)
+	}
+	o.evidence = e.evidence
 	if fetched == nil {
 		// Without heartbeats, a provider that has restarted its numbering holds the request until one side gives up.
 		isSilent := q.heartbeatAt == 0 && p.now-q.sentAt > 2*schedule.HeartbeatInterval

@@ -37,6 +37,8 @@ type Verifier struct {
 
 	mutex     sync.Mutex
 	rotations []Rotation
+	// revision counts the calls of SetRotations.
+	revision uint32
 	// cache has signers and no verdicts, so a rotation does not invalidate it.
 	cache     []cacheSlot
 	nextIndex int
@@ -50,6 +52,14 @@ func (v *Verifier) SetRotations(rotations []Rotation) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.rotations = rotations
+	v.revision++
+}
+
+// GetRevision returns a number that changes whenever the accepted signers may have.
+func (v *Verifier) GetRevision() uint32 {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.revision
 }
 
 // Prepare reports whether Verify can decide about the proofs of scheme. If not, it starts to load what they need.

@@ -264,16 +264,22 @@ func (r *Record) IsServedAfter(other *Record) bool {
 		return r.Compare(other) > 0
 	}
 	byTime := cmp.Or(compareNonzero(r.PublishedAt, other.PublishedAt), compareNonzero(r.AsOf, other.AsOf))
-	byEpoch := cmp.Compare(r.Epoch, other.Epoch)
-	byRequest := cmp.Or(compareNonzero(r.Revision, other.Revision), byEpoch)
-	if byEpoch != 0 && byEpoch == byRequest {
+	byEpoch, byRequest := cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Revision, other.Revision)
+	switch {
+	case !r.HasTimedRevision() && !other.HasTimedRevision():
+		// Each epoch has its own count.
+		byRequest = 0
+	case r.HasTimedRevision() && other.HasTimedRevision() && byEpoch != 0 && byEpoch != -byRequest:
 		return byEpoch > 0
 	}
 	return cmp.Or(byTime, byRequest, r.Compare(other)) > 0
 }
 
+// HasTimedRevision reports whether r.Revision is a time. Release 0.2.0 counted a version's contents instead, and its epochs show no overruled time.
+func (r *Record) HasTimedRevision() bool { return r.Revision >= 1<<24 }
+
 // compareNonzero returns zero if either value is.
-func compareNonzero[T int64 | uint64](a, b T) int {
+func compareNonzero(a, b int64) int {
 	if a == 0 || b == 0 {
 		return 0
 	}

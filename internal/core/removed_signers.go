@@ -1,0 +1,76 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// A signed time in the future outranks every valid record until it has passed, and a leaked key can sign any. After a change of its
+// signer sets a peer therefore drops such records unless they still verify. The next response replaces any other record of a removed set.
+
+func (p *Peer) isInFuture(r *Record) bool {
+	return r != nil && r.PublishedAt > p.getWallClock()+record.WallClockTolerance.Milliseconds()
+}
+
+// isRevoked reports whether r, which may be nil, has a time in the future and no accepted signers.
+func (p *Peer) isRevoked(f *feed, r *Record) bool {
+	if !p.isInFuture(r) {
+		return false
+	}
+	_, err := p.options.VerifyRecord(f.id, f.descriptor, r.Encoded)
+	return err != nil
+}
+
+// dropUnprovenItem makes view forget the known record of a batched oracle feed if its time is in the future, and far after the response's
+// publishedAt. A table has no proofs, so any member that still accepts a removed set brings that record back. Trees keep it while it verifies.
+func (p *Peer) dropUnprovenItem(view *feed, publishedAt int64) {
+	e := view.election
+	if view.descriptor.Proof != nil && p.isInFuture(e.record) && e.record.PublishedAt > publishedAt+record.WallClockTolerance.Milliseconds() && !p.isInFuture(view.record) {
+		e.record, e.evidence = nil, lease.Evidence{}
+	}
+}
+
+// reviewSigners drops the revoked records once after each change of the signer sets.
+func (p *Peer) reviewSigners() {
+	revision := p.options.Proofs.GetRevision()
+	if revision == p.signersRevision {
+		return
+	}
+	p.signersRevision = revision
+	hasRevoked := false
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if f.descriptor.Proof == nil {
+			continue
+		}
+		if table := f.getTable(); table != nil {
+			// A table has no proofs.
+			hasRevoked = hasRevoked || slices.ContainsFunc(table.ListItems(), func(item *batch.Item) bool { return p.isInFuture(item.GetKnown(nil, true)) })
+		}
+		hasRevoked = hasRevoked || (f.election != nil && p.isRevoked(f, f.election.record))
+		if p.isRevoked(f, f.record) {
+			f.record, hasRevoked = nil, true
+		}
+		if p.isRevoked(f, f.displayed) {
+			// It becomes a restored value, which a current record can overrule.
+			f.floor = cmp.Or(f.floor, &floor{restoredAt: p.now})
+			f.floor.isSigned = false
+		}
+	}
+	if !hasRevoked {
+		return
+	}
+	// The rounds and the provider's clock rest on the revoked times.
+	p.clocks = nil
+	p.cancelFetches()
+	for _, entry := range p.feeds.entries {
+		if entry.feed.descriptor.Proof != nil {
+			p.forgetTimes(entry.feed)
+		}
+	}
+	p.recoverFromPause(0)
+}
