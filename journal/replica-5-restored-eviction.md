@@ -9,7 +9,7 @@
 **First fix.** A restored feed gave way only if, besides, every record's `as_of` and request time was over 12 minutes behind the wall clock. A holder that restarted with a clock that fast still dropped
 a version that was saved a moment ago, and so would all three if its fetcher's clock was slow. `TestFullHolderThatRestartsWithAFastClockDropsNoVersion` shows the first.
 
-**Fix.** No wall clock takes part. The rule existed because the time between runs does not count, so a storage whose runs all end within 11 minutes expired nothing and stayed full; the tooling tester (a model) suspected the same of holders that restart every 2 minutes.
+**Fix.** No wall clock takes part. The rule existed because the time between runs does not count, so a storage whose runs all end within 11 minutes expired nothing and stayed full; the tooling tester (a model) found the same of holders that restart every 2 minutes (tooling-9), whose script now passes.
 Every 15 s a store of over 6 MiB or 1,024 feeds now writes one entry per earlier run (`store/run_age.go`): that run's last time, and how long ago it was at least. The next run continues from there.
 
 **Wrong guess.** We had rejected a clock that continues from run to run, because tabs that share a storage would each advance it. An age per earlier run has no such fault: each tab overwrites it with a valid lower bound.
