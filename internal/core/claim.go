@@ -262,7 +262,9 @@ func (p *Peer) noteRequest(f *feed, fetcher PeerID, c *claim, announcedAt Time) 
 			p.steps.AddSample(p.now-announcedAt, p.transport.GetTypicalRoundTrip())
 		}
 	}
-	if c.kind == claimRequest && c.elapsed > 0 && f.descriptor.Contract.Timing != record.TimingLongPoll {
+	if f.descriptor.Contract.Timing == record.TimingLongPoll {
+		e.ledger.NoteOpenPoll(c.requestID, min(announcedAt, p.now))
+	} else if c.kind == claimRequest && c.elapsed > 0 {
 		if e.ledger.MarkSlow(c.requestID); e.group != nil {
 			e.group.table.MarkSlow(c.requestID)
 		}

@@ -252,10 +252,11 @@ func TestUnversionedUpdateHasOneCountAcrossASplit(t *testing.T) {
 	}
 }
 
-// heartbeatHost answers a long poll for the current version with heartbeats only.
+// heartbeatHost answers a long poll for the current version with heartbeats only, or not at all if isSilent.
 type heartbeatHost struct {
 	*testTab
-	source *stoppableSource
+	source   *stoppableSource
+	isSilent bool
 }
 
 func (h heartbeatHost) Fetch(request FetchRequest) {
@@ -265,7 +266,7 @@ func (h heartbeatHost) Fetch(request FetchRequest) {
 		return
 	}
 	h.source.requestTimes[version] = append(h.source.requestTimes[version], n.now)
-	for delay := schedule.HeartbeatInterval; delay < 20*time.Second; delay += schedule.HeartbeatInterval {
+	for delay := schedule.HeartbeatInterval; delay < 20*time.Second && !h.isSilent; delay += schedule.HeartbeatInterval {
 		h.callAfter(delay, func(now Time) {
 			h.peer.HandleFetchResult(now, request.ID, FetchResult{Outcome: OutcomeUnchanged, IsHeartbeat: true, Version: version, AsOf: testEpoch + (n.now - testLatency).Milliseconds()})
 		})
@@ -273,12 +274,20 @@ func (h heartbeatHost) Fetch(request FetchRequest) {
 }
 
 func TestCanceledLongPollsCountTowardTheirStoppedVersion(t *testing.T) {
+	checkCanceledLongPolls(t, false)
+}
+
+func TestCanceledLongPollsWithoutHeartbeatsCountTowardTheirStoppedVersion(t *testing.T) {
+	checkCanceledLongPolls(t, true)
+}
+
+func checkCanceledLongPolls(t *testing.T, isSilent bool) {
 	t.Parallel()
 	n := newTestNetwork(t, 3)
 	s := newStoppableSource(n, Contract{Timing: record.TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}, time.Hour)
 	for range 30 {
 		tab := n.addTab(Options{})
-		tab.peer.host = heartbeatHost{tab, s}
+		tab.peer.host = heartbeatHost{tab, s, isSilent}
 		tab.subscribe(s.descriptor, SubscribeOptions{})
 		n.run(8 * time.Second)
 		tab.call(tab.peer.Close)

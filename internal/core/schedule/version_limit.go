@@ -136,6 +136,13 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	return end
 }
 
+// NoteOpenPoll takes in that the long poll with id was still open at at. The provider would have answered it with a new version, so that counts as a heartbeat.
+func (l *Ledger) NoteOpenPoll(id uint32, at wire.Time) {
+	if e := l.findEntry(id); e != nil && e.kind == unsettled && e.at >= l.foundAt-timeTolerance && at-e.at >= time.Second {
+		l.addHeartbeat(at)
+	}
+}
+
 // listSlowRequests returns the times of the requests with isSlow.
 func (l *Ledger) listSlowRequests() (slow expiries) {
 	for _, e := range l.entries[:l.entryCount] {
