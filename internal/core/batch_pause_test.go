@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -53,6 +54,30 @@ func TestBlindBatchResumesWithinAMinuteAfterAShortPause(t *testing.T) {
 		s := pauseBlindBatch(n, func() { n.run(pause) })
 		if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 90*time.Second); delay > time.Minute {
 			t.Errorf("an update took %v after a pause of %v, expected at most 1m", delay, pause)
+		}
+		s.checkVersionLimits(t)
+	}
+}
+
+func TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch(t *testing.T) {
+	t.Parallel()
+	for seed, period := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		n := newSeededTestNetwork(t, uint64(seed), 6)
+		s := newBatchedSource(n, Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond}, 4)
+		for _, feed := range s.feeds {
+			feed.period, feed.stoppedAt = period, n.now+64*time.Second
+		}
+		for _, tab := range n.tabs[:5] {
+			s.subscribeFeeds(tab, s.feeds)
+		}
+		n.run(time.Minute)
+		n.tabs[5].isStopped = true
+		n.run(39 * time.Second)
+		for _, feed := range s.feeds {
+			feed.stoppedAt = never
+		}
+		if delay := n.measureLongestDelay(n.tabs[0], s.feeds, time.Minute); delay > 35*time.Second {
+			t.Errorf("period %v: an update took %v after the pause, expected at most 35s", period, delay)
 		}
 		s.checkVersionLimits(t)
 	}

@@ -17,7 +17,7 @@ const SplitShare = 0.75
 // two or three groups request it at once, and a version that has had all its requests stops the feed for 10 minutes.
 const repeatLimit = schedule.MaxRequestsPerVersion / 2
 
-// shortPause is how long a blind feed's version is overdue before its last request but one.
+// shortPause is how long a version is overdue before its last request but one.
 const shortPause = 50 * time.Second
 
 // Count is the number of requests that may have returned a feed's version, up to the one that was answered at At.
@@ -89,6 +89,8 @@ func (i *Item) removeEarlierRequests() {
 func (i *Item) assumeEarlierRequests(a *Answer) {
 	switch limit := uint8(schedule.ComputeVersionLimit(a.Share)); {
 	case limit == schedule.MaxRequestsPerVersion:
+	case a.Share >= SplitShare && i.hasHistory && a.At-i.answeredAt <= abandonmentDelay:
+		// This group has just seen the version before it, so it lacks only the requests that CountUnseenRequests adds.
 	case limit <= schedule.MaxRequestsPerVersion/2 && a.At-i.answeredAt > abandonmentDelay && i.isPausedByDate(a.Date):
 		// This side has not followed the feed, so the return of its share does not bring the count either.
 		i.inherited = Count{schedule.MaxRequestsPerVersion, a.ServedAt}
@@ -116,6 +118,12 @@ func (t *Table) CountUnseenRequests(a *Answer) {
 		if i.unseenCount > i.addedCount && (isPaused || (isOverdue && i.countRemainingRequests(a.At, 1) <= spareCount)) {
 			count := min(i.CountRequests(a.At)+i.unseenCount-i.addedCount, schedule.MaxRequestsPerVersion)
 			i.inherited, i.addedCount = Count{count, a.ServedAt + TimeTolerance}, i.unseenCount
+			if dueAt := i.Plan.GetDueTime(); i.requestID == a.RequestID {
+				// The plan has spread the requests as if it had those too.
+				if i.reserveLastRequest(a); i.Plan.GetDueTime() > dueAt {
+					i.Postpone(i.Plan.GetDueTime())
+				}
+			}
 		}
 		if a.Share >= 1 && i.addedCount == i.unseenCount {
 			// The next split has its own requests.
@@ -174,11 +182,11 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 // reserveLastRequest follows an unchanged answer. It times the last request of a paused version so that the
 // wait for the limit's renewal is at most half of limitWindow. The end of another feed's pause can still advance it.
 func (i *Item) reserveLastRequest(a *Answer) {
-	if dueAt := i.Plan.GetDueTime(); a.Share >= 1 && i.Plan.GetOverdueTime() <= a.At+mergeWindow && dueAt > a.At+lease.FreshnessBound {
+	if dueAt := i.Plan.GetDueTime(); a.Share >= SplitShare && i.Plan.GetOverdueTime() <= a.At+mergeWindow && dueAt > a.At+lease.FreshnessBound {
 		if remainingCount, renewedAt := i.getLedger().GetQuotaRenewal(a.At, &i.Contract); remainingCount == 1 {
 			i.Plan.SetDueTime(max(dueAt, renewedAt-limitWindow/2))
-		} else if remainingCount == spareCount && i.Contract.Timing == record.TimingNone {
-			// The early polls have used the requests that would find a shorter pause.
+		} else if remainingCount == spareCount && (i.Contract.Timing == record.TimingNone || i.inherited.RequestCount > 0) {
+			// The early polls, or another side, have used the requests that would find a shorter pause.
 			i.Plan.SetDueTime(max(dueAt, i.Plan.GetOverdueTime()+shortPause))
 		}
 	}
