@@ -55,6 +55,8 @@ type inspector struct {
 	fileBytes int64
 	visit     Visitor
 	isClaimed map[uint64]bool
+	// hasLostPages is set if damage has cut a subtree off the root.
+	hasLostPages bool
 	// err is the first damage found.
 	err error
 }
@@ -68,13 +70,15 @@ type keyRange struct{ min, max []byte }
 func Inspect(file io.ReaderAt, fileBytes int64, visit Visitor) error {
 	i := inspector{file: file, fileBytes: fileBytes, visit: visit, isClaimed: map[uint64]bool{}}
 	if !i.readLatestMeta() {
-		return i.err
+		i.meta, i.hasLostPages = meta{pageBytes: int64(os.Getpagesize()), pageCount: math.MaxUint64}, true
+	} else {
+		if i.pageCount > uint64(fileBytes/i.pageBytes) {
+			i.reportDamage("it has %d bytes, expected %d pages of %d", fileBytes, i.pageCount, i.pageBytes)
+		}
+		i.walkPage(i.readPage(i.root), nil, keyRange{}, 0)
+		i.checkFreelist()
 	}
-	if i.pageCount > uint64(fileBytes/i.pageBytes) {
-		i.reportDamage("it has %d bytes, expected %d pages of %d", fileBytes, i.pageCount, i.pageBytes)
-	}
-	i.walkPage(i.readPage(i.root), nil, keyRange{}, 0)
-	if hasFreelist := i.checkFreelist(); hasFreelist && i.err != nil && visit != nil {
+	if i.hasLostPages && visit != nil {
 		i.visitUnreachableLeaves()
 	}
 	return i.err
@@ -201,6 +205,7 @@ func (i *inspector) walkPage(page, bucket []byte, bounds keyRange, depth int) {
 	elements, isBranch, isIntact := decodeElements(page, bounds)
 	if !isIntact || depth > maxDepth {
 		i.reportDamage("a page of bucket %q is invalid", bucket)
+		i.hasLostPages = true
 		return
 	}
 	// A write finds a page's entry in its parent by that page's first key.
@@ -217,6 +222,7 @@ func (i *inspector) walkPage(page, bucket []byte, bounds keyRange, depth int) {
 			i.walkPage(i.readPage(e.child), bucket, childBounds, depth+1)
 		case e.isBucket != (bucket == nil) || e.isBucket && len(e.value) < bucketHeaderBytes:
 			i.reportDamage("an entry of bucket %q is invalid", bucket)
+			i.hasLostPages = true
 		case e.isBucket:
 			i.walkBucket(e.key, e.value, depth+1)
 		case i.visit != nil:
@@ -237,12 +243,11 @@ func (i *inspector) walkBucket(name, header []byte, depth int) {
 }
 
 // checkFreelist finds a free page that is in use, which a later write would overwrite, and a page that is neither.
-// It reports whether the list could be read.
-func (i *inspector) checkFreelist() bool {
+func (i *inspector) checkFreelist() {
 	page := i.readPage(i.freelist)
 	if page == nil || order.Uint16(page[8:]) != freelistPage {
 		i.reportDamage("page %d is no freelist", i.freelist)
-		return false
+		return
 	}
 	ids, count := page[pageHeaderBytes:], uint64(order.Uint16(page[10:]))
 	if count == math.MaxUint16 { // The count is then the first element.
@@ -250,7 +255,7 @@ func (i *inspector) checkFreelist() bool {
 	}
 	if count > uint64(len(ids)/8) {
 		i.reportDamage("the freelist has %d entries in %d bytes", count, len(ids))
-		return false
+		return
 	}
 	for index := range count {
 		i.claimPage(order.Uint64(ids[index*8:]))
@@ -258,5 +263,4 @@ func (i *inspector) checkFreelist() bool {
 	if claimedCount := uint64(len(i.isClaimed)) + 2; claimedCount != i.pageCount {
 		i.reportDamage("%d of %d pages are in use or free", claimedCount, i.pageCount)
 	}
-	return true
 }

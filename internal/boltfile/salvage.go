@@ -1,7 +1,7 @@
 package boltfile
 
 // visitUnreachableLeaves passes on, with a nil bucket, the values of the leaves that are neither reachable nor free.
-// Those were below a damaged page. It must follow a complete walk and an intact freelist, because a free page has deleted and replaced entries.
+// Those were below a damaged page. It follows the walk and the freelist. If that is damaged too, deleted and replaced entries are among them, as in an older copy of the file.
 func (i *inspector) visitUnreachableLeaves() {
 	header := make([]byte, pageHeaderBytes)
 	for id := uint64(2); id < min(i.pageCount, uint64(i.fileBytes/i.pageBytes)); id++ {

@@ -152,6 +152,28 @@ func TestDamagedHeldDatabaseKeepsItsIntactPages(t *testing.T) {
 	}
 }
 
+// durable-6.
+func TestHeldEntriesSurviveTheLossOfAnyTwoAdjacentPagesThatAreNoLeaves(t *testing.T) {
+	directory, logger, s := t.TempDir(), slog.New(slog.DiscardHandler), newHeldStore("test")
+	_, err := s.open(directory, logger)
+	requireSuccess(t, err)
+	requireSuccess(t, errors.Join(s.apply(buildHeldBatch(0)), s.close()))
+	intact, pageBytes := readDatabase(t, directory, heldDatabaseName), os.Getpagesize()
+	for offset := 0; offset+2*pageBytes <= len(intact); offset += pageBytes {
+		if bytes.Contains(intact[offset:offset+2*pageBytes], []byte("round 0")) {
+			continue
+		}
+		damaged := slices.Clone(intact)
+		clear(damaged[offset : offset+2*pageBytes])
+		requireSuccess(t, os.WriteFile(filepath.Join(directory, heldDatabaseName), damaged, 0o600))
+		entries, err := s.open(directory, logger)
+		requireSuccess(t, errors.Join(err, s.close()))
+		if len(entries) != damageEntryCount {
+			t.Errorf("two zeroed pages at %d left %d of %d entries", offset, len(entries), damageEntryCount)
+		}
+	}
+}
+
 func isZeroedMetaPage(data []byte) bool {
 	pageBytes := os.Getpagesize()
 	return bytes.Contains(data[:2*pageBytes], make([]byte, pageBytes))

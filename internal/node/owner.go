@@ -94,7 +94,9 @@ func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 	// The Fetch of another process, or the release that ran during a rollback, may or may not have had the same credentials.
 	if o != nil {
 		fetchID, hasSameCredentials := bytes.CutPrefix(stored.ownerTag, tag[:credentialsHashBytes])
-		if stored.isOwnerTagOutdated || hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
+		// The tag covers the content, which dropUnusedContent may have removed.
+		hasNoContent := len(record.CutAnnouncement(stored.record)) == len(stored.record) && !bytes.Equal(stored.ownerTag, publicOwnerTag)
+		if stored.isOwnerTagOutdated || hasNoContent || hasSameCredentials && !bytes.HasPrefix(fetchID, []byte(processID)) {
 			return foreignFloor{isRestoredHidden: true}
 		}
 	}

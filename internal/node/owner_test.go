@@ -11,13 +11,14 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 func TestValueOfAnotherProcessWithFetchIsTheFloorAndHiddenUntilConfirmed(t *testing.T) {
-	record := []byte("record")
-	stored := storedValue{record: record, ownerTag: computeOwnerTag(&owner{fetchID: []byte("earlier process")}, record)}
+	encoded := []byte("record")
+	stored := storedValue{record: encoded, ownerTag: computeOwnerTag(&owner{fetchID: []byte("earlier process")}, encoded)}
 	floor := separateForeignValue(&owner{fetchID: []byte(processID)}, &stored)
 	if stored.record == nil {
 		t.Fatal("the core does not get the stored record")
@@ -79,5 +80,14 @@ func TestRecordThatARollbackHasWrittenStaysTheFloor(t *testing.T) {
 	requireSuccess(t, err)
 	if floor := separateForeignValue(alice, &stored); !floor.isRestoredHidden || string(stored.record) != "later" {
 		t.Errorf("got %+v and the record %q, expected the later record, hidden", floor, stored.record)
+	}
+}
+
+// durable-8.
+func TestPrivateRecordWithoutItsContentStaysTheFloor(t *testing.T) {
+	alice, whole := &owner{credentials: []byte("alice")}, (&core.Record{Version: 7, HasContent: true, Content: []byte("balance")}).Encode()
+	stored := storedValue{record: record.CutAnnouncement(whole), ownerTag: computeOwnerTag(alice, whole)}
+	if floor := separateForeignValue(alice, &stored); !floor.isRestoredHidden || stored.record == nil {
+		t.Errorf("got %+v and the record %q, expected the announcement, hidden", floor, stored.record)
 	}
 }
