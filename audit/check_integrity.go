@@ -74,6 +74,8 @@ func checkVersionRule(h *history, r *result) {
 		if isVersionless(e.Feed) {
 			// A request that was sent just before the publication may return it.
 			isValid = -eventDelayMs <= difference && difference <= e.Time-published.Time+eventDelayMs
+			// An old Date counts as age, so the response of a provider whose clock is slow can be dated by it.
+			isValid = isValid || difference < 0 && slices.ContainsFunc(h.requests[versionKey{e.Feed, e.Version}], func(request entry) bool { return request.Date == e.ProviderVersion })
 		}
 		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
 		isOrdered := isEpochFeed(e.Feed) || e.ProviderVersion >= highest[key]

@@ -151,12 +151,14 @@ func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		writer.Header().Set("Retry-After", strconv.Itoa(retryAfterMs/1000))
 	}
 	e.Status = strconv.Itoa(status)
+	if p.hasOwnDate {
+		date := time.UnixMilli(p.epochMs + int64(p.recorder.getTime())).Add(delay).Truncate(time.Second)
+		e.Date = uint64(date.UnixMilli())
+		writer.Header().Set("Date", date.UTC().Format(http.TimeFormat))
+	}
 	p.recorder.addEntry(e)
 	time.Sleep(delay)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	if p.hasOwnDate {
-		writer.Header().Set("Date", time.UnixMilli(p.epochMs+int64(p.recorder.getTime())).UTC().Format(http.TimeFormat))
-	}
 	writer.WriteHeader(status)
 	// The client may have been killed, so write errors are expected.
 	_, _ = writer.Write(body)

@@ -27,6 +27,8 @@ type entry struct {
 	// ProviderVersion is set for the feeds of orderingSources, where Version numbers the publications. In publish it is the provider's
 	// version or, for a versionless feed, the host's Unix milliseconds. buildHistory moves the Version of a state or get_result here.
 	ProviderVersion uint64 `json:"provider_version,omitempty"`
+	// Date belongs to a request whose response had the provider's clock in its Date header. It is in Unix milliseconds.
+	Date uint64 `json:"date,omitempty"`
 	// RequestID is common to the entries of one request to unreliableSources, which has an entry for each feed that it names.
 	RequestID int64 `json:"request_id,omitempty"`
 	// MissingKey belongs to incomplete_start, whose Status is the exit code and whose Reason is the output.

@@ -10,3 +10,6 @@
 
 **Tests.** Two new cases of `TestEachEditFailsOnlyItsCheck` fail `restored_stale`. `TestScopeFailsForARecordWithoutTraffic` is expected to fail.
 In a real run (`restart`, seed 301) the stricter check passed for all 1,336 stored states. That run failed `restore` 199 times and `refused_client` 3 times.
+
+**A check that was wrong.** With `--provider-date` and a clock 20 s slow (`split`, seed 411), `version_rule` failed for the first version of each feed without versions. Since the fix of field-3 an old `Date` is age,
+so that version is the `Date` itself. The check now also accepts exactly a `Date` that the provider sent with that content.
