@@ -9,7 +9,8 @@ import (
 )
 
 // requireGetAfterAPartitionWithoutTracker cuts callerCount of 16 tabs from the holders. The partition ends while the tracker is down.
-func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int) {
+// The outage begins outageAge before the partition.
+func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int, outageAge time.Duration) {
 	n := newTestNetwork(t, 16)
 	descriptor := newTestDescriptor("eth")
 	id := descriptor.ComputeID("test")
@@ -21,6 +22,7 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int) {
 	n.run(20 * time.Second)
 	version := n.listSaved()[0].Version
 	n.stopTracker()
+	n.run(outageAge)
 	n.partition(func(tab *testTab) int { return compareBools(slices.Contains(callers, tab), false) })
 	n.run(45 * time.Second)
 	n.isCut = nil
@@ -51,13 +53,15 @@ func requireGetAfterAPartitionWithoutTracker(t *testing.T, callerCount int) {
 func TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
 	t.Parallel()
 	for _, callerCount := range []int{5, 8} {
-		requireGetAfterAPartitionWithoutTracker(t, callerCount)
+		requireGetAfterAPartitionWithoutTracker(t, callerCount, 0)
+		requireGetAfterAPartitionWithoutTracker(t, callerCount, 10*time.Second)
 	}
+	requireGetAfterAPartitionWithoutTracker(t, 13, 0)
 }
 
 func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13) })
+	knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13, 10*time.Second) })
 }
 
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {

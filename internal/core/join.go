@@ -84,6 +84,7 @@ func (p *Peer) runJoin() {
 		j.announceAt = min(j.announceAt, p.now+joinInterval)
 	}
 	if j.tracker.ExpireReply(p.now) {
+		p.share.outage.NoteFailure(p.now)
 		p.disconnectTracker()
 	}
 	switch {
@@ -165,7 +166,7 @@ func (p *Peer) mayStayAlone() bool {
 func (p *Peer) getJoinStatus() Status {
 	switch j := &p.join; {
 	case p.share.isJoined:
-	case j.tracker.IsUnreachable():
+	case j.tracker.IsUnreachable() || (j.joinedAt != 0 && p.share.outage.IsEstablished(p.now)):
 		return StatusTrackerUnreachable
 	case p.share.wasJoined || j.joinFailureCount > 0 || j.isolatedAt != 0:
 		return StatusIsolated
@@ -257,7 +258,11 @@ func (p *Peer) backOffTracker(delay time.Duration) {
 	p.updateAllStatuses()
 }
 
-func (p *Peer) noteTrackerFailure() { p.backOffTracker(p.join.tracker.NoteFailure()) }
+func (p *Peer) noteTrackerFailure() {
+	p.share.outage.NoteFailure(p.now)
+	p.reviewOutage()
+	p.backOffTracker(p.join.tracker.NoteFailure())
+}
 
 // announce sends the offers that merge components, or makes the next attempt to join.
 // When no router answers, one expected waiting tab founds the mesh.

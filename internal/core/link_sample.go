@@ -160,7 +160,7 @@ func (p *Peer) reviewSample() {
 	if s.isComplete && ofAllLinks.IsSignificant() && p.role == roleRouter {
 		for _, l := range s.links {
 			if s.isLost(l) {
-				if l.loss = &loss; p.join.tracker.HasFailed() {
+				if l.loss = &loss; p.mayLackTracker() {
 					p.awaitRouter(l, false)
 				}
 			}

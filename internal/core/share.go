@@ -41,6 +41,7 @@ type linkShare struct {
 // shareState is the peer's part in estimating its component's share.
 type shareState struct {
 	account share.Account
+	outage  share.Outage
 	// exchangeCount exchanges remain, the next at exchangeAt.
 	exchangeCount int
 	exchangeAt    Time
@@ -68,7 +69,15 @@ func (p *Peer) getShare() float64 {
 	if p.role != roleRouter {
 		return p.getNeighborShare(func(l *link) float64 { return l.share })
 	}
-	return share.Round(p.share.account.GetLevel(p.now) * p.share.sample.getSurvivingFraction(p.now))
+	return share.Round(p.getShareLevel() * p.share.sample.getSurvivingFraction(p.now))
+}
+
+// getShareLevel returns a router's recorded level, or zero while routers that it has lost may claim its share unseen.
+func (p *Peer) getShareLevel() float64 {
+	if s := &p.share; !s.outage.SuspendsShare(p.now, s.account.GetState().GetLevel()) {
+		return s.account.GetLevel(p.now)
+	}
+	return 0
 }
 
 // getNeighborShare returns the lowest share of the neighboring routers. One on
@@ -91,7 +100,7 @@ func (p *Peer) getNeighborShare(getValue func(*link) float64) float64 {
 func (p *Peer) getRecordedShare() float64 {
 	switch {
 	case p.role == roleRouter:
-		return share.Round(p.share.account.GetLevel(p.now))
+		return share.Round(p.getShareLevel())
 	case p.table.uplink != nil:
 		return p.table.uplink.recordedShare
 	}
@@ -268,6 +277,7 @@ func (p *Peer) encodeShare(w *wire.Writer) {
 	share.EncodeShare(w, p.getShare())
 	share.EncodeShare(w, p.getRecordedShare())
 	w.PutDuration(max(p.share.account.GetLimit().Until-p.now, 0))
+	p.share.outage.GetReport().Encode(w)
 }
 
 // shareReport is what encodeShare wrote. It is zero if that was malformed.
@@ -278,10 +288,11 @@ type shareReport struct {
 	share, recordedShare float64
 	// limitTime is what remains of the sender's share.Limit.
 	limitTime time.Duration
+	outage    share.OutageReport
 }
 
 func (p *Peer) decodeShareReport(l *link, r *wire.Reader) shareReport {
-	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime)}); !r.HasFailed {
+	if report := (shareReport{r.GetUvarint(), share.DecodeState(r, p.now-l.GetRoundTrip()/2), share.DecodeShare(r), share.DecodeShare(r), min(r.GetDuration(), share.MaxLimitTime), share.DecodeOutageReport(r)}); !r.HasFailed {
 		return report
 	}
 	return shareReport{}
@@ -300,6 +311,9 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 	}
 	account, other := &p.share.account, report.state
 	l.share, l.hasShare = report.share, true
+	if p.share.outage.Merge(p.now, report.outage) && p.role == roleRouter {
+		p.share.exchangeCount = shareExchangeCount
+	}
 	// The loss of a router without neighbors is its own, and must not be averaged into the mesh that it rejoins.
 	isRejoining := l.state != linkReady && !p.hasWorkingRouterBesides(l) && other.GetLevel() > account.GetState().GetLevel()
 	// Just after a split, the other router may not have measured its own loss yet.
@@ -310,11 +324,26 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 			limit = share.Limit{Level: report.share, Until: p.now + report.limitTime}
 		}
 		account.Inherit(p.now, other, limit)
+		p.share.outage.Inherit(report.outage)
 		p.share.sample = linkSample{}
 	} else if account.Merge(p.now, other, p.getComponentSize()) {
 		p.share.exchangeCount = shareExchangeCount
 	}
+	p.reviewOutage()
 	p.announceShare()
+}
+
+// reviewOutage reports or refutes a failure of the tracker.
+func (p *Peer) reviewOutage() {
+	s := &p.share
+	if p.role == roleRouter && s.outage.Review(p.now, p.join.tracker.IsConnected(), s.account.GetState().GetLevel()*s.sample.getSurvivingFraction(p.now)) {
+		s.exchangeCount = shareExchangeCount
+	}
+}
+
+// mayLackTracker reports whether this peer, or another router of its component, has failed to reach the tracker.
+func (p *Peer) mayLackTracker() bool {
+	return p.join.tracker.HasFailed() || p.share.outage.IsSuspected()
 }
 
 func (p *Peer) hasWorkingRouterBesides(excluded *link) bool {
@@ -360,6 +389,7 @@ func (p *Peer) tickShare() {
 	} else if p.now-s.unreducedAt > FreshnessBound {
 		s.reducedAt = p.now
 	}
+	p.reviewOutage()
 	p.reviewAwaitedRouters()
 	p.reviewClaim()
 	p.announceShare()

@@ -40,7 +40,7 @@ func (p *Peer) awaitRouter(l *link, isForPause bool) {
 
 // startCorrection precedes forgetShare after a pause.
 func (p *Peer) startCorrection() {
-	if account := &p.share.account; p.join.tracker.HasFailed() && (p.role == roleRouter || account.HasCorrection()) {
+	if account := &p.share.account; p.mayLackTracker() && (p.role == roleRouter || account.HasCorrection()) {
 		account.StartCorrection()
 		for _, l := range p.links.all {
 			if isSampled(l) {

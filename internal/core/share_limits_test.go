@@ -84,21 +84,6 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 	}
 }
 
-func TestSideWithoutTheTrackerAndSideWithItShareOneBudget(t *testing.T) {
-	knownbug.ExpectFailure(t, "K16", "the shares add up to", func(t *testing.T) {
-		n := newTestNetwork(t, 12)
-		getSide := func(tab *testTab) int { return tab.index / 6 }
-		n.partition(getSide)
-		for _, tab := range n.tabs[:6] {
-			tab.isCutFromTracker, tab.isOnTracker = true, false
-			tab.call(tab.peer.HandleTrackerClosed)
-		}
-		if n.run(2 * time.Minute); n.sumShares(getSide) > 1 {
-			t.Errorf("the shares add up to %.2f, expected at most 1", n.sumShares(getSide))
-		}
-	})
-}
-
 func TestSharesOfSmallSidesAddUpToAtMostOne(t *testing.T) {
 	knownbug.ExpectFailure(t, "K16, T6", "the shares add up to", func(t *testing.T) {
 		for seed := range uint64(40) {

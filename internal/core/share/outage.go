@@ -1,0 +1,95 @@
+package share
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+const (
+	// outageDelay is the time for which a failure must stay unrefuted. With the 10 s of a connection timeout it is under claimTime.
+	outageDelay = 5 * time.Second
+	// reportInterval limits the reports of a router that cannot reach a tracker that others reach.
+	reportInterval = 4 * time.Second
+	// failureLifetime covers the longest backoff and the timeout of the next connection.
+	failureLifetime = 20 * time.Second
+	// maxOutageSequence keeps a false report from making the sequence number overflow.
+	maxOutageSequence = 1 << 62
+)
+
+// OutageReport is what routers gossip about the tracker. The highest Sequence spreads over all links.
+type OutageReport struct {
+	// Sequence is made odd by a router that fails to reach the tracker, and even by one that is connected to it.
+	Sequence uint64
+	// IsMeshWide means that the outage was established while the share was whole, so no router that was lost later had the tracker.
+	IsMeshWide bool
+}
+
+// Encode appends o to w.
+func (o OutageReport) Encode(w *wire.Writer) {
+	w.PutUvarint(o.Sequence)
+	w.PutFlags(o.IsMeshWide)
+}
+
+// DecodeOutageReport reads what OutageReport.Encode wrote.
+func DecodeOutageReport(r *wire.Reader) (o OutageReport) {
+	o.Sequence = min(r.GetUvarint(), maxOutageSequence)
+	r.GetFlags(&o.IsMeshWide)
+	return o
+}
+
+// Outage is one peer's view of whether any router of its component reaches the tracker. A component that has lost
+// routers and the tracker must stop paying, because those routers may still reach the tracker and claim the whole share.
+type Outage struct {
+	report    OutageReport
+	changedAt wire.Time
+	// failedAt is the last failure of this peer's own connection, or zero.
+	failedAt wire.Time
+}
+
+// GetReport returns the report to gossip.
+func (o *Outage) GetReport() OutageReport { return o.report }
+
+// NoteFailure records that this peer's connection to the tracker failed or timed out.
+func (o *Outage) NoteFailure(now wire.Time) { o.failedAt = now }
+
+// IsSuspected reports whether a router has failed to reach the tracker, and none has reached it since.
+func (o *Outage) IsSuspected() bool { return o.report.Sequence%2 == 1 }
+
+// IsEstablished reports whether a router with a connection would have refuted the failure by now.
+func (o *Outage) IsEstablished(now wire.Time) bool {
+	return o.IsSuspected() && now-o.changedAt >= outageDelay
+}
+
+// SuspendsShare reports whether a component at level must not pay.
+func (o *Outage) SuspendsShare(now wire.Time, level float64) bool {
+	return level < fullLevel && o.IsEstablished(now) && !o.report.IsMeshWide
+}
+
+// Merge takes in a neighboring router's report, and reports whether that changed the sequence number.
+func (o *Outage) Merge(now wire.Time, other OutageReport) (hasChanged bool) {
+	if hasChanged = other.Sequence > o.report.Sequence; hasChanged {
+		o.report, o.changedAt = OutageReport{Sequence: other.Sequence}, now
+	}
+	return hasChanged
+}
+
+// Inherit accompanies Account.Inherit, and follows Merge.
+func (o *Outage) Inherit(other OutageReport) {
+	if other.Sequence == o.report.Sequence {
+		o.report = other
+	}
+}
+
+// Review adds a router's own state, and reports whether that changed the sequence number. level is that of its component.
+func (o *Outage) Review(now wire.Time, isConnected bool, level float64) (hasChanged bool) {
+	if isConnected {
+		o.failedAt = 0
+	}
+	isFailing := o.failedAt != 0 && now-o.failedAt < failureLifetime && now-o.changedAt >= reportInterval
+	if (o.IsSuspected() && isConnected) || (!o.IsSuspected() && isFailing) {
+		return o.Merge(now, OutageReport{Sequence: o.report.Sequence + 1})
+	}
+	o.report.IsMeshWide = o.report.IsMeshWide || (level >= fullLevel && o.IsEstablished(now))
+	return false
+}
