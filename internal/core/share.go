@@ -390,6 +390,9 @@ func (p *Peer) tickShare() {
 		s.reducedAt = p.now
 	}
 	p.reviewOutage()
+	if p.role == roleRouter && s.account.ReviewTotal(p.now) {
+		p.spreadShare()
+	}
 	p.reviewAwaitedRouters()
 	p.reviewClaim()
 	p.announceShare()

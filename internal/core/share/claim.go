@@ -132,7 +132,7 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 	if other.Component == 0 || other.Component == own.Component {
 		return
 	}
-	if other.Share > 0 {
+	if a.total.add(other); other.Share > 0 {
 		c.shareSeenAt = now
 	}
 	if other.Share > 0 || other.outranks(own) {

@@ -141,6 +141,7 @@ type Account struct {
 	replacedGrant uint32
 	replacedAt    wire.Time
 	claim         claim
+	total         total
 	limit         Limit
 	correction    correction
 }
