@@ -85,17 +85,16 @@ func TestCongestedTabRepeatsALostSubscription(t *testing.T) {
 }
 
 func TestSharesOfSmallSidesAddUpToAtMostOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "K16, T6", "the shares add up to", func(t *testing.T) {
-		for seed := range uint64(40) {
-			n := newSeededTestNetwork(t, seed, 30)
-			getSide := func(tab *testTab) int { return tab.index % 3 }
-			n.partition(getSide)
-			// The tolerance is the rounding of a share on the wire.
-			if n.run(20 * time.Second); n.sumShares(getSide) > 1.01 {
-				t.Fatalf("seed %d: the shares add up to %.2f, expected at most 1", seed, n.sumShares(getSide))
-			}
+	t.Parallel()
+	for seed := range uint64(40) {
+		n := newSeededTestNetwork(t, seed, 30)
+		getSide := func(tab *testTab) int { return tab.index % 3 }
+		n.partition(getSide)
+		// The tolerance is the rounding of a share on the wire.
+		if n.run(20 * time.Second); n.sumShares(getSide) > 1.01 {
+			t.Fatalf("seed %d: the shares add up to %.2f, expected at most 1", seed, n.sumShares(getSide))
 		}
-	})
+	}
 }
 
 func TestNewcomerAtARestartedTrackerTakesNoSecondShare(t *testing.T) {
@@ -130,23 +129,25 @@ func TestSurvivorsOfMostTabsStayLiveWithoutATracker(t *testing.T) {
 }
 
 func TestVisitorsAfterAnUnreachableFirstOneAreLiveWithin30Seconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "earlier-1", "the second visitor waited", func(t *testing.T) {
-		for seed := range uint64(20) {
-			n, descriptor := newSeededTestNetwork(t, seed, 0), newTestDescriptor("eth")
-			n.partition(func(tab *testTab) int { return min(tab.index, 1) })
-			id := n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
-			n.run(8 * time.Second)
-			startedAt := n.now
-			for range 3 {
-				n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
-				n.run(3 * time.Second)
-			}
-			for n.now < startedAt+2*time.Minute && slices.ContainsFunc(n.tabs[1:], func(tab *testTab) bool { return tab.values[id].Record == nil }) {
-				n.run(100 * time.Millisecond)
-			}
-			if wait := n.now - startedAt; wait >= 30*time.Second {
-				t.Errorf("seed %d: the second visitor waited %v, expected under 30 s", seed, wait)
+	t.Parallel()
+	for seed := range uint64(20) {
+		n, descriptor := newSeededTestNetwork(t, seed, 0), newTestDescriptor("eth")
+		n.partition(func(tab *testTab) int { return min(tab.index, 1) })
+		id := n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+		n.run(8 * time.Second)
+		startedAt := n.now
+		for range 3 {
+			n.addTab(Options{}).subscribe(descriptor, SubscribeOptions{})
+			n.run(3 * time.Second)
+		}
+		for n.now < startedAt+2*time.Minute && slices.ContainsFunc(n.tabs[1:], func(tab *testTab) bool { return tab.values[id].Record == nil }) {
+			n.run(100 * time.Millisecond)
+			if sum := n.sumShares(func(tab *testTab) int { return min(tab.index, 1) }); sum > 1 {
+				t.Fatalf("seed %d: the shares add up to %.2f, expected at most 1", seed, sum)
 			}
 		}
-	})
+		if wait := n.now - startedAt; wait >= 30*time.Second {
+			t.Errorf("seed %d: the second visitor waited %v, expected under 30 s", seed, wait)
+		}
+	}
 }

@@ -61,9 +61,14 @@ func TestNestedSplitsMultiplySharesAndMergingRestoresThem(t *testing.T) {
 		}
 		n.partition(getSide)
 		n.run(8 * time.Second)
-		for range 40 {
-			if sum := n.sumShares(getSide); sum > 1.1 {
-				t.Fatalf("bounds %v: the shares add up to %.3f at %v, expected at most 1.1", bounds, sum, n.now)
+		for second := range 40 {
+			// The tracker has shown the sum 20 s after the split. The tolerance is then the rounding of a share on the wire.
+			limit := 1.1
+			if second >= 12 {
+				limit = 1.01
+			}
+			if sum := n.sumShares(getSide); sum > limit {
+				t.Fatalf("bounds %v: the shares add up to %.3f at %v, expected at most %v", bounds, sum, n.now, limit)
 			}
 			n.run(time.Second)
 		}

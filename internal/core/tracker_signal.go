@@ -202,7 +202,7 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 	switch {
 	case l == nil || !l.isFromTracker || l.peer != 0 || l.state != linkAwaitingAnswer:
 	case len(description) > 0:
-		if p.join.attempts.NoteAnswer(); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
+		if p.join.attempts.NoteAnswer(header.isFromRouter && header.component.Size == 1); p.assignPeer(l, cmp.Or(header.answerer, answer.Peer)) {
 			p.acceptAnswer(l, description)
 		}
 	case header.isFromRouter:

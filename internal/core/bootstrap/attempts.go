@@ -23,6 +23,8 @@ const (
 // Attempts counts the signals since the peer connected to the tracker, or lost its mesh.
 type Attempts struct {
 	count, sentOfferCount, answerCount int
+	// loneAnswerCount counts the answers of routers that have no neighbor.
+	loneAnswerCount int
 	// candidateOfferCount counts the offers from tabs that may found a mesh.
 	candidateOfferCount int
 	// receiveOnlyCount counts the members that answered the first attempt, and can neither give a link nor found a mesh.
@@ -34,8 +36,12 @@ func (a *Attempts) NoteAttempt(offerCount int) {
 	a.count, a.sentOfferCount = a.count+1, a.sentOfferCount+offerCount
 }
 
-// NoteAnswer counts an answer with a description.
-func (a *Attempts) NoteAnswer() { a.answerCount++ }
+// NoteAnswer counts an answer with a description. isFromLoneRouter means that its sender is a component by itself.
+func (a *Attempts) NoteAnswer(isFromLoneRouter bool) {
+	if a.answerCount++; isFromLoneRouter {
+		a.loneAnswerCount++
+	}
+}
 
 // NoteCandidateOffer counts an offer from a tab that is not receive-only.
 func (a *Attempts) NoteCandidateOffer() { a.candidateOfferCount++ }
@@ -93,6 +99,10 @@ func (a *Attempts) CountRejoinOffers(memberCount int) int {
 func (a *Attempts) DrawFounder(memberCount int, drawFraction func() float64) bool {
 	if a.sentOfferCount == 0 || memberCount == 0 {
 		return false
+	}
+	if a.count > 1 && a.answerCount > 0 && a.loneAnswerCount == a.answerCount && memberCount <= RetryOfferCount+1 {
+		// Every member has had an offer, and only tabs that nobody has linked to have answered. They will found no mesh for the others.
+		return true
 	}
 	// The tracker also counts sleeping and receive-only tabs. Every other member answers offers or sends as many as this one.
 	otherCount := float64(memberCount - 1)

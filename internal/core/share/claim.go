@@ -83,6 +83,8 @@ type claim struct {
 	lastOfferCount, lastMemberCount int
 	// These are the last times of a loss or tracker outage, of a foreign share, and of any contender.
 	disruptedAt, shareSeenAt, contenderSeenAt wire.Time
+	// inferiorSeenAt is when a lone tab that must yield to this component last showed a share.
+	inferiorSeenAt wire.Time
 	// superior is a component to which this one must yield, unless they merge.
 	superior                      uint32
 	superiorSince, superiorSeenAt wire.Time
@@ -135,7 +137,11 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 	if a.total.add(other); other.Share > 0 {
 		c.shareSeenAt = now
 	}
-	if other.Share > 0 || other.outranks(own) {
+	// A router whose every announce reaches all members sees for itself when that tab has yielded, and needs no abort by another.
+	isSeenByAll := c.lastOfferCount > 0 && c.lastOfferCount >= c.lastMemberCount-1
+	if other.Share > 0 && other.Size == 1 && own.isMuchLargerThan(other) && isSeenByAll && !a.state.IsNewMesh {
+		c.contenderSeenAt, c.inferiorSeenAt = now, now
+	} else if other.Share > 0 || other.outranks(own) {
 		c.contenderSeenAt = now
 		// Until a label has spread, the component's own members advertise the previous one.
 		c.isContested = c.isContested || a.state.IsNewMesh || now-c.labelAt >= spreadTime
@@ -193,12 +199,13 @@ func (a *Account) ReviewClaim(now wire.Time, census Census, entropy uint32) (has
 	isAborted, claimedLevel := c.isContested || s.Grant == s.getGrant() || (s.IsNewMesh && !isNewMesh), math.Exp(-s.RecentDeficit)
 	// Only an attempt under a new id can cancel the recent losses. An id that stays keeps the ranks of components stable.
 	needsNewID := claimedLevel <= minClaimedLevel || (claimedLevel < fullLevel && (isAborted || s.Deficit-s.RecentDeficit < Tolerance))
+	awaitsYield := c.inferiorSeenAt != 0 && now-c.inferiorSeenAt < yieldDelay
 	switch {
 	case s.Component == 0 || needsNewID:
 		a.setLabel(now, Label{max(entropy, 1), s.Attempt + 1, isNewMesh}, now)
 	case isAborted:
 		a.setLabel(now, Label{s.Component, s.Attempt + 1, isNewMesh}, s.DrawnAt)
-	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay && isSearched:
+	case now-watchedSince >= duration && census.CountedAt >= watchedSince+RecountDelay && isSearched && !awaitsYield:
 		a.completeAttempt(now)
 	default:
 		return false
