@@ -61,7 +61,11 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}
-	p.openElection(f).askedAt = 0
+	e := p.openElection(f)
+	if e.askedAt = 0; e.isHolder && watched.isOverdue(p.now) && !f.isGroup() {
+		// A holder keeps its list when it volunteers, and would resign at once behind five members that have crashed.
+		p.removeFailedMembers(f)
+	}
 	// The lowest tickets register first, and so get the places.
 	askAt := p.now + time.Duration(min(ticket/min(threshold, 1), 1)*float64(p.getStep())/2)
 	f.membership = &membership{registration: registration{askAt: askAt}, actAt: askAt, termEnd: p.now + p.addJitter(memberTerm)}

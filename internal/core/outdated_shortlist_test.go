@@ -1,0 +1,25 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyWatcherFetchesAlthoughItsListAsAHolderIsFullOfCrashedMembers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		n, descriptor := newSeededTestNetwork(t, seed, 3), newTestDescriptor("eth")
+		watcher := n.listClosestTabs(descriptor.ComputeID("test"))[1+seed%2]
+		id := watcher.subscribe(descriptor, SubscribeOptions{})
+		watcher.runAction(func(p *Peer) {
+			e := p.openElection(p.feeds.get(id))
+			e.isHolder = true
+			for peer := PeerID(1); peer <= 5; peer++ {
+				e.shortlist.Hear(address{Peer: peer, Gateway: peer}, p.now, p.now)
+			}
+			e.shortlist.RankAll()
+		})
+		n.run(20 * time.Second)
+		n.requireLive([]*testTab{watcher}, descriptor)
+	}
+}
