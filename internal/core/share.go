@@ -373,7 +373,11 @@ func (p *Peer) getComponentSize() float64 {
 // tickShare runs once per tick.
 func (p *Peer) tickShare() {
 	s := &p.share
-	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker.IsConnected() {
+	// Without a tracker no claim would cancel the deficit that a negative one still has to offset at the neighbors.
+	if !s.outage.IsSuspected() || s.exchangeCount == 0 || s.account.GetState().Deficit >= 0 {
+		s.account.Decay()
+	}
+	if p.lacksWholeShare() && p.join.tracker.IsConnected() {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
 	}

@@ -147,7 +147,9 @@ func (a *Account) Observe(now wire.Time, other Advertisement, size float64) {
 		c.isContested = c.isContested || a.state.IsNewMesh || now-c.labelAt >= spreadTime
 	}
 	isDisproportionate := other.isMuchLargerThan(own) && own.Share > rankFactor*(own.Size-1)/(own.Size+other.Size-2)
-	if own.Share > 0 && other.outranks(own) && (isDisproportionate || own.Share+other.Share > maxShareSum) {
+	// ReviewTotal corrects two partial shares, and keeps their ratio.
+	isDoubleClaim := max(own.Share, other.Share) == 1 && own.Share+other.Share > maxShareSum
+	if own.Share > 0 && other.outranks(own) && (isDisproportionate || isDoubleClaim) {
 		a.considerYielding(now, other.Component)
 	}
 }
