@@ -247,6 +247,10 @@ func (p *Peer) handleShare(l *link, r *wire.Reader) {
 	var hasRecentLoss bool
 	r.GetFlags(&hasRecentLoss)
 	transfer, report := share.DecodeTransfer(r), p.decodeShareReport(l, r)
+	if kind == shareReply && !r.HasFailed && p.role != roleRouter && l.declaredRole == roleRouter {
+		// The neighbor has applied its half of an average that this peer requested before its pause.
+		s.account.AddToCorrection(report.state, transfer)
+	}
 	if p.mergeShare(l, report); r.HasFailed || p.role != roleRouter || l.declaredRole != roleRouter {
 		return
 	}
@@ -373,11 +377,7 @@ func (p *Peer) getComponentSize() float64 {
 // tickShare runs once per tick.
 func (p *Peer) tickShare() {
 	s := &p.share
-	// Without a tracker no claim would cancel the deficit that a negative one still has to offset at the neighbors.
-	if !s.outage.IsSuspected() || s.exchangeCount == 0 || s.account.GetState().Deficit >= 0 {
-		s.account.Decay()
-	}
-	if p.lacksWholeShare() && p.join.tracker.IsConnected() {
+	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker.IsConnected() {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
 	}

@@ -32,6 +32,13 @@ func (a *Account) noteInherit(other State) {
 	}
 }
 
+// AddToCorrection is AddTransfer for a router that has paused since its request.
+func (a *Account) AddToCorrection(other State, t Transfer) {
+	if a.HasCorrection() && other.Grant == a.correction.grant {
+		a.correction.deficit += t.Deficit
+	}
+}
+
 // HasCorrection reports whether a correction has started and not ended.
 func (a *Account) HasCorrection() bool { return a.correction.grant != 0 }
 
