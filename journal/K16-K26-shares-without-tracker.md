@@ -1,21 +1,46 @@
 # K16, K26, T6: shares when a side has no tracker
 
-**Found in** the project's earlier records. **Open.**
+**Found in** the project's earlier records. **K16 and T6 are partly fixed. K26 is open, because the cost limits win.** All figures are simulated.
 
-K16: a side that alone loses the tracker keeps its share while the other claims the whole, which costs 2.2 per update. K26: when most tabs leave during a tracker outage, the rest stop until it ends.
+K16: a side that alone lost the tracker kept its share while the other claimed the whole, which cost 2.2 per update. K26: when most tabs leave during a tracker outage, the rest stop until it ends.
 
 ## Why both cannot be closed
 
 A group that has lost its other neighbors and the tracker has the same inputs in two cases: the others have left and the tracker is down, or they run behind a partition and still reach it.
 K26 asks the group to pay in the first case. In the second the others see only a loss, as if the group had crashed, and must claim its share, or every departure would lower the share for good. K16 then asks the group not to pay.
-Any rule that closes one leaves the other open.
+Even where all knew of the outage, twelve groups of a twelfth each have the inputs of the last twelfth of a mesh, and 8 requests per version cannot pay for them all.
 
-Either could be closed alone. A side without a tracker could give up its share before the other's claim ends, after 16 s. Every loss of a twelfth of the routers during an outage would then stop all feeds, where today it takes over three quarters.
-That trade was not made.
+## The fix of K16
+
+Routers gossip a sequence number, which a router that fails to reach the tracker makes odd, and one that is connected makes even (`share/outage.go`). Once it has been odd for 5 s, a component
+that lacks the whole share stops paying. That is before the other side's claim ends, also when the connections only time out. The level is kept, so links that answer again restore it.
+
+| option | verdict |
+| --- | --- |
+| stop after every loss without a tracker | One crash among twelve tabs would stop all feeds for the rest of any outage. Not built. |
+| stop under three quarters | Leaves K16 whenever the larger side loses the tracker. Not built. |
+| each router acts on its own failures | Most routers of a large mesh never dial the tracker, and one blocked device would stop its leaves. Not built. |
+| gossip the time of the last contact | Every delayed message would move that time forward. Not built. |
+| stop, unless the outage was established while the share was whole | Chosen. Every router that is lost later had no tracker either. |
+
+**Cost.** If a sixteenth of the routers or more are lost from about 20 s before an outage to 5 s into it, all feeds stop until the tracker or those routers return. One host that runs both the only tracker and
+a peer of a small mesh does that when it fails. Messages with a share are 2 bytes longer, and each change of the number costs every router up to five exchanges.
+
+**What remains.** A tracker that returns to one side only, a lost part of under a sixteenth that keeps it, and a newcomer that reaches a tracker which the whole mesh cannot. The mesh has the same inputs as in a plain outage,
+so only stopping in every outage would close these. When a stopped side gets the tracker back beside one that has claimed, it pays for 6 s until one of them yields, and for good if its share is under a quarter.
 
 ## The sampling error
 
-With the tracker, the shares of three sides of 30 tabs can add up to about 1.1, because each side estimates its size from a few links. Rounding each estimate down by its error would stop sides that are really large enough.
-That was not tried. `TestNestedSplitsMultiplySharesAndMergingRestoresThem` still allows 1.1.
+Each side estimates its size from its links, and the errors of all sides have the same sign if few links cross the split. Three sides of 12 tabs added up to 1.22, and a second split along the same line to 1.31.
 
-**Tests,** all expected to fail: `TestSideWithoutTheTrackerAndSideWithItShareOneBudget`, `TestSurvivorsOfMostTabsStayLiveWithoutATracker`, `TestSharesOfSmallSidesAddUpToAtMostOne`.
+| option | highest sum of 20 seeds, 20 s after a split into three of 12, 18 and 30 tabs |
+| --- | --- |
+| before | 1.22, not measured, 1.12 |
+| round each estimate down by 2.5 standard errors | 1.21, 1.16, 0.91. A small mesh underestimates its routers, and takes its links for all pairs. The median of 30 tabs fell from 0.95 to 0.75. Removed. |
+| divide by the sum that the tracker shows for 9 s (`share/total.go`) | 1.01 each, which is the rounding on the wire. The medians stay. Chosen. |
+
+With that, two partial shares of 0.48 and 0.83 were corrected and also made one side yield, which left it 0.35. Only a whole share now makes a side yield for the sum, and they become 0.37 and 0.63.
+The sum can still be over 1 in the first 20 s of a split (1.03 for five sides of 30 tabs at that time), and throughout one that begins during an outage.
+
+**Tests.** `TestSideWithoutTheTrackerAndSideWithItShareOneBudget` and `TestSharesOfSmallSidesAddUpToAtMostOne` fail without their fixes. `TestCrashesDuringATrackerOutageLeaveFeedsLive` and
+`TestSideKeepsItsShareWhileOneOfItsRoutersReachesTheTracker` bound the cost. Expected to fail: `TestTrackerThatReturnsToOneSideLeavesOneBudget`, `TestSurvivorsOfMostTabsStayLiveWithoutATracker`.

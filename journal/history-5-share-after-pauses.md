@@ -17,4 +17,10 @@ Letting a router's deficit decay while all its links answer was rejected, since 
 
 **Cost.** One lookup or ping per lost router every 2 s, for at most 35 s, and only during a tracker outage.
 
-**Limit.** A router that has not tried the tracker, as most in a large mesh, does not know of the outage and follows nothing. Pauses of over 35 s are not covered either.
+**Large meshes.** Most of their routers have not tried the tracker, and followed nothing: 100 tabs ended at 0.54 and 0.64. They now learn of the outage [by gossip](K16-K26-shares-without-tracker.md#the-fix-of-k16).
+Test: `TestOverlappingPausesLeaveALargeMeshTheWholeShareWithoutATracker`.
+
+**A fourth leak.** A router that paused between its request for an average and the reply dropped its half of the transfer. That half now goes into its correction. With the decay of deficits switched off, the highest
+sum of 12 deficits in 24 seeds fell from 1.40 to 0.50; from 0.77 the share is under 1. Not decaying negative deficits during an outage only moved the failure to another seed, and was removed.
+
+**Limit.** A reply whose link has closed is still lost. After 60 pauses, 1 of 48 seeds ended with a share of 0.90, which stays live. Pauses of over 35 s are not covered.
