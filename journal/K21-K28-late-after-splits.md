@@ -1,9 +1,20 @@
 # K21, K28: late deliveries in and after splits
 
-**Found in** the project's earlier records. **Open, and not traced.**
+**Found in** the project's earlier records. **Open, and partly traced.**
 
 K28: seeds 13, 69, 75, 235, 285 and 312 of `TestRandomSplits` passed when they were run again. Nothing was changed for them, and every change to the protocol shifts a seed's trace, so that shows no fix.
 Seed 385, with an overloaded tab, has failed in every build that was tried. `TestMeshWithAnOverloadedTabConvergesAfterItsFaults` runs it, and is expected to fail.
 
 K21: the audit's run was not repeated. In the core's simulation, batched feeds behind lagging replicas lack a version on the largest side for 41 to 57 s, on the first seed.
 `TestBatchedFeedsReachTheLargestSideOfASplitInTime` is expected to fail. Its cause may differ from the audit's.
+Since the later changes to batches, none of its 30 seeds is late in a split. Seeds 5 and 28 lack a version for 26 s, against a limit of 25, in the first 45 s of the mesh. That was not traced.
+
+## Other schedules (simulated)
+
+| run | what failed | cause |
+| --- | --- | --- |
+| `TestRandomSplits` 8173, 8194, 8197 | 3 to 4% stale after the faults | Versions arrive at once, but a device whose clock has jumped an hour ahead gives no lease after a few fetches in a row. Without that event, 8197 has no stale time. |
+| `TestRandomSplits` 8175 | 1.65 requests per update after the faults | The checker drops a tab for good once it has misbehaved. It then counts the requests for feeds that only this tab watches, but not their updates. With them the figure is 1.16. |
+| `many-splits`, 30 tabs, seeds 10 and 13 | one feed stale for good | [Fixed](K28-crashed-members-on-a-holders-list.md). |
+| the same, seeds 3 and 11 | one `Get` of 10.6 s during the mass crash; four of 18 s among the three survivors | Both resemble the cases of [K12](K12-late-get-on-bad-networks.md): all neighbors leave, and 20 calls a second on three tabs. Not traced further. |
+| `islands`, 300 tabs | 46 late calls of `Get` | All succeeded, in 11 to 18 s, and all overlap the 10 s in which each link takes 4 s. One round trip over two links then takes 16 s. This is K12, and the scenario's targets allow it. |
