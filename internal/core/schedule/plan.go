@@ -99,6 +99,7 @@ func (p *Plan) SetDueTime(at wire.Time) { p.dueAt = at }
 
 // Observe settles request id in ledger, and plans the next one. It returns what the feed adds to its provider's Pool.
 func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *Observation) (pooled Pool) {
+	failureCount := int(p.failureCount)
 	// A wake that ended a failure leaves the one for the end of a pause.
 	p.failureCount, p.retryAt, p.wasWoken = 0, 0, p.wasWoken && p.failureCount == 0
 	if o.IsHeartbeat && o.Verdict == record.VerdictSame {
@@ -143,6 +144,10 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		p.checkedAt, p.hasVersion = o.ServedAt, true
 	}
 	ledger.Settle(id, o.ServedAt, answer)
+	if failureCount > 0 && o.Verdict.IsAccepted() && o.Current != nil && hasOutlastedContract(contract, ledger, o) {
+		// The first failure was only its fetcher's, so the plan has not counted it.
+		ledger.chargeFailures(failureCount+1, o)
+	}
 	q := ledger.getQuota(o.ServedAt, contract, o.Share)
 	q.isNewFeed = q.isNewFeed || (isFirstVersion && !ledger.HasExcess())
 	p.dueAt = p.chooseDueTime(contract, o, q)

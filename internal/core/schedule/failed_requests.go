@@ -1,0 +1,36 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// A failed request counts toward the version that was current, which only a later answer shows. If that version has
+// outlasted its contract, the failures before the answer were probably its own, and it is left fewer requests.
+
+const (
+	maxChargedFailureCount = MaxRequestsPerVersion / 2
+	// keptRequestCount requests are left for the end of the pause, because an outage of any length can precede it.
+	keptRequestCount = 2
+)
+
+// hasOutlastedContract reports whether o, which is accepted, shows a version after it should have been replaced.
+func hasOutlastedContract(contract *record.Contract, ledger *Ledger, o *Observation) bool {
+	age := o.ServedAt - ledger.foundAt
+	if o.HasClock && o.Current.PublishedAt != 0 {
+		age = o.ServedAt - o.toLocal(o.Current.PublishedAt)
+	}
+	return contract.Timing != record.TimingSampled && IsOverdue(contract, age-time.Second)
+}
+
+// chargeFailures follows Settle. It lists failureCount requests for the version of o, under ids that are equal on all sides of a split.
+func (l *Ledger) chargeFailures(failureCount int, o *Observation) {
+	firstID := ^uint32(o.Current.Version) * MaxRequestsPerVersion
+	for index := range uint32(min(failureCount, maxChargedFailureCount)) {
+		if !l.HasRequest(firstID+index) && l.CountAnswers(o.ServedAt) < MaxRequestsPerVersion-keptRequestCount && l.entryCount < maxEntryCount {
+			// The window already has its cost.
+			l.addEntry(entry{at: o.ServedAt, id: firstID + index, cost: requestCost, kind: AnswerSame})
+		}
+	}
+}
