@@ -13,4 +13,4 @@ A group with that share which has seen the version before within 20 s assumes no
 **Cost.** After a crash, a pause of 10 to 20 s is found after about 55 s in place of 25 s.
 
 **Open.** A pause of over 55 s just after a crash still lasts until 5 minutes after its version, as for a blind feed. See [K19](K19-last-request-of-a-paused-batched-feed.md).
-So does a shorter one if the version has had six requests before the charge. In the original script that left 1 of 12 batched feeds stale, where 10 had been; no running test shows that case.
+So does a shorter one if the version has had six requests before the charge. In the original script that left 1 of 12 batched feeds stale, where 10 had been. `TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch` is expected to fail.

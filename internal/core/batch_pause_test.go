@@ -61,6 +61,16 @@ func TestBlindBatchResumesWithinAMinuteAfterAShortPause(t *testing.T) {
 
 func TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch(t *testing.T) {
 	t.Parallel()
+	checkPauseAfterCrash(t, 35*time.Second)
+}
+
+func TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "load-5", "after the pause", func(t *testing.T) { checkPauseAfterCrash(t, 130*time.Second) })
+}
+
+// checkPauseAfterCrash starts the pause 4 s after the crash. Without the crash, a request follows about 60 and 150 s after its start.
+func checkPauseAfterCrash(t *testing.T, pause time.Duration) {
 	for seed, period := range []time.Duration{2 * time.Second, 5 * time.Second} {
 		n := newSeededTestNetwork(t, uint64(seed), 6)
 		s := newBatchedSource(n, Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond}, 4)
@@ -72,7 +82,7 @@ func TestCrashOfAnIdlePeerDoesNotLengthenAShortPauseOfABatch(t *testing.T) {
 		}
 		n.run(time.Minute)
 		n.tabs[5].isStopped = true
-		n.run(39 * time.Second)
+		n.run(4*time.Second + pause)
 		for _, feed := range s.feeds {
 			feed.stoppedAt = never
 		}

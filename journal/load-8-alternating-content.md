@@ -1,0 +1,10 @@
+# load-8: a feed without versions whose content alternates can stall (open)
+
+**Found by** the load tester (a model): 84 to 123 s without a request in 6 of 40 feeds, with no fault. They were marked stale.
+
+**Cause.** A, B, A between two requests is an unchanged answer, so the plan backs off as for a stopped feed, and each later request has an even chance of the same.
+
+**Why no fix exists.** A provider that has stopped at A gives the same answers. Polling it on would pass 8 requests for one update, so the feed must slow down in both cases. No code was tried.
+With the timing `sampled` each sample is an update, and the feed does not stall.
+
+**Tests.** `TestPolledFeedWithAlternatingContentDoesNotStall` is expected to fail. `TestSampledFeedWithAlternatingContentDoesNotStall` passes.
