@@ -21,6 +21,10 @@ Letting a router's deficit decay while all its links answer was rejected, since 
 Test: `TestOverlappingPausesLeaveALargeMeshTheWholeShareWithoutATracker`.
 
 **A fourth leak.** A router that paused between its request for an average and the reply dropped its half of the transfer. That half now goes into its correction. With the decay of deficits switched off, the highest
-sum of 12 deficits in 24 seeds fell from 1.40 to 0.50; from 0.77 the share is under 1. Not decaying negative deficits during an outage only moved the failure to another seed, and was removed.
+sum of 12 deficits in 24 seeds fell from 1.40 to 0.50; from 0.77 the share is under 1.
+
+**A fifth.** A router that undoes a loss gets a negative deficit, which decayed before slow links had carried it to the others. In `islands` at 30 tabs the share so ended at 0.67, and no tab was joined.
+During an outage it now stays while an exchange is pending or a neighbor lacks the whole share. `TestScenariosHoldThePromises/islands/tabs=30` failed without that.
+We first blamed the 5 s after which an outage counts as known to all. With 3 s `islands` still failed, and K16 came back.
 
 **Limit.** A reply whose link has closed is still lost. After 60 pauses, 1 of 48 seeds ended with a share of 0.90, which stays live. Pauses of over 35 s are not covered.

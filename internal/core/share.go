@@ -377,7 +377,10 @@ func (p *Peer) getComponentSize() float64 {
 // tickShare runs once per tick.
 func (p *Peer) tickShare() {
 	s := &p.share
-	if s.account.Decay(); p.lacksWholeShare() && p.join.tracker.IsConnected() {
+	if !p.mustKeepNegativeDeficit() {
+		s.account.Decay()
+	}
+	if p.lacksWholeShare() && p.join.tracker.IsConnected() {
 		// Routers on the tracker must learn of a new label first, or they would advertise a second component.
 		s.exchangeCount = max(s.exchangeCount, 1)
 	}
@@ -400,6 +403,13 @@ func (p *Peer) tickShare() {
 	p.reviewAwaitedRouters()
 	p.reviewClaim()
 	p.announceShare()
+}
+
+// mustKeepNegativeDeficit reports whether this router has undone a loss that its neighbors may still count. Without a tracker no claim would cancel their part.
+func (p *Peer) mustKeepNegativeDeficit() bool {
+	s := &p.share
+	return s.outage.IsSuspected() && s.account.GetState().Deficit < 0 &&
+		(s.exchangeCount > 0 || slices.ContainsFunc(p.table.ListRouters(), func(r router) bool { return r.Link.hasShare && r.Link.recordedShare < 1 }))
 }
 
 func (p *Peer) reviewClaim() {
