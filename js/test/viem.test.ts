@@ -504,6 +504,37 @@ test('the end of an outage sends no shared read to the provider, although the fe
   expect([await settle(client.readContract(supply)), node.providerMethods]).toEqual([expect.any(BigInt), []]);
 });
 
+test('hooks-1: outages that end before the feed without calls starts send no shared read to the provider', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  client.watchBlockNumber({ onBlockNumber: () => undefined, onError: () => undefined });
+  const values = [client.readContract(supply)];
+  await advance(100);
+  const [worker, handle] = [getWorker(), getWorker().getHandle()];
+  const displaySet = (blockNumber: number): Promise<void> => {
+    vi.spyOn(worker, 'getHandle').mockReturnValueOnce(handle);
+    return worker.display(blockNumber, encodeResults(blockNumber, 1));
+  };
+  await displaySet(8);
+  for (const blockNumber of [10, 20]) {
+    worker.send({ type: 'freshness', handle, status: 'provider_failed', leaseMs: 0, sentAtWallMs: Date.now() });
+    await advance(100);
+    values.push(client.readContract(supply));
+    await worker.display(blockNumber, encodeResults(blockNumber, 0), { leaseMs: 15_000 });
+    await advance(10_000);
+    await displaySet(blockNumber + 1);
+    await advance(2000);
+  }
+  expect([await settle(Promise.all(values)), node.providerMethods]).toEqual([[8n, 11n, 21n], []]);
+});
+
+test('hooks-1: a call that was excluded twice while its new feed was in a backoff is shared again within 20 s', async () => {
+  const isSetDown = (body: string): boolean => Date.now() < node.startTime + 8000 && body.includes('18160ddd');
+  const { client } = openReads({ fetch: (url, init) => (isSetDown(init.body as string) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url, init)) });
+  const values: unknown[] = [];
+  for (let index = 0; index < 10; index++) values.push(await settle(client.readContract(supply), 2000));
+  expect([values[0], values[1], values[9]]).toEqual([PROVIDER_VALUE, PROVIDER_VALUE, 101n]);
+});
+
 test("page-3: shared reads resume after a receipt although the application's transport fails", async () => {
   let isDown = false;
   const transport = custom({ request: (request: Parameters<typeof answerProvider>[0]) => (isDown ? Promise.reject(new Error('down')) : answerProvider(request)) }, { retryCount: 0 });

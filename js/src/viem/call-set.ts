@@ -12,8 +12,10 @@ const REGROUP_DELAY_MS = 20;
 /** A call leaves the set when it has not been read for this long and for `IDLE_BLOCK_COUNT` new blocks. */
 const IDLE_TIMEOUT_MS = 30_000;
 const IDLE_BLOCK_COUNT = 3;
-/** A failing feed has no blocks to count, and one of its calls may be the cause. Its idle calls are looked for at this interval. */
-const FAILURE_CHECK_INTERVAL_MS = 5000;
+/** A failing feed has no blocks to count, and one of its calls may be the cause. Such calls and idle ones are looked for at this interval. */
+const FAILURE_CHECK_INTERVAL_MS = 1000;
+/** An outage that ends before the control feed's first request leaves a feed in its backoff for up to this long. */
+const SHORT_RECOVERY_MS = 14_000;
 /** After an outage a feed can be in its backoff for this long, and so fail although another is live. */
 const RECOVERY_MS = 90_000;
 /** The key of the block number, which every feed has. */
@@ -41,6 +43,9 @@ interface Group {
   unsubscribe?: () => void;
   /** Set if the mesh refused the subscription. */
   error?: Error;
+  hasBeenLive?: boolean;
+  /** The `performance.now()` of the first failure since the feed was last live. */
+  failedAt?: number | undefined;
 }
 
 function getKey(call: EthereumCall | undefined): string {
@@ -303,6 +308,11 @@ export class CallSet {
     return performance.now() - this.controlFailedAt < RECOVERY_MS ? undefined : this.getLiveData(this.controlGroup)?.blockNumber;
   }
 
+  /** Reports whether a feed whose calls have succeeded together may not have been requested since an outage. */
+  private mayBeRecovering(group: Group): boolean {
+    return group.hasBeenLive === true && !this.getState(group).error && performance.now() - (group.failedAt ?? Infinity) < SHORT_RECOVERY_MS;
+  }
+
   /** Excludes each feed's first call that fails with no data, and the unanswered calls of a feed that fails while the node serves a later block. */
   private excludeFailingCalls(): void {
     const failingGroups = this.currentGroups.filter((group) => group.indexes.size > 0 && isFailing(this.getState(group)));
@@ -310,7 +320,10 @@ export class CallSet {
     for (const group of this.currentGroups) {
       const data = this.getLiveData(group);
       const failedIndex = data && findEmptyFailure(data);
-      const isCause = failingGroups.includes(group) && controlBlockNumber > Number(this.getState(group).version ?? -1);
+      if (data) [group.hasBeenLive, group.failedAt] = [true, undefined];
+      if (failedIndex === Infinity) for (const key of group.indexes.keys()) this.excludedCalls.resetCount(key);
+      if (failingGroups.includes(group)) group.failedAt ??= performance.now();
+      const isCause = failingGroups.includes(group) && !this.mayBeRecovering(group) && controlBlockNumber > Number(this.getState(group).version ?? -1);
       for (const [key, index] of failedIndex !== Infinity ? group.indexes : []) {
         if (!this.members.has(key) || (index !== failedIndex && (!isCause || this.findAnswer(key)))) continue;
         this.excludedCalls.add(key);
