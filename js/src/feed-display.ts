@@ -8,7 +8,7 @@ import type { FeedStorage } from './feed-storage.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { WALL_CLOCK_TOLERANCE, WITHDRAWAL_TIME } from './lease/history.ts';
 import { OwnerChange } from './owner-change.ts';
-import type { FeedDefinition } from './sources/feed-definition.ts';
+import type { FeedDefinition, Reading } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
 import type { Entry, StoredEntry } from './value-store.ts';
 
@@ -64,7 +64,7 @@ export class FeedDisplay<T> {
   private deliveredAt: number | undefined;
   /** The publish time of a record that precedes `lastEntry`, and the `performance.now()` since which the mesh has had it. */
   private earlierPublication: { publishedAt: number; time: number } | undefined;
-  private readonly ownerChange = new OwnerChange();
+  private readonly ownerChanges = { publishedAt: new OwnerChange(), asOf: new OwnerChange() };
   private isProcessing = false;
   private needsProcessing = false;
   private readonly feed: FeedDefinition<T>;
@@ -151,14 +151,21 @@ export class FeedDisplay<T> {
 
   /** Sets the candidate's lease and returns its entry at or after the last one, or undefined if it must not be shown. */
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
-    const { publishedAt: lastTime = 0, epoch: lastEpoch = 0 } = this.lastEntry ?? {};
-    const { publishedAt = Infinity } = polled.reading;
-    const isOtherOwner = this.feed.options.scope === 'private' && !this.value && publishedAt < lastTime && this.ownerChange.add(lastTime, publishedAt);
+    const lastEpoch = this.lastEntry?.epoch ?? 0;
+    const isOtherOwner = this.feed.options.scope === 'private' && !this.value && this.detectOwnerChange(polled.reading);
     const judged = this.pollJudge.judge(isOtherOwner ? undefined : this.lastEntry, polled, this.deliveredAt);
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;
     return { ...candidate.entry, epoch: isOtherOwner ? lastEpoch + 1 : epoch, version, revision };
+  }
+
+  /** Passes the time that orders `reading` to its `OwnerChange`, if it is earlier than the stored one. Without versions, `asOf` orders what `publishedAt` does not. */
+  private detectOwnerChange(reading: Reading): boolean {
+    const hasOtherPublishTime = Boolean(reading.publishedAt && this.lastEntry?.publishedAt) && reading.publishedAt !== this.lastEntry?.publishedAt;
+    const name = this.feed.isVersioned || hasOtherPublishTime ? 'publishedAt' : 'asOf';
+    const [storedTime, time] = [this.lastEntry?.[name] ?? 0, reading[name] ?? Infinity];
+    return time < storedTime && this.ownerChanges[name].add(storedTime, time);
   }
 
   /** Returns the entry of a record at or after the last one, or undefined if it may be older. The core knows no value that was polled. */
