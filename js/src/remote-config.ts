@@ -32,10 +32,10 @@ function isWithinEditDistance(a: string, b: string, limit: number): boolean {
   return limit > 0 && [[a.slice(1), b], [a, b.slice(1)], [a.slice(1), b.slice(1)]].some(([x = '', y = '']) => isWithinEditDistance(x, y, limit - 1));
 }
 
-/** Returns the field `name`. Throws if it is missing and another is a misspelling of it, because its default would undo a restriction. */
+/** Returns the field `name`. Throws if it is missing and another is a misspelling of it, because its default would undo a restriction. A name that begins with a symbol is a disabled field. */
 function getRestriction(fields: Record<string, unknown>, name: string): unknown {
   const key = name.toLowerCase();
-  const misspelled = key in fields ? undefined : Object.keys(fields).find((other) => isWithinEditDistance(other.replace(/[^a-z]/g, ''), key, 2));
+  const misspelled = key in fields ? undefined : Object.keys(fields).find((other) => /^\s*[a-z]/.test(other) && isWithinEditDistance(other.replace(/[^a-z]/g, ''), key, 2));
   if (misspelled !== undefined) throw new TypeError(`the field "${misspelled}" is unknown, expected "${name}"`);
   return fields[key] ?? undefined;
 }
