@@ -146,11 +146,7 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.handoverTimer !== undefined && isLive(this.meshCandidate)) return this.endHandover();
 
     if (mode === 'direct' || mode === 'shadow' || (mode === 'mesh' && (this.handoverTimer !== undefined || this.isFallingBack()))) {
-      this.poller ??= new Poller(context, feed, {
-        onResult: (outcome) => this.handlePoll(outcome),
-        onRequestFinished: (durationMs, error) => this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error),
-        onCapped: () => this.publishState(),
-      });
+      this.poller ??= this.createPoller();
     } else if (this.poller) {
       this.stopPolling();
       this.display.withdraw('direct');
@@ -222,10 +218,23 @@ export class FeedController<T> implements EngineSubscriber {
         this.updateCredentials(this.feed);
       }, MIN_RESTART_INTERVAL_MS);
       this.feed = feed;
-      this.stopPolling();
+      const { poller, pollOutcome } = this;
+      if (poller) {
+        poller.stop();
+        this.poller = this.createPoller();
+        this.pollOutcome = this.poller.inheritSchedule(poller) ? pollOutcome : undefined;
+      }
       this.leaveEngine();
       this.update();
     }
+  }
+
+  private createPoller(): Poller<T> {
+    return new Poller(this.context, this.feed, {
+      onResult: (outcome) => this.handlePoll(outcome),
+      onRequestFinished: (durationMs, error) => this.emitRequest(this.mode === 'shadow' ? 'shadow' : 'direct', durationMs, error),
+      onCapped: () => this.publishState(),
+    });
   }
 
   private stopPolling(): void {

@@ -246,3 +246,48 @@ test("polls keep the first listener's parse after it has left", async () => {
   await advance(100);
   expect(mesh.getState(declare('second')).data).toBe('alice first');
 });
+
+test.for([
+  ['constant', false, {}],
+  ['advancing', true, {}],
+  ['constant, with an equal publish time', false, { publishedAt: 'createdAt' }],
+] as const)("hooks-2: the next user's feed loads although its asOf is an hour earlier (%s)", async ([, isAdvancing, mapping]) => {
+  const [mesh, startTime] = [openMesh({ mode: 'direct' }), Date.now()];
+  const declare = (user: string, getTime: () => number): Feed<string> =>
+    declareAccount('cookie', '', { response: { content: 'user', asOf: 'time', ...mapping }, fetch: () => Promise.resolve(Response.json({ user, time: getTime(), createdAt: startTime - 7_200_000 })) });
+  const unsubscribe = mesh.subscribe(declare('alice', Date.now), () => undefined);
+  await advance(100);
+  unsubscribe();
+  const feed = declare('bob', () => (isAdvancing ? Date.now() : startTime) - 3_600_000);
+  mesh.subscribe(feed, () => undefined);
+  await advance(19_000);
+  expect(mesh.getState(feed).status).toBe('loading');
+  await advance(3000);
+  expect(mesh.getState(feed)).toMatchObject({ data: 'bob', epoch: 1 });
+});
+
+test.for([
+  ['Retry-After', 1000, { status: 429, headers: { 'Retry-After': '600' } }, 1],
+  ['Retry-After of a refusal', 1000, { status: 403, headers: { 'Retry-After': '600' } }, 1],
+  ['pollIntervalMs', 60_000, {}, 2],
+  ['backoff', 50_000, { status: 503 }, 2],
+] as const)('hooks-3: a public feed with a new header in every render keeps its %s', async ([, pollIntervalMs, init, expectedCount]) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const fetch = vi.fn(() => Promise.resolve(Response.json('price', init)));
+  const { rerender } = renderHook((id: number) => useFeed(mesh, declareAccount('header', String(id), { scope: 'public', trust: 'trustPeers', pollIntervalMs, fetch })), { initialProps: 0 });
+  for (let id = 1; id <= 80; id++) {
+    await act(() => advance(1000));
+    rerender(id);
+  }
+  expect(fetch).toHaveBeenCalledTimes(expectedCount);
+});
+
+test('a public feed whose header was refused polls at once with a new one', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  const fetch = (_: string, { headers }: RequestInit): Promise<Response> => Promise.resolve(Response.json('price', { status: new Headers(headers).get('Authorization') === 'valid' ? 200 : 401 }));
+  const { result, rerender } = renderHook((key: string) => useFeed(mesh, declareAccount('header', key, { scope: 'public', trust: 'trustPeers', pollIntervalMs: 60_000, fetch })), { initialProps: 'expired' });
+  await act(() => advance(1000));
+  rerender('valid');
+  await act(() => advance(100));
+  expect(result.current.status).toBe('live');
+});

@@ -67,6 +67,17 @@ export class Poller<T> implements BisectionMember {
     this.schedule(0);
   }
 
+  /**
+   * Takes over the schedule of `previous`, which has polled the feed with other headers or secrets, and reports whether it did.
+   * It does not after a refusal, which the new ones may end.
+   */
+  inheritSchedule({ feed, failure, failureCount, dueAt, lastDurationMs }: Poller<T>): boolean {
+    if (failure?.kind === 'rejected' || feed.options.url !== this.feed.options.url || feed.pollIntervalMs !== this.feed.pollIntervalMs) return false;
+    [this.failure, this.failureCount, this.lastDurationMs] = [failure, failureCount, lastDurationMs];
+    this.schedule(Math.max(dueAt - performance.now(), 0));
+    return true;
+  }
+
   /** Ends a backoff that network errors caused. The provider's `Retry-After` still holds. */
   handleOnline(): void {
     if (this.timer === undefined || this.failure?.kind !== 'failed' || this.failure.retryAfterMs > 0) return;
@@ -166,6 +177,7 @@ export class Poller<T> implements BisectionMember {
     for (const member of members) {
       member.cancelPoll();
       member.request = request;
+      member.dueAt = Math.min(member.dueAt, performance.now());
     }
     const startedAt = performance.now();
     // One factor for all members keeps them in one request during a backoff.
