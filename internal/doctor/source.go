@@ -127,6 +127,10 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		sentAt := time.Now()
 		c.PaidRequestCount++
 		result, err := probe.Request(ctx, core.FetchRequest{}, nil)
+		if errors.Is(err, node.ErrRateLimited) {
+			c.add(LevelWarn, "observation ended after the check of chainId, which passed: maxRequestsPerMinute allows no request for a block")
+			break
+		}
 		if err != nil {
 			// A throttle, an outage or a lost connection may pass. A refusal or an invalid response is a fault of the deployment.
 			isInvalid := result.Outcome == core.OutcomeRejected || result.Outcome == core.OutcomeFailed && lastStatus/100 == 2

@@ -176,3 +176,21 @@ func TestRedirectsStayWithinTheCap(t *testing.T) {
 		t.Errorf("sent %d requests with the report %+v, expected 1 and a failure", requestCount.Load(), report)
 	}
 }
+
+// hooks-6.
+func TestCapThatAllowsOnlyTheCheckOfTheChainIsNoFailure(t *testing.T) {
+	url, requestCount := startCountingProvider(t, func(writer http.ResponseWriter, _ int64) { fmt.Fprint(writer, `{"result":"0x1"}`) })
+	source, err := provider.ParseSource([]byte(`{"kind":"ethereum","query":"block","chainId":1,"scope":"public","trust":"trustPeers","maxRequestsPerMinute":1,"url":"` + url + `"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	feed, err := source.NewFeed(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report := Run(t.Context(), Options{Feeds: []*provider.Feed{feed}, Origin: "http://app.test", SampleInterval: time.Second})
+	expectFindings(t, report, "warn: observation ended after the check of chainId")
+	if requestCount.Load() != 1 {
+		t.Errorf("sent %d requests, expected 1", requestCount.Load())
+	}
+}

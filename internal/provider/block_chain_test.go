@@ -2,6 +2,7 @@ package provider
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -36,6 +37,27 @@ func TestBlockThatCannotFollowTheLastCallsForAnotherCheck(t *testing.T) {
 		result, _ := parseRPCResult(feed, `{"number":`+position+`,"hash":"0x`+joinWords("ab")+`","parentHash":"0x`+joinWords("cd")+`"}`)
 		if _, isNeeded := feed.BuildChainRequest(); isNeeded != (index == 2) || isNeeded != (result.Outcome == core.OutcomeFailed) {
 			t.Errorf("block %s: got the outcome %v, and the need for a check is %v", position, result.Outcome, isNeeded)
+		}
+	}
+}
+
+func TestSequencesOfChecksAndBlocks(t *testing.T) {
+	for _, test := range loadParsingCases(t).ChainSequences {
+		feed := newTestFeed(t, ethereumBase+fmt.Sprintf(`"query":"block","chainId":1,"maxVersionsPerSecond":%d`, test.MaxVersionsPerSecond))
+		for index, step := range test.Steps {
+			var err error
+			_, isNeeded := feed.BuildChainRequest()
+			if isNeeded {
+				_, err = feed.ParseChainResponse(Response{Status: step.CheckStatus, Body: fmt.Appendf(nil, `{"result":"0x%x"}`, step.ChainID)})
+			}
+			if err == nil {
+				body := fmt.Appendf(nil, `{"result":{"number":"0x%x","timestamp":"0x6b49d200","hash":"0x%s","parentHash":"0x%[2]s"}}`, step.Number, joinWords("ab"))
+				_, err = feed.ParseResponse(Response{Status: step.BlockStatus, Body: body})
+			}
+			if isNeeded != (step.CheckStatus != 0) || (err == nil) != step.IsAccepted {
+				t.Errorf("%s, step %d: got error %v, and the need for a check was %v, expected %+v", test.Name, index, err, isNeeded, step)
+				break
+			}
 		}
 	}
 }

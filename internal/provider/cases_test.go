@@ -41,6 +41,14 @@ type parsingCases struct {
 		Status     int
 		Expected   caseOutcome
 	}
+	ChainSequences []struct {
+		Name                 string
+		MaxVersionsPerSecond int
+		Steps                []struct {
+			CheckStatus, ChainID, BlockStatus, Number int
+			IsAccepted                                bool
+		}
+	}
 	SourcePairs []struct {
 		Name       string
 		IsSameFeed bool

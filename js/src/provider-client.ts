@@ -1,9 +1,12 @@
+import { ChainCheck } from './direct/chain-check.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { RetryDelays } from './direct/retry-after.ts';
 import { UncachedFetcher } from './http-cache.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
+import { getCredentialsKey } from './sources/request-settings.ts';
 
 const MAX_RESPONSE_BYTES = 2 << 20;
+const MAX_CHAIN_CHECK_COUNT = 64;
 const NEWLINE = 0x0a;
 
 /** Sends and counts the page's requests to providers. The caller has a token of RequestCaps. */
@@ -15,6 +18,18 @@ export class ProviderClient {
   /** Called for the second request that a redirect has caused, which has no token. */
   onRedirect: ((feed: FeedDefinition) => void) | undefined;
   private readonly fetcher = new UncachedFetcher();
+  /** In the order of their last use. */
+  private readonly chainChecks = new Map<string, ChainCheck>();
+
+  /** Returns the check that all declarations of a feed with the same URL and credentials share, because an application may declare it in every render. */
+  getChainCheck(feed: FeedDefinition): ChainCheck {
+    const key = feed.id + getCredentialsKey(feed);
+    const check = this.chainChecks.get(key) ?? new ChainCheck();
+    this.chainChecks.delete(key);
+    const [oldestKey = key] = this.chainChecks.set(key, check).keys();
+    if (this.chainChecks.size > MAX_CHAIN_CHECK_COUNT) this.chainChecks.delete(oldestKey);
+    return check;
+  }
 
   async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {
     this.requestCount++;

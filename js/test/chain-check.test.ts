@@ -36,3 +36,26 @@ test('the check of the chain is within the cap', async () => {
   await advance(2000);
   expect([node.methods.length, mesh.getState(feed).status]).toEqual([2, 'live']);
 });
+
+test('hooks-5: all declarations of a feed share one check', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  let unsubscribe: (() => void) | undefined;
+  for (let index = 0; index < 5; index++) {
+    unsubscribe?.();
+    unsubscribe = mesh.subscribe(declareBlocks(), () => undefined);
+    await advance(4000);
+    await mesh.fetchDirect(declareBlocks());
+  }
+  expect(node.methods.filter((method) => method === 'eth_chainId')).toHaveLength(1);
+});
+
+test.fails('hooks-9: a first block from another node than the one that has passed the check is not shown', async () => {
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declareBlocks()];
+  const numbers = new Set<number | undefined>();
+  node.blockNumber = 120_000_000;
+  mesh.subscribe(feed, ({ data }) => numbers.add(data?.number));
+  await advance(100);
+  node.blockNumber = 20_000_000;
+  await advance(9000);
+  expect(numbers).not.toContain(120_000_000);
+});

@@ -40,6 +40,21 @@ test.for(PARSING_CASES.chainChecks)('clients-12: the query block meets $name', a
   expect(fetch).toHaveBeenCalledTimes(expected.failure ? 1 : 2);
 });
 
+test.for(PARSING_CASES.chainSequences)('the query block follows $name', async ({ maxVersionsPerSecond, steps }) => {
+  const [client, feed, hash] = [new ProviderClient(), getDefinition(declareFeed({ kind: 'ethereum', maxVersionsPerSecond })), `0x${'ab'.repeat(32)}`];
+  for (const [index, { checkStatus, chainId = 1, blockStatus, number, isAccepted }] of steps.entries()) {
+    let isChecked = false;
+    vi.stubGlobal('fetch', (_: string, { body }: RequestInit) => {
+      const isCheck = (body as string).includes('eth_chainId');
+      isChecked ||= isCheck;
+      const result = isCheck ? `0x${chainId.toString(16)}` : { number: `0x${number.toString(16)}`, timestamp: '0x6b49d200', hash, parentHash: hash };
+      return Promise.resolve(Response.json({ result }, { status: isCheck ? (checkStatus ?? 200) : blockStatus }));
+    });
+    const isResolved = await fetchReading(client, feed, new AbortController().signal).then(() => true, () => false);
+    expect([index, isChecked, isResolved]).toEqual([index, checkStatus !== undefined, isAccepted]);
+  }
+});
+
 function checkOutcome(outcome: DirectResult<unknown> | ProviderError | undefined, expected: ResponseCase['expected'] | undefined): void {
   if (outcome instanceof Error) {
     expect([outcome.kind, outcome.message]).toEqual([expected?.failure, expect.stringContaining(expected?.message ?? '')]);

@@ -28,6 +28,8 @@ export const PARSING_CASES = JSON.parse(readFileSync(new URL('../../testdata/par
   batches: BatchCase[];
   /** Responses to eth_chainId for the query `block` of chain 1. */
   chainChecks: Omit<ResponseCase, 'source'>[];
+  /** Successive fetches of that query, with one timestamp. A step has `checkStatus` if a check is due. */
+  chainSequences: { name: string; maxVersionsPerSecond: number; steps: { checkStatus?: number; chainId?: number; blockStatus: number; number: number; isAccepted: boolean }[] }[];
   refusedSources: { source: CaseSource; parameters?: FeedParameters; message: string }[];
   sourcePairs: { name: string; isSameFeed: boolean; sources: CaseSource[] }[];
   responses: ResponseCase[];

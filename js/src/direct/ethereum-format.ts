@@ -2,7 +2,7 @@ import { DEFAULT_GAS_LIMIT, MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import type { EthereumCall, EthereumOptions } from '../sources/ethereum.ts';
 import type { BatchFormat, ChainRequest, DirectFormat, HttpRequest, Reading } from '../sources/feed-definition.ts';
 import { quote } from '../sources/section.ts';
-import { ChainCheck } from './chain-check.ts';
+import type { ChainCheck } from './chain-check.ts';
 import { readCacheHeaders } from './headers.ts';
 import { buildHttpRequest, parseNumber } from './http-format.ts';
 import { findNode, formatNode, parseTree, type JsonNode } from './json.ts';
@@ -29,13 +29,17 @@ const MAX_CODE_BYTES = 48_000;
 const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas';
 /** The URLs of the nodes that have refused or ignored a state override. */
 const urlsWithoutOverrides = new Set<string>();
-/** The feeds of one call of `ethereum` share a check. */
-const chainChecks = new WeakMap<EthereumOptions, ChainCheck>();
+/** The statuses with which a proxy denies a method, but also a key. */
+const DENIED_STATUSES = [403, 405];
+const UNSUPPORTED_WORDS = /allow|support|whitelist|permit|found|exist/i;
 
-/** Reports whether `body` is the error of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer. */
+/** Reports whether `body` is the error of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer, or one whose message says so. */
 function isUnsupportedMethod(body: Uint8Array): boolean {
   try {
-    return ['-32601', '-32004'].includes(findNode(parseTree(new TextDecoder().decode(body)), ['error', 'code'])?.text ?? '');
+    const document = parseTree(new TextDecoder().decode(body));
+    const [code = '', message = ''] = ['code', 'message'].map((key) => findNode(document, ['error', key])?.text);
+    const isDescribed = /method|eth_chainid/i.test(message) && UNSUPPORTED_WORDS.test(message) && classifyRpcError(findNode(document, ['error']) as JsonNode) !== 'throttled';
+    return ['-32601', '-32004'].includes(code) || isDescribed;
   } catch {
     return false; // The caller reports invalid JSON.
   }
@@ -55,7 +59,7 @@ function buildReading(numberKey: string, number: number, timestamp: number, memb
   return { version: BigInt(number), publishedAt: Math.max(timestamp * 1000, 1), content };
 }
 
-function parseBlock(block: JsonNode, chain: ChainCheck): Reading {
+function parseBlock(block: JsonNode): Reading {
   const readText = (key: string): string => findNode(block, [key])?.text.toLowerCase() ?? '';
   const readInteger = (key: string): number => Number(parseNumber(`result.${key}`, readText(key), 'hex'));
   const members: Record<string, string> = {};
@@ -66,7 +70,6 @@ function parseBlock(block: JsonNode, chain: ChainCheck): Reading {
   for (const key of ['gasUsed', 'gasLimit', 'baseFeePerGas']) {
     if (readText(key) !== '') members[key] = String(BigInt(readText(key)));
   }
-  chain.acceptBlock(readInteger('number'), readInteger('timestamp'));
   return buildReading('number', readInteger('number'), readInteger('timestamp'), members);
 }
 
@@ -101,7 +104,6 @@ export class EthereumFormat implements DirectFormat {
   private readonly options: EthereumOptions;
   private readonly query: EthereumQuery;
   private readonly calls: ContractCall[];
-  private readonly chain: ChainCheck;
   /** The address of Multicall3, or undefined for a deployless call. */
   private readonly contract: string | undefined;
 
@@ -109,8 +111,6 @@ export class EthereumFormat implements DirectFormat {
     this.options = options;
     this.query = query;
     this.calls = listCalls(query);
-    this.chain = chainChecks.get(options) ?? new ChainCheck();
-    chainChecks.set(options, this.chain);
     this.contract = options.multicall === 'deployless' ? undefined : options.multicall;
     if (query.query === 'block') return;
     const callBytes = this.calls.reduce((sum, { data = '' }) => sum + 60 + 40 * Math.ceil(data.length / 64), 0);
@@ -125,16 +125,21 @@ export class EthereumFormat implements DirectFormat {
     };
   }
 
-  getChainRequest(): ChainRequest | undefined {
-    if (this.batch || this.chain.isConfirmed) return undefined;
-    const confirmChain = (body: Uint8Array, isSuccess: boolean): boolean => {
+  getChainRequest(chain: ChainCheck): ChainRequest | undefined {
+    if (chain.isConfirmed) return undefined;
+    const confirmChain = (body: Uint8Array, { ok, status }: Response): boolean => {
       // A node or a proxy that does not offer the method cannot be checked.
-      if (!isUnsupportedMethod(body)) {
-        if (!isSuccess) return false;
+      const isUnsupported = isUnsupportedMethod(body);
+      const isDenied = !isUnsupported && DENIED_STATUSES.includes(status);
+      if (!isUnsupported && !isDenied) {
+        if (!ok) return false;
         const [, digits] = /^(?:0x)?([0-9a-f]+)$/i.exec(parseRpcResult(this.options, body).text) ?? [];
-        if (digits) this.checkChainId(Number(`0x${digits}`));
+        const chainId = digits ? Number(`0x${digits}`) : this.options.chainId;
+        if (chainId !== this.options.chainId) chain.revokeConfirmation();
+        this.checkChainId(chainId);
       }
-      return (this.chain.isConfirmed = true);
+      chain.confirm(isDenied);
+      return true;
     };
     return { request: this.buildRpcRequest('eth_chainId', []), confirmChain };
   }
@@ -144,7 +149,7 @@ export class EthereumFormat implements DirectFormat {
   }
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
-    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body), this.chain), ...readCacheHeaders(headers) };
+    return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body)), ...readCacheHeaders(headers) };
   }
 
   private checkChainId(chainId: number): void {

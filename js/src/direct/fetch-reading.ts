@@ -48,6 +48,7 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
   const [first] = feeds as [FeedDefinition<T>];
   const formats = feeds.map(({ format }) => format);
   const { batch } = first.format;
+  const chain = first.format.getChainRequest && !batch ? client.getChainCheck(first) : undefined;
   const controller = new AbortController();
   const abort = (): void => controller.abort(signal.reason);
   let timer: ReturnType<typeof setTimeout> | undefined;
@@ -57,12 +58,12 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
-    const check = first.format.getChainRequest?.();
+    const check = chain && first.format.getChainRequest?.(chain);
     if (check) {
       response = await client.send(first, check.request, controller.signal);
       let checkBody = new Uint8Array();
       for await (checkBody of readBody(response, false));
-      if (!check.confirmChain(checkBody, response.ok)) throw classifyStatus(response, checkBody);
+      if (!check.confirmChain(checkBody, response)) throw classifyStatus(response, checkBody);
       response = undefined;
       controller.signal.throwIfAborted();
       takeToken?.();
@@ -74,6 +75,7 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     if (!response.ok) throw classifyStatus(response, body);
     const [receivedAt, wallClock, isRedirected] = [performance.now(), Date.now(), response.redirected];
     const single = batch ? undefined : first.format.parseResponse(body, response.headers, client.signers);
+    if (single) chain?.acceptBlock(Number(single.version), Math.floor((single.publishedAt ?? 0) / 1000), first.options.maxVersionsPerSecond ?? 0);
     const readItem = batch?.parseResponse(formats, body, response.headers, client.signers) ?? ((): Reading => single as Reading);
     // Every item is read before the first result is returned.
     const batchReadings = new Map<string, Reading>();
@@ -87,6 +89,7 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     return feeds.map((feed, index) => decodeItem(feed, index).catch(toProviderError));
   } catch (error) {
     controller.abort();
+    if (response) chain?.handleFailure();
     // A JSON-RPC throttle has the status 200.
     const { message, kind, isDivisible } = toProviderError(error);
     const failure = new ProviderError(message, kind, response ? parseRetryAfter(response.headers) : 0, isDivisible);

@@ -1,4 +1,5 @@
 import { isDerived } from '../derived-feed.ts';
+import type { ChainCheck } from '../direct/chain-check.ts';
 import { checkVerdict, withTimeout } from '../errors.ts';
 import { buildContract, type Contract } from '../lease/contract.ts';
 import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
@@ -62,15 +63,15 @@ export interface Reading {
 export interface ChainRequest {
   request: HttpRequest;
   /** Returns false for an HTTP error that says nothing about the method. Throws for another chain, or for an error inside a successful response. */
-  confirmChain(body: Uint8Array, isSuccess: boolean): boolean;
+  confirmChain(body: Uint8Array, response: Response): boolean;
 }
 
 /** Builds requests and parses responses in the page, with the same results as internal/provider. */
 export interface DirectFormat {
   /** Loads what the other methods need. Only an oracle has it. */
   prepare?(): Promise<void>;
-  /** Returns the request that must succeed before that of `buildRequest`, if one is due. Only the query `block` has one. */
-  getChainRequest?(): ChainRequest | undefined;
+  /** Returns the request that must succeed before that of `buildRequest`, if one is due. It applies only to a format without `batch`, which is the query `block`. */
+  getChainRequest?(chain: ChainCheck): ChainRequest | undefined;
   buildRequest(): HttpRequest;
   parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
   /** Set if the feed can share a request with others. */
