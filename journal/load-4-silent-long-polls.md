@@ -8,4 +8,4 @@
 
 **Test.** `TestCanceledLongPollsWithoutHeartbeatsCountTowardTheirStoppedVersion`.
 
-**Cost.** A provider that hangs looks the same. If seven polls are canceled or time out within 10 minutes of that, the next waits until the first is 10 minutes old.
+**Cost.** A provider that hangs looks the same. If seven polls are canceled or time out within 10 minutes of that, the next waits until the first is 10 minutes old. The fix of bill-1 spreads them out.

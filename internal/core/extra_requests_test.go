@@ -48,6 +48,37 @@ func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
 	}
 }
 
+// bill-2.
+func TestRedirectsDelayAFeedByItsMeanIntervalAndNotItsLongest(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 3)
+	s := newStoppableSource(n, Contract{Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 10 * time.Minute}, 4*time.Second)
+	respond := n.respond
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		result := respond(descriptor)
+		result.PublishedAt = testEpoch + n.now.Truncate(s.period).Milliseconds()
+		result.NextAt = result.PublishedAt + s.period.Milliseconds()
+		return result
+	}
+	n.subscribeAll(s.descriptor)
+	n.run(2 * time.Minute)
+	redirectsEndAt := n.now + time.Minute
+	for _, tab := range n.tabs {
+		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+			for _, q := range tab.peer.fetcher.requests {
+				if n.now < redirectsEndAt {
+					tab.peer.CountExtraRequest(q.id)
+				}
+			}
+			return result, 0
+		}
+	}
+	n.run(90 * time.Second)
+	if requestCount := n.countRequests(time.Minute); requestCount < 5 {
+		t.Errorf("%d requests were made in a minute after the redirects, expected at least 5", requestCount)
+	}
+}
+
 func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
 	n := newTestNetwork(t, 1)
 	tab, descriptor := n.tabs[0], newTestDescriptor("capped")

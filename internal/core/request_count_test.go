@@ -297,3 +297,41 @@ func checkCanceledLongPolls(t *testing.T, isSilent bool) {
 		t.Errorf("%d requests were made, expected at least 4", len(s.requestTimes[1]))
 	}
 }
+
+// hangingHost holds a long poll until the next version, and answers none that starts before recoveredAt.
+type hangingHost struct {
+	*testTab
+	source      *stoppableSource
+	recoveredAt Time
+}
+
+func (h hangingHost) Fetch(request FetchRequest) {
+	n, delay := h.network, time.Duration(0)
+	if request.HasKnownVersion && request.KnownVersion == h.source.getVersion() {
+		delay = h.source.period - n.now%h.source.period
+	}
+	if n.now >= h.recoveredAt {
+		n.after(delay, func() { h.testTab.Fetch(request) })
+	}
+}
+
+// bill-1.
+func TestLongPollResumesAfterReloadsWhileItsProviderHangs(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 3)
+	s := newStoppableSource(n, Contract{Timing: record.TimingLongPoll, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}, 4*time.Second)
+	tab := n.addTab(Options{})
+	tab.peer.host = hangingHost{tab, s, 0}
+	id := tab.subscribe(s.descriptor, SubscribeOptions{})
+	n.run(30 * time.Second)
+	tab.peer.host = hangingHost{tab, s, n.now + 90*time.Second}
+	for range 9 {
+		tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
+		tab.subscribe(s.descriptor, SubscribeOptions{})
+		n.run(10 * time.Second)
+	}
+	version := s.getVersion()
+	if n.run(2 * time.Minute); tab.values[id].Record.Version < version {
+		t.Errorf("the tab has version %d two minutes after the recovery, expected %d or later", tab.values[id].Record.Version, version)
+	}
+}

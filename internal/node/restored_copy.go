@@ -7,11 +7,11 @@ import (
 	"go.etcd.io/bbolt"
 )
 
-// The last run may have shown later values than a copy of state.db has. Each transaction therefore records the file's inode and the
-// time under writtenKey. A copy has another inode or, if it was written over the original, a later change time, which no tool can set.
+// The last run may have shown later values than a copy of state.db has. Each transaction therefore records the file's inode, the
+// time and its own id under writtenKey. A copy has another inode or, if it was written over the original, a later change time, which no tool can set.
 // A snapshot of the file system has neither. A false detection, as after chown, only makes stored values wait for a confirmation.
 var (
-	// writtenKey of metaBucket has the inode and the Unix milliseconds of the last transaction, both big-endian. Earlier releases do not write it.
+	// writtenKey of metaBucket has the inode, and the Unix milliseconds and the id of the last transaction, all big-endian. Earlier releases do not write it.
 	writtenKey = []byte("written")
 	// copiedKey of metaBucket has the big-endian Unix milliseconds up to which every saved value is from a copy.
 	copiedKey = []byte("copied")
@@ -35,17 +35,19 @@ func detectCopy(database *database) error {
 	}
 	database.beforeCommit = func(transaction *bbolt.Tx) error {
 		written := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.inode), uint64(time.Now().UnixMilli()))
-		return transaction.Bucket(metaBucket).Put(writtenKey, written)
+		return transaction.Bucket(metaBucket).Put(writtenKey, binary.BigEndian.AppendUint64(written, uint64(transaction.ID())))
 	}
 	var copiedAt int64
 	err = database.View(func(transaction *bbolt.Tx) error {
 		written := transaction.Bucket(metaBucket).Get(writtenKey)
-		if len(written) != 16 {
+		if len(written) != 24 {
 			return nil
 		}
-		// An earlier release may have saved values since.
-		writtenAt := max(decodeTime(written[8:]), getLastSaveTime(transaction))
-		if binary.BigEndian.Uint64(written) != identity.inode || identity.changedAt.After(time.UnixMilli(writtenAt).Add(maxCommitTime)) {
+		// An earlier release may have saved values since. 0.1.0 records no time, so its writes explain any change time.
+		recordedAt, savedAt := decodeTime(written[8:16]), getLastSaveTime(transaction)
+		writtenAt := max(recordedAt, savedAt)
+		hasUndatedWrite := binary.BigEndian.Uint64(written[16:]) != uint64(transaction.ID()) && savedAt <= recordedAt
+		if binary.BigEndian.Uint64(written) != identity.inode || !hasUndatedWrite && identity.changedAt.After(time.UnixMilli(writtenAt).Add(maxCommitTime)) {
 			copiedAt = writtenAt
 		}
 		return nil

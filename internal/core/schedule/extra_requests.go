@@ -35,7 +35,7 @@ func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
 func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count int) {
 	if count > 0 && l.AddExtraRequests(id, count) {
 		e := l.findEntry(id)
-		interval := cmp.Or(contract.Period, getLongestInterval(contract), min(l.getMeanInterval(), maxCoveredDelay))
+		interval := cmp.Or(contract.Period, min(l.getMeanInterval(), maxCoveredDelay, cmp.Or(getLongestInterval(contract), costWindow)))
 		gap := time.Duration(float64(min(interval, costWindow)) / extraRequestRate)
 		paidAt := max(l.getExtraRequestEnd(), e.at-extraRequestBurst*gap) + gap*time.Duration(cost(count)*e.cost)/time.Duration(requestCost)
 		l.extraRequestsPaidAt = min(paidAt, e.at+maxExtraRequestDelay)

@@ -16,6 +16,9 @@ const (
 	firstStallDelay, maxStallDelay = 8 * time.Second, 32 * time.Second
 )
 
+// silentPollDelays are the times between unanswered long polls from the fourth on.
+var silentPollDelays = [...]time.Duration{30 * time.Second, 90 * time.Second, 180 * time.Second}
+
 // ComputeVersionLimit returns the number of requests for one version that a side with share may make.
 func ComputeVersionLimit(share float64) int { return int(MaxRequestsPerVersion * min(share, 1)) }
 
@@ -132,6 +135,10 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	if excess := unsettledCount - MaxRequestsPerVersion/2; excess >= 0 && getLongestInterval(contract) == 0 {
 		// Only an answer can show that the version was replaced, so the remaining requests are spread out.
 		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
+	}
+	if excess := unsettledCount - MaxRequestsPerVersion/2; excess >= 0 && contract.Timing == record.TimingLongPoll {
+		// Silent polls count as a stopped feed's, but the provider may only hang, so some must remain for its recovery.
+		end = max(end, current.times[current.count-1]-entryLifetime+silentPollDelays[min(excess, len(silentPollDelays)-1)])
 	}
 	return end
 }
