@@ -29,6 +29,7 @@ type holding struct {
 	replication
 	inventoryState
 	catchUpState
+	signerCheck
 }
 
 // getLatest returns the last held record, or nil. h may be nil. The record may be restored or copied, so it is no evidence of the feed's current version.
@@ -91,6 +92,7 @@ func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 	if !h.history.Admit(held, storedAt, p.now) || !h.history.Add(held, storedAt) {
 		return false
 	}
+	h.verified = store.GetID(held)
 	if newest := h.history.Get(h.newest); newest == nil || storedAt >= newest.StoredAt {
 		h.newest = store.GetID(held)
 	}
@@ -115,7 +117,14 @@ func (p *Peer) noteDurable(f *feed, records ...*Record) {
 // maintainHolding expires old versions, watches the other holders and reports to the root.
 func (p *Peer) maintainHolding(f *feed) {
 	h := f.holding
-	if h.history.DropExpired(p.now); f.isCarried() || (f.election != nil && p.now-f.election.activeAt < currentHolderInterval) {
+	if f.root != nil {
+		// No other root can tell this one that the later version is lost.
+		h.history.ClearSuperseded()
+	}
+	if p.reviewLastVerified(f) {
+		h.history.DropExpired(p.now)
+	}
+	if f.isCarried() || (f.election != nil && p.now-f.election.activeAt < currentHolderInterval) {
 		h.history.MarkUsed(p.now)
 	}
 	if h.getLatest() == nil && p.now-max(h.activeAt, h.openedAt) > currentHolderInterval {

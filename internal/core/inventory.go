@@ -186,8 +186,8 @@ func (p *Peer) handleInventory(m *routed) {
 		}
 	}
 	h.openedAt = p.now
-	isBehind := !isReplica && h.history.Supersedes(&received.Inventory)
-	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || (isBehind && !received.isSuperseded) {
+	isBehind := !isReplica && p.isHolderBehind(f, received)
+	if len(received.Added) > 0 || received.needsAnswer || received.rootToken != h.token || isBehind != received.isSuperseded {
 		w := newWriter()
 		w.PutFlags(isBehind, isUsable, p.isReplicaCaughtUp(f, m.origin.Peer))
 		w.PutUint64(h.token)
@@ -201,6 +201,20 @@ func (p *Peer) handleInventory(m *routed) {
 	}
 }
 
+// isHolderBehind reports whether the sender of received may let its last version expire.
+func (p *Peer) isHolderBehind(f *feed, received *inventory) bool {
+	history := f.holding.history
+	if !history.Supersedes(&received.Inventory) {
+		// A new root may not have the later version yet.
+		return received.isSuperseded && p.now-f.root.startedAt < knownHolderLifetime
+	}
+	if f.descriptor.Proof == nil {
+		return true
+	}
+	isChecked, last := p.reviewLastVerified(f), history.GetLastServed()
+	return isChecked && last != nil && received.Last.CompareVersion(store.GetID(last.Record)) < 0
+}
+
 // handleWant takes the root's answer to an inventory.
 func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	var isBehind, isUsable, isCaughtUp bool
@@ -212,7 +226,10 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 		return
 	}
 	h := f.holding
-	if isBehind {
+	if !isBehind {
+		h.history.ClearSuperseded()
+	} else if !h.history.HasAddedSince(sequence) {
+		// Otherwise the later version that the root meant may be this holder's last by now.
 		h.history.MarkSuperseded(p.now)
 	}
 	// An answer that has waited through a pause or a cut says nothing about that time.

@@ -7,6 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
 // A signed time in the future outranks every valid record until it has passed, and a leaked key can sign any. After a change of its
@@ -73,4 +74,47 @@ func (p *Peer) reviewSigners() {
 		}
 	}
 	p.recoverFromPause(0)
+}
+
+// maxSignerCheckCount bounds the proofs that one call of reviewLastVerified verifies.
+const maxSignerCheckCount = 4
+
+// signerCheck caches which of a holder's last versions verify with the signer sets of checkedRevision.
+type signerCheck struct {
+	checkedRevision uint32
+	verified        store.ID
+	refused         []store.ID
+}
+
+// reviewLastVerified makes a holder keep the last version that verifies as f's latest, and reports whether the search is complete.
+// It deletes none of the later ones, because their signers may be accepted again.
+func (p *Peer) reviewLastVerified(f *feed) bool {
+	if f.descriptor.Proof == nil {
+		return true
+	}
+	h := f.holding
+	if h.checkedRevision != p.signersRevision {
+		h.signerCheck = signerCheck{checkedRevision: p.signersRevision}
+	}
+	h.refused = slices.DeleteFunc(h.refused, func(id store.ID) bool { return h.history.Get(id) == nil })
+	checkCount := 0
+	for _, v := range slices.Backward(h.history.Versions()) {
+		id := store.GetID(v.Record)
+		if slices.Contains(h.refused, id) {
+			continue
+		}
+		if id != h.verified {
+			if checkCount++; checkCount > maxSignerCheckCount {
+				return false
+			}
+			if _, err := p.options.VerifyRecord(f.id, f.descriptor, v.Record.Encoded); err != nil {
+				h.refused = append(h.refused, id)
+				continue
+			}
+		}
+		h.verified = id
+		h.history.SetLastServed(id)
+		break
+	}
+	return true
 }

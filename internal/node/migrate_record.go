@@ -24,12 +24,23 @@ func moveFormat1Record(transaction *bbolt.Tx, feed, format1ID core.FeedID) error
 	own, ownErr := record.Decode(getEntry(transaction, recordsBucket, feed))
 	// A release that listed successors left the record in place, where it can precede a new epoch.
 	mayPrecedeEpoch := getEntry(transaction, successorsBucket, format1ID) != nil && getEntry(transaction, epochsBucket, feed) != nil
-	if movedErr == nil && (ownErr != nil || (moved.Version > own.Version && !mayPrecedeEpoch)) {
+	if movedErr == nil && (ownErr != nil || (moved.Version > own.Version && !mayPrecedeEpoch && !precedesEpoch(transaction, feed, moved, own))) {
 		if err := errors.Join(putEntry(transaction, recordsBucket, feed, encoded), deleteEntry(transaction, savedBucket, feed), putChecksum(transaction, feed)); err != nil {
 			return err
 		}
 	}
 	return errors.Join(deleteEntry(transaction, recordsBucket, format1ID), deleteEntry(transaction, successorsBucket, format1ID))
+}
+
+// precedesEpoch reports whether the provider's times show that moved is from before the epoch of own. Release 0.2.0 lists no successor for a feed that has a record.
+func precedesEpoch(transaction *bbolt.Tx, feed core.FeedID, moved, own *core.Record) bool {
+	if getEntry(transaction, epochsBucket, feed) == nil {
+		return false
+	}
+	if moved.PublishedAt != 0 && own.PublishedAt != 0 {
+		return own.IsPublishedAfter(moved)
+	}
+	return moved.AsOf != 0 && own.AsOf > moved.AsOf
 }
 
 func deleteEntry(transaction *bbolt.Tx, bucketName []byte, feed core.FeedID) error {

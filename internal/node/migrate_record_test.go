@@ -100,3 +100,22 @@ func TestRecordThatAnEarlierReleaseLeftInPlaceDoesNotUndoAnEpoch(t *testing.T) {
 	f.requireVersion(testFeedID, 7)
 	f.requireNoFormat1Record()
 }
+
+func TestRecordOfARollbackThatPrecedesAnEpochIsNotMoved(t *testing.T) {
+	for _, c := range []struct {
+		moved, own core.Record
+		expected   uint64
+	}{
+		{core.Record{Version: 1110, PublishedAt: 1000}, core.Record{Version: 625, PublishedAt: 2000}, 625},
+		{core.Record{Version: 1110, AsOf: 1000}, core.Record{Version: 625, AsOf: 2000}, 625},
+		{core.Record{Version: 630, PublishedAt: 3000}, core.Record{Version: 625, PublishedAt: 2000}, 630},
+	} {
+		f := migrationFixture{t, t.TempDir()}
+		f.putEntry(recordsBucket, testFormat1ID, c.moved.Encode())
+		f.useStore(func(s diskStore) error {
+			return s.save(map[core.FeedID]storedValue{testFeedID: {record: c.own.Encode(), epoch: 1}})
+		})
+		f.requireVersion(testFeedID, c.expected)
+		f.requireNoFormat1Record()
+	}
+}
