@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 const testFeedID, otherFeedID, testFormat1ID core.FeedID = 1, 2, 3
@@ -118,4 +119,14 @@ func TestRecordOfARollbackThatPrecedesAnEpochIsNotMoved(t *testing.T) {
 		f.requireVersion(testFeedID, c.expected)
 		f.requireNoFormat1Record()
 	}
+}
+
+// TestRecordOfARollbackToRelease010RaisesTheFloor has entries of the same form, and needs the opposite answer.
+func TestRecordOfARollbackWithoutTimesThatPrecedesAnEpochIsNotMoved(t *testing.T) {
+	knownbug.ExpectFailure(t, "durable-9", "expected version 625", func(t *testing.T) {
+		f := migrationFixture{t, t.TempDir()}
+		f.putEntry(recordsBucket, testFormat1ID, encodeVersion(1110))
+		f.saveVersion(625, 1)
+		f.requireVersion(testFeedID, 625)
+	})
 }
