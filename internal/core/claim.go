@@ -385,6 +385,9 @@ func (p *Peer) handleRound(m *routed, r *wire.Reader) {
 	case reply.confirmedID == 0:
 		p.noteListing(f, m.origin.Peer, isListed(reply.members, p.id))
 	case own.outbox != nil && own.outbox.id == reply.confirmedID:
+		if confirmed := own.outbox.round.record; confirmed != nil {
+			p.confirmStoredItem(f.id, confirmed.Version)
+		}
 		own.outbox = nil
 	}
 }

@@ -107,7 +107,9 @@ func (p *Peer) publishResult(f *feed, o *observation, current *Record, isOvertak
 		e.unconfirmed = ownRequest{o.requestID, o.id}
 	}
 	if n, isKnown := p.buildRoundNotice(f); isKnown && !own.isAlone && !sent.isOvertaken {
-		p.sendVersion(f, n, isNew, false)
+		if p.sendVersion(f, n, isNew, false); isNew && current.HasContent && !f.isGroup() {
+			p.awaitStoredItem(f, current)
+		}
 		// All watchers wait for these copies, so they precede the result and the copies for this peer's own children.
 		p.transport.Flush()
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
-// A batched version is sent to its root once, and that root may have crashed. Its fetcher keeps it until the holders
+// A batched version is sent to its root once, and any other only until the next round. That root may have crashed. The fetcher keeps it until the holders
 // have it, and otherwise becomes a holder itself: inventories then bring it to whichever router is the root.
 // That costs no second copy if only the confirmation was lost.
 const (
@@ -25,7 +25,7 @@ type unstoredItem struct {
 	sentAt     Time
 }
 
-// unstoredItems has the batched versions that this peer has bought, and of which no root has confirmed the storage.
+// unstoredItems has the versions that this peer has bought, and of which no root has confirmed the storage.
 type unstoredItems struct {
 	items []unstoredItem
 	size  int
