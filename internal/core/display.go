@@ -157,7 +157,9 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case next == nil:
 		return false
 	case order == 0:
-		f.floor = nil
+		if f.floor = nil; f.forks != nil {
+			f.forks.timer, f.forks.isSettled = forkTimer{}, f.forks.isSettled || f.notice.checkedAt-f.displayedAt >= record.ContradictionTime
+		}
 		if f.catchUpUntil == 0 {
 			return false
 		}

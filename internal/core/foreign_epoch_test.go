@@ -26,6 +26,17 @@ func TestPublishTimesOrderForksOfDifferentReleases(t *testing.T) {
 	}
 }
 
+func TestAsOfOrdersForksOfDifferentReleases(t *testing.T) {
+	t.Parallel()
+	counted := &Record{Epoch: 1, PublishedAt: testEpoch + 1000, AsOf: testEpoch + 2000, Hash: [sha256.Size]byte{1}}
+	for asOf, expected := range map[int64]bool{0: false, testEpoch + 500: false, testEpoch + 3000: true} {
+		timed := &Record{Epoch: 2, Revision: uint64(testEpoch), PublishedAt: testEpoch, AsOf: asOf}
+		if timed.IsServedAfter(counted) != expected || counted.IsServedAfter(timed) == expected {
+			t.Errorf("as_of %d: IsServedAfter is %t, expected %t", asOf, !expected, expected)
+		}
+	}
+}
+
 // requireReorgOfCountedRevision stores a record of release 0.2.0 that was published at 2 s, and replaces it by a fork with the given delay.
 func requireReorgOfCountedRevision(t *testing.T, batchLimit int, publishDelay int64) {
 	n := newTestNetwork(t, 6)

@@ -9,7 +9,7 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 )
 
-// Invariant: a fork that a reorg has withdrawn replaces its successor only if the provider keeps returning it. A fetcher that knows
+// Invariant: a fork that a reorg has withdrawn replaces a successor that has lasted only if the provider keeps returning it. A fetcher that knows
 // both applies that rule itself, and then raises the epoch. The root and the watchers apply it for a fetcher that has started since.
 
 const (
@@ -40,11 +40,16 @@ func (p *Peer) reviewFork(f *feed, published, content *Record, n *notice) (rebas
 		return nil, false
 	}
 	stored := history.Find(published.Version)
-	if stored == nil || stored.Hash == published.Hash {
+	if stored == nil {
 		*timer = forkTimer{}
 		return nil, false
 	}
-	isReturning := record.IsUntimedFork(contract, stored, published) && history.HasSeenContent(published)
+	version := history.GetAnyRevision(store.GetID(stored))
+	if stored.Hash == published.Hash {
+		*timer, version.IsSettled = forkTimer{}, version.IsSettled || n.checkedAt-version.StoredAt >= record.ContradictionTime
+		return nil, false
+	}
+	isReturning := version.IsSettled && record.IsUntimedFork(contract, stored, published) && history.HasSeenContent(published)
 	if isReturning && published.Epoch <= stored.Epoch && published.IsServedAfter(stored) {
 		stored = p.raiseRevision(f, stored, published.Revision+1)
 	}
@@ -57,8 +62,12 @@ func (p *Peer) reviewFork(f *feed, published, content *Record, n *notice) (rebas
 		*timer = forkTimer{}
 		return nil, false
 	}
-	// No epoch overrules the times of a record without a timed revision.
-	if timer.measureDuration(published, n.checkedAt) < storedForkTime || (isEarlier && !stored.HasTimedRevision()) {
+	if isEarlier && published.AsOf <= max(stored.PublishedAt, stored.AsOf) {
+		// A node that is stuck on the orphan returns it for any length of time, so only AsOf can show that it is current.
+		*timer = forkTimer{}
+		return nil, true
+	}
+	if timer.measureDuration(published, n.checkedAt) < storedForkTime {
 		return nil, true
 	}
 	n.recordAge = max(n.recordAge-time.Duration(max(stored.Revision, published.Revision)-published.Revision)*time.Millisecond, 0)
@@ -88,6 +97,8 @@ func (p *Peer) raiseRevision(f *feed, stored *Record, revision uint64) *Record {
 type displayedForks struct {
 	hashes [][sha256.Size]byte
 	timer  forkTimer
+	// isSettled means that a request has confirmed the displayed content record.ContradictionTime after its display.
+	isSettled bool
 }
 
 // noteReplacedFork precedes the display of next.
@@ -106,7 +117,7 @@ func (f *feed) noteReplacedFork(next *Record) {
 
 // deferReturningFork reports whether f.record has a content that the display has replaced, and has not lasted for record.ContradictionTime.
 func (f *feed) deferReturningFork() bool {
-	if f.forks == nil || f.proof == nil || f.record.Epoch > f.displayed.Epoch || !slices.Contains(f.forks.hashes, f.record.Hash) {
+	if f.forks == nil || !f.forks.isSettled || f.proof == nil || f.record.Epoch > f.displayed.Epoch || !slices.Contains(f.forks.hashes, f.record.Hash) {
 		return false
 	}
 	return record.IsUntimedFork(&f.descriptor.Contract, f.displayed, f.proof) && f.forks.timer.measureDuration(f.record, f.notice.checkedAt) < record.ContradictionTime

@@ -55,18 +55,94 @@ func TestGetFollowsAnUnseenReorgWithoutTimes(t *testing.T) {
 	s.requireRetrievedContent(100, canonical)
 }
 
+// setAsOf adds the result of getAsOf to every response.
+func (s *orderedSource) setAsOf(getAsOf func() int64) {
+	respond := s.network.respond
+	s.network.respond = func(descriptor *Descriptor) FetchResult {
+		result := respond(descriptor)
+		result.AsOf = getAsOf()
+		return result
+	}
+}
+
+// serveEarlierFork stores a fork that was published at 2 s on all tabs, and starts a round whose responses
+// have one from 1 s for a minute. getAsOf may be nil. It returns both contents.
+func serveEarlierFork(s *orderedSource, stored Record, getAsOf func() int64) (storedContent, servedContent string) {
+	if stored.Version, stored.PublishedAt = 100, testEpoch+2000; getAsOf != nil {
+		stored.AsOf = testEpoch + 3000
+		s.setAsOf(getAsOf)
+	}
+	storedContent, servedContent = string(s.storeOnAllTabs(stored).Content), s.publish(100)
+	s.publishedAt = testEpoch + 1000
+	s.subscribe(s.network.tabs)
+	s.network.run(time.Minute)
+	return storedContent, servedContent
+}
+
 func TestGetFollowsAnUnseenReorgToAnEarlierPublishTime(t *testing.T) {
-	runWithAndWithoutBatches(t, "sampled", func(t *testing.T, batchLimit int) {
-		n := newTestNetwork(t, 6)
-		s := newOrderedSource(n, Contract{HasReorgs: true}, batchLimit)
-		// The stored fork is orphaned while no tab fetches the feed.
-		s.storeOnAllTabs(Record{Version: 100, Revision: uint64(testEpoch + 3000), PublishedAt: testEpoch + 2000})
-		canonical := s.publish(100)
-		s.publishedAt = testEpoch + 1000
-		s.subscribe(n.tabs)
-		n.run(time.Minute)
+	for name, stored := range map[string]Record{"this release": {Revision: uint64(testEpoch + 3000)}, "release 0.2.0": {Epoch: 1}} {
+		runWithAndWithoutBatches(t, "as_of/"+name, func(t *testing.T, batchLimit int) {
+			n := newTestNetwork(t, 6)
+			s := newOrderedSource(n, Contract{HasReorgs: true}, batchLimit)
+			_, canonical := serveEarlierFork(s, stored, func() int64 { return testEpoch + n.now.Milliseconds() })
+			s.requireRetrievedContent(100, canonical)
+		})
+	}
+}
+
+func TestStuckNodeDoesNotReplaceAStoredFork(t *testing.T) {
+	for name, getAsOf := range map[string]func() int64{"no as_of": nil, "earlier as_of": func() int64 { return testEpoch + 1100 }} {
+		runWithAndWithoutBatches(t, name, func(t *testing.T, batchLimit int) {
+			s := newOrderedSource(newTestNetwork(t, 6), Contract{HasReorgs: true}, batchLimit)
+			canonical, _ := serveEarlierFork(s, Record{Revision: uint64(testEpoch + 3000)}, getAsOf)
+			s.requireRetrievedContent(100, canonical)
+		})
+	}
+}
+
+// The case "no as_of" of the previous test has the same inputs, and needs the opposite answer.
+func TestGetFollowsAnUnseenReorgToAnEarlierPublishTimeWithoutAsOf(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "history-3", `Get returned "0 stored"`, func(t *testing.T) {
+		s := newOrderedSource(newTestNetwork(t, 6), Contract{HasReorgs: true}, 0)
+		_, canonical := serveEarlierFork(s, Record{Revision: uint64(testEpoch + 3000)}, nil)
 		s.requireRetrievedContent(100, canonical)
 	})
+}
+
+// awaitRequest runs the network until a tab has made a request.
+func (s *orderedSource) awaitRequest() {
+	for requestCount := 0; requestCount == 0; {
+		requestCount = s.network.countRequests(sampleInterval)
+	}
+}
+
+func TestNextResponseUndoesALaggingForkWithoutTimes(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runWithAndWithoutBatches(t, fmt.Sprint("restarted ", isRestarted), func(t *testing.T, batchLimit int) {
+			s, _, fetchers, watcher := startReorg(t, batchLimit, 0)
+			n, canonical := s.network, s.publish(101)
+			n.run(4 * time.Second)
+			s.rank++
+			s.awaitRequest()
+			n.run(time.Second)
+			if shown := string(watcher.values[s.id].Record.Content); shown == canonical {
+				t.Fatal("the watcher does not show the lagging response")
+			}
+			if s.rank--; isRestarted {
+				s.restartRound(fetchers)
+				s.subscribe(fetchers)
+			}
+			s.awaitRequest()
+			n.run(time.Second)
+			if shown := string(watcher.values[s.id].Record.Content); shown != canonical {
+				t.Errorf("the watcher shows %q, expected %q", shown, canonical)
+			}
+			s.publish(102)
+			n.run(20 * time.Second)
+			s.requireRetrievedContent(101, canonical)
+		})
+	}
 }
 
 // startReorg has four fetchers and a receive-only watcher see two forks of version 100. It returns the second, and the watcher.
@@ -134,6 +210,28 @@ func TestReplacedForkReturnsOnlyIfItLasts(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A reorg back to the first fork has the same inputs, and needs the opposite answer: see testdata/lease-cases.json.
+func TestStuckNodeWithoutAsOfDoesNotReplaceARunningRoundsFork(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "history-3", `Get returned "1 of version 101"`, func(t *testing.T) {
+		n := newTestNetwork(t, 6)
+		s := newOrderedSource(n, Contract{HasReorgs: true}, 0)
+		s.publishedAt = testEpoch
+		s.subscribe(n.tabs)
+		n.run(10 * time.Second)
+		s.publish(101)
+		orphan := *s
+		n.run(6 * time.Second)
+		canonical := s.publish(101)
+		n.run(6 * time.Second)
+		*s = orphan
+		n.run(20 * time.Second)
+		s.publish(102)
+		n.run(10 * time.Second)
+		s.requireRetrievedContent(101, canonical)
+	})
 }
 
 // The second content has the first one's publish time, so it is a wrong response and no reorg.

@@ -32,10 +32,20 @@ test('without times, a fork that a reorg has replaced shows again only if it las
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 100, price }));
   const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, hasReorgs: true, response: { version: 'version', content: 'price' }, timing: TIMING }));
   price = 2;
-  await advance(5000);
+  await advance(10_000);
   price = 1;
   await advance(4000);
   expect(states.at(-1)).toMatch(/ v100 2$/);
   await advance(10_000);
+  expect(states.at(-1)).toBe('live v100 1');
+});
+
+test('without times, the next response undoes one with another fork', async () => {
+  const prices: number[] = [];
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 100, price: prices.pop() ?? 1 }));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, hasReorgs: true, response: { version: 'version', content: 'price' }, timing: TIMING }));
+  prices.push(2);
+  await advance(5000);
+  expect(states).toContain('live v100 2');
   expect(states.at(-1)).toBe('live v100 1');
 });

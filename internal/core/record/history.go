@@ -95,6 +95,13 @@ type History struct {
 	digests        []uint16
 	amendmentCount uint8
 	dispute        dispute
+	// replacedAt is when a reorg without publish times led to the known content, or zero. confirmationCount responses have
+	// returned it since, and isSettled means that they have lasted as long as a dispute must.
+	replacedAt        wire.Time
+	confirmationCount uint8
+	isSettled         bool
+	// isEpochStart means that the known version is the first after a reorg to a shorter chain, whose withdrawn contents are not in digests.
+	isEpochStart bool
 	// isInDoubt means that a request which named the known version has ended without showing that the provider still has it.
 	isInDoubt bool
 }
@@ -141,8 +148,9 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 	case VerdictNew:
 		h.observeGrowth(contract, known, fetched, response)
 	default:
-		*h = History{seenAt: response.ReceivedAt, clock: h.clock}
+		*h = History{seenAt: response.ReceivedAt, clock: h.clock, isEpochStart: contract.HasReorgs}
 	}
+	h.trackReplacement(contract, verdict, fetched, response)
 	if verdict == VerdictSame {
 		// Other content that merely overlaps a confirmation still follows the known content's first response.
 		h.generatedBefore = max(h.generatedBefore, response.GeneratedAfter)
@@ -157,6 +165,20 @@ func (h *History) Judge(contract *Contract, known, fetched *Record, response *Re
 		h.digests = append(slices.Clip(h.digests[max(len(h.digests)-digestCount+1, 0):]), computeDigest(fetched))
 	}
 	return verdict
+}
+
+// trackReplacement takes in an accepted response.
+func (h *History) trackReplacement(contract *Contract, verdict Verdict, fetched *Record, response *Response) {
+	if verdict != VerdictSame {
+		h.replacedAt, h.confirmationCount, h.isSettled = 0, 0, false
+	}
+	if verdict == VerdictAmended && contract.HasReorgs && fetched.PublishedAt == 0 {
+		h.replacedAt = response.ReceivedAt
+	}
+	if h.replacedAt != 0 {
+		h.confirmationCount = min(h.confirmationCount+1, contradictionCount)
+		h.isSettled = h.confirmationCount == contradictionCount && response.ReceivedAt-h.replacedAt >= ContradictionTime
+	}
 }
 
 func (h *History) classify(contract *Contract, known, fetched *Record, response *Response) Verdict {
@@ -182,7 +204,8 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return h.classifyEarlierPublication(contract, known, fetched, response)
 	case isSameVersion && !isSigned && isEarlier:
 		return h.classifyEarlierContent(contract, fetched, response)
-	case h.IsReturningFork(contract, known, fetched):
+	case h.isSettled && h.IsReturningFork(contract, known, fetched):
+		// Before isSettled, the known content is as likely to be the lagging replica's, and the later fetch wins.
 		if h.addDispute(contract, false, fetched, response); h.dispute.hasLasted(response) {
 			return VerdictAmended
 		}
@@ -242,12 +265,12 @@ func (h *History) IsReturningFork(contract *Contract, known, fetched *Record) bo
 }
 
 // classifyEarlierContent judges other content of the known version with an earlier publish time. A lagging replica returns that after a reorg,
-// but a reorg can also lead to it. Content that the feed has already replaced must last for ContradictionTime, and any other must repeat.
+// but a reorg can also lead to it. Content that the feed may already have replaced must last for ContradictionTime, and any other must repeat.
 func (h *History) classifyEarlierContent(contract *Contract, fetched *Record, response *Response) Verdict {
 	switch {
 	case !contract.HasReorgs:
 		return VerdictLagging
-	case !slices.Contains(h.digests, computeDigest(fetched)):
+	case !h.isEpochStart && !slices.Contains(h.digests, computeDigest(fetched)):
 		return h.holdBack(contract, true, VerdictAmended, fetched, response)
 	}
 	if h.addDispute(contract, false, fetched, response); h.dispute.hasLasted(response) {
@@ -355,7 +378,7 @@ func (h *History) observeGrowth(contract *Contract, known, fetched *Record, resp
 		elapsed := max(h.getElapsed(known, fetched, response), time.Second)
 		h.rate = max(h.rate*7/8, float64(fetched.Version-known.Version)/elapsed.Seconds())
 	}
-	h.seenAt, h.amendmentCount = response.ReceivedAt, 0
+	h.seenAt, h.amendmentCount, h.isEpochStart = response.ReceivedAt, 0, false
 }
 
 // couldBeReplica reports whether the lower version in fetched is one that the feed has recently been through.
@@ -394,7 +417,11 @@ func assignPosition(contract *Contract, known, fetched *Record, verdict Verdict,
 // Encode writes h with its times relative to stamp.
 func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 	d := &h.dispute
-	w.PutFlags(h.seenAt != 0, d.count > 0, h.isInDoubt, h.generatedBefore != 0, h.clock.isSet)
+	w.PutFlags(h.seenAt != 0, d.count > 0, h.isInDoubt, h.generatedBefore != 0, h.clock.isSet, h.replacedAt != 0, h.isSettled, h.isEpochStart)
+	if h.replacedAt != 0 {
+		w.PutDuration(h.replacedAt - stamp)
+		w.PutByte(h.confirmationCount)
+	}
 	if h.generatedBefore != 0 {
 		w.PutDuration(h.generatedBefore - stamp)
 	}
@@ -424,8 +451,11 @@ func (h *History) Encode(w *wire.Writer, stamp wire.Time) {
 func (h *History) Decode(r *wire.Reader, stamp wire.Time) {
 	*h = History{}
 	d := &h.dispute
-	var hasVersion, hasDispute, hasResponse bool
-	r.GetFlags(&hasVersion, &hasDispute, &h.isInDoubt, &hasResponse, &h.clock.isSet)
+	var hasVersion, hasDispute, hasResponse, hasReplacement bool
+	r.GetFlags(&hasVersion, &hasDispute, &h.isInDoubt, &hasResponse, &h.clock.isSet, &hasReplacement, &h.isSettled, &h.isEpochStart)
+	if hasReplacement {
+		h.replacedAt, h.confirmationCount = stamp+min(r.GetDuration(), 0), min(r.GetByte(), contradictionCount)
+	}
 	if hasResponse {
 		h.generatedBefore = stamp + min(r.GetDuration(), 0)
 	}

@@ -271,6 +271,9 @@ func (r *Record) IsServedAfter(other *Record) bool {
 		byRequest = 0
 	case r.HasTimedRevision() && other.HasTimedRevision() && byEpoch != 0 && byEpoch != -byRequest:
 		return byEpoch > 0
+	case r.HasTimedRevision() != other.HasTimedRevision() && byEpoch != 0 && byEpoch == compareNonzero(r.AsOf, other.AsOf):
+		// AsOf dates the request in place of the missing revision.
+		return byEpoch > 0
 	}
 	return cmp.Or(byTime, byRequest, r.Compare(other)) > 0
 }

@@ -36,6 +36,8 @@ type Version struct {
 	IsRestored bool
 	// IsSaved is set by the caller once it has reported the version saved.
 	IsSaved bool
+	// IsSettled is set by the caller once the provider has kept returning the content. It is not written to storage.
+	IsSettled bool
 	// Holders is kept by the caller, for the other peers that have acknowledged this record.
 	Holders []wire.PeerID
 	state   writeState
@@ -164,6 +166,7 @@ func (h *History) insert(v Version) bool {
 			v.state = statePending
 		}
 		v.IsSaved = old.IsSaved && old.Record.Hash == v.Record.Hash
+		v.IsSettled = old.IsSettled && old.Record.Hash == v.Record.Hash
 		v.outranked, v.isLastServed = old.outranked, old.isLastServed
 		v.addOutranked(GetID(old.Record))
 		h.versions[index] = v

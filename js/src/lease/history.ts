@@ -51,7 +51,7 @@ function isConfirmed(dispute: Dispute, response: ResponseTimes): boolean {
   return dispute.isConsistent || hasLasted(dispute, response);
 }
 
-function hasLasted({ count, startedAt }: Dispute, response: ResponseTimes): boolean {
+function hasLasted({ count, startedAt }: Pick<Dispute, 'count' | 'startedAt'>, response: ResponseTimes): boolean {
   return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= CONTRADICTION_TIME;
 }
 
@@ -94,6 +94,10 @@ export class History {
   /** Identify the latest contents of a feed that has no publish times, and otherwise those of the known version if it can have reorgs. */
   private digests: bigint[] = [];
   private dispute: Dispute | undefined;
+  /** The responses with the known content, if a reorg without publish times led to it. `isSettled` means that they have lasted as long as a dispute must. */
+  private replacement: { count: number; startedAt: number; isSettled: boolean } | undefined;
+  /** The known version is the first after a reorg to a shorter chain, whose withdrawn contents are not in `digests`. */
+  private isEpochStart = false;
 
   /** Compares `fetched` with `known`, and adds it to the history. If the verdict is accepted, it sets the position of `fetched`. */
   judge(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
@@ -106,6 +110,7 @@ export class History {
     if (verdict === 'new') this.observeGrowth(contract, known, fetched, response);
     else if (verdict === 'new_epoch') [this.seenAt, this.rate, this.digests] = [response.receivedAt, 0, []];
     else this.seenAt ||= response.receivedAt;
+    this.trackReplacement(contract, verdict, fetched, response);
     if (verdict === 'same') {
       // Other content that merely overlaps a confirmation still follows the known content's first response.
       this.generatedBefore = Math.max(this.generatedBefore, response.generatedAfter);
@@ -115,6 +120,17 @@ export class History {
     if (fetched.publishedAt && verdict === 'new') this.digests = [];
     if ((!fetched.publishedAt || contract.hasReorgs) && !contract.isUnversioned) this.digests = [...this.digests, computeDigest(fetched)].slice(-DIGEST_COUNT);
     return verdict;
+  }
+
+  /** Takes in an accepted response. */
+  private trackReplacement(contract: Contract, verdict: Verdict, fetched: Sample, response: ResponseTimes): void {
+    if (verdict === 'new' || verdict === 'new_epoch') this.isEpochStart = verdict === 'new_epoch';
+    if (verdict !== 'same') {
+      this.replacement = verdict === 'amended' && contract.hasReorgs && !fetched.publishedAt ? { count: 1, startedAt: response.receivedAt, isSettled: false } : undefined;
+    } else if (this.replacement) {
+      this.replacement.count++;
+      this.replacement.isSettled = hasLasted(this.replacement, response);
+    }
   }
 
   private classify(contract: Contract, known: Sample | undefined, fetched: Sample, response: ResponseTimes): Verdict {
@@ -133,10 +149,11 @@ export class History {
       if (contract.isUnversioned) return isEarlier ? this.classifyEarlierPublication(contract, known, fetched, response) : holdBack('new');
       const isUntimed = fetched.publishedAt === 0 && (known.asOf === 0 || fetched.asOf <= known.asOf);
       const isReplaced = contract.hasReorgs && this.digests.includes(computeDigest(fetched));
-      if (!isEarlier && !(isUntimed && isReplaced)) return holdBack('amended');
+      // Before `isSettled`, the known content is as likely to be the lagging replica's, and the later fetch wins.
+      if (!isEarlier && !(isUntimed && isReplaced && this.replacement?.isSettled)) return holdBack('amended');
       // A lagging replica returns an earlier time or replaced content after a reorg, but a reorg can also lead to either.
       if (!contract.hasReorgs) return 'lagging';
-      if (!isReplaced) return holdBack('amended', true);
+      if (!isReplaced && !this.isEpochStart) return holdBack('amended', true);
       if (hasLasted(this.addDispute(contract, false, fetched, response), response)) return 'amended';
       return isEarlier ? 'lagging' : 'held';
     }
