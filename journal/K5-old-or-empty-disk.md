@@ -25,3 +25,13 @@ Cost: one more key in each transaction. After a move to another file system, `ch
 Take one peer that stopped at version 48, and another that went on to 71 and whose file system or virtual machine was then rolled back to a snapshot at 48.
 Both start offline from the same bytes and metadata, so any rule shows 48 on both or on neither, and the first is the documented offline start. The same holds for a page, which sees no metadata of IndexedDB, and for a copy that an earlier release wrote last.
 `TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion` is expected to fail.
+
+## An original directory on a side that cannot fetch
+
+The audit's `restore` check fails in `split`: a client that restarted on the 30% side showed no stored value for 107 s. Release 0.2.0 showed it after 5 s. We looked at showing it again where `state.db` is not a copy, and did not.
+
+The detection proves only that a file is a copy. A snapshot of a volume, the usual backup of a virtual machine, keeps the inode and the change time. So a peer that crashed at 48, and one that reached 71 and was rolled back to 48,
+have the same files and the same messages from their side, which is behind both. Showing 48 on the first shows it on the second, which is K5 as the history tester met it. The boot id does not separate them, because a file system can be rolled back without a reboot.
+The case "old" of `TestRestartedPeerOnAnOutdatedSideShowsNoEarlierVersion` is both executions. The wait is thus the cost of the fix. The offline start has the same risk, but there the value is the only one that the peer may ever get.
+
+The check should have the documented rule. A stored value under 5 s old shows within 2 s of the start. An older one shows within 22 s of the start or, if a split overlaps that time, of the end of the split plus the time in which the share recovers.

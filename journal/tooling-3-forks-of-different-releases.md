@@ -10,7 +10,9 @@
 
 **Tests.** `TestPublishTimesOrderForksOfDifferentReleases`, `TestGetFollowsAReorgOfAnEarlierReleasesRecord`.
 
-**Cost, and what remains.** No epoch overrules the times of a record of 0.2.0. If the version that is current during an upgrade has a reorg to an earlier timestamp, `Get` returns the orphan, and a peer that showed it is stale until the next version.
+**Cost, and what remains.** An epoch overrules the publish time of a record of 0.2.0 only together with a later `as_of` (`TestAsOfOrdersForksOfDifferentReleases`). Without `as_of`, if the version that is current during an upgrade has a reorg to an earlier timestamp, `Get` returns the orphan, and a peer that showed it is stale until the next version.
 The two records are then the same as after a rollback that saved an ordinary reorg, which the tester met in 2 of 630 calls. `TestGetFollowsAReorgOfAnEarlierReleasesRecordToAnEarlierTime` is expected to fail.
+
+**Rejected.** The timed revision could be compared with the other record's publish time. But a block's timestamp precedes its arrival by seconds, and the feed's clock is a device's, so an orphan can seem to be served after its replacement.
 
 **Failed attempt.** The root gave the old record a timed revision before overruling it. Former holders are sent only other content, so they kept the count, and their copy still won.
