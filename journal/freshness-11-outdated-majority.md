@@ -19,5 +19,10 @@ From 20 to 120 s after the rotation, while each outdated tab still has its first
 While a member is left, a call for volunteers travels only with an update. The outdated members' updates repeated the last record of the retired signers, so the updated tabs dropped them, call included, until every outdated tab had resigned.
 They now take the call from such an update, which is unsigned anyway. All 24 seeds are live for 98% or more. Test: `TestUpdatedTabsVolunteerAlthoughTheCallHasRetiredSigners`.
 
-**What remains.** A batched feed is live for under 80% of those 100 s in 6 of 24 seeds, and for 56% at worst. The updated tabs are members then, but the outdated ones fail ahead of them, up to twice each, and the group backs off as in an outage.
-The drivers report unknown signers as any other failure. To try next: a failure kind of its own, which counts for no other device. `TestBatchedOracleIsLiveSoonAfterARotationThatMostTabsLack` is expected to fail.
+**Batched feeds.** They were still live for under 80% of those 100 s in 11 of 40 seeds, and for 53% at worst. Until an updated tab had fetched, no outdated one had seen a record that it could not verify, so each failed twice and the group backed off as in an outage.
+The drivers now mark a batch whose signers are unknown, and its member resigns after that one failure. All of 100 seeds reach 80%. Test: `TestBatchedOracleIsLiveSoonAfterARotationThatMostTabsLack`, whose outdated tabs now report that mark.
+
+The first attempt also counted the failure as that of a device that the provider has never served. Two such devices never back a feed off, so two outdated tabs made 67 requests in 10 minutes in place of 28.
+`TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage` covers that.
+
+**What remains.** Nothing tells a group which tabs have the new signers. If few do, it finds one only at the rate of requests that an outage allows.

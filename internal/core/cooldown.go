@@ -49,6 +49,9 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 	if p.mayHaveOutdatedSigners(q.feed) {
 		// The failure shows little about the provider, and the member resigns as after a second one.
 		o.failure.IsProven, o.failure.IsProviderWide, own.failureCount = false, false, max(own.failureCount, 2)
+	} else if o.hasUnknownSigners && !p.isBuyingAlone(q.feed) {
+		// A repeat would fail too, so the member leaves its attempts to tabs that may have the signers.
+		own.failureCount = max(own.failureCount, 2)
 	}
 	if o.outcome == OutcomeThrottled {
 		if p.caps.throttledUntil == nil {

@@ -143,6 +143,8 @@ type FetchResult struct {
 	Outcome Outcome
 	// IsHeartbeat marks an OutcomeUnchanged of a long poll that stays open.
 	IsHeartbeat bool
+	// HasUnknownSigners marks an OutcomeFailed of a batch whose proofs are from no signer set that this peer accepts.
+	HasUnknownSigners bool
 	// Version is ignored when Contract.IsUnversioned.
 	Version     uint64
 	Content     []byte // The Peer copies it.

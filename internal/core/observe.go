@@ -24,6 +24,8 @@ type observation struct {
 	evidence lease.Evidence
 	// hasTimedOut means that the provider may have answered with a version.
 	hasTimedOut bool
+	// hasUnknownSigners is FetchResult.HasUnknownSigners. It does not travel.
+	hasUnknownSigners bool
 	// extraCount is the number of further HTTP requests that the request has needed. It is zero in a heartbeat.
 	extraCount int
 	// The provider answered between sentAt and servedAt, most likely at servedAt.
@@ -267,7 +269,7 @@ func (p *Peer) buildObservation(q *request, result *FetchResult) observation {
 	oneWay := min(elapsed/2, cmp.Or(p.getLead(q.feed), defaultLead))
 	o := observation{
 		id: uint32(p.random.Uint64()) | 1, requestID: q.ledgerID, outcome: result.Outcome, hasTimedOut: q.hasTimedOut, sentAt: q.sentAt, servedAt: p.now - oneWay,
-		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.roundTrip / 2,
+		retryAfter: min(max(result.RetryAfter, 0), schedule.MaxRetryAfter), lead: c.roundTrip / 2, hasUnknownSigners: result.HasUnknownSigners,
 	}
 	if o.readAt = o.servedAt; !result.IsHeartbeat {
 		o.extraCount = q.extraCount

@@ -105,7 +105,10 @@ func measureLiveTimeAfterRotation(t *testing.T, seed uint64, batchLimit int) tim
 	tabs := n.listClosestTabs(id)
 	n.rotateOracle(descriptor, tabs[6:])
 	for _, tab := range tabs[:6] {
-		tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+		// This is the result of provider.BatchResult.FailIfUnsigned, which both drivers call.
+		tab.alterResponse = func(FetchResult) (FetchResult, time.Duration) {
+			return FetchResult{Outcome: OutcomeFailed, HasUnknownSigners: batchLimit > 0}, 0
+		}
 	}
 	n.run(20 * time.Second)
 	return n.measureLiveTime(tabs[8], id, 100*time.Second)
@@ -124,10 +127,34 @@ func TestUpdatedTabsVolunteerAlthoughTheCallHasRetiredSigners(t *testing.T) {
 	requireLiveAfterRotation(t, 16, 0)
 }
 
-// The sweep stops at the first failure, so it needs no fixed seed to fail.
 func TestBatchedOracleIsLiveSoonAfterARotationThatMostTabsLack(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "freshness-11", "an updated tab was live for", func(t *testing.T) { requireLiveAfterRotation(t, 100, 10) })
+	requireLiveAfterRotation(t, 100, 10)
+}
+
+func TestRotationThatEveryTabLacksCostsNoMoreThanAnOutage(t *testing.T) {
+	for _, tabCount := range []int{1, 2, 3, 30} {
+		t.Run(fmt.Sprint(tabCount, " tabs"), func(t *testing.T) {
+			t.Parallel()
+			countFailures := func(hasUnknownSigners bool) int {
+				n := newTestNetwork(t, tabCount)
+				descriptor := n.serveOracle(0)
+				descriptor.Batch.Limit = 10
+				n.respondToBatch = func([]FetchItem) FetchResult { return FetchResult{Items: []FetchResult{n.respond(descriptor)}} }
+				for _, tab := range n.tabs {
+					tab.subscribe(descriptor, SubscribeOptions{ResolveItem: func(string) *Descriptor { return descriptor }})
+				}
+				n.run(30 * time.Second)
+				n.respondToBatch = func([]FetchItem) FetchResult {
+					return FetchResult{Outcome: OutcomeFailed, HasUnknownSigners: hasUnknownSigners}
+				}
+				return n.countRequests(10 * time.Minute)
+			}
+			if count, outageCount := countFailures(true), countFailures(false); count > outageCount+1 {
+				t.Errorf("%d requests in 10 minutes, expected at most one more than the %d of an outage", count, outageCount)
+			}
+		})
+	}
 }
 
 func TestRemovedSignersTimeInTheFutureDoesNotStopTheFeed(t *testing.T) {

@@ -32,7 +32,7 @@ func TestUnknownSignersFailTheRequestAndNotItsItems(t *testing.T) {
 	}
 	oracle.SetGeneration(1)
 	result, err := feed.requestBatch(t.Context(), request)
-	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != core.OutcomeFailed || result.Items != nil || result.ItemError != core.ItemErrorNone {
+	if !errors.Is(err, proof.ErrNotSigned) || result.Outcome != core.OutcomeFailed || !result.HasUnknownSigners || result.Items != nil || result.ItemError != core.ItemErrorNone {
 		t.Errorf("after a rotation got %+v and %v, expected a failure of the whole request", result, err)
 	}
 }

@@ -13,6 +13,6 @@ func (r *BatchResult) FailIfUnsigned() error {
 	if !slices.Contains(r.ItemErrors, proof.ErrNotSigned) || slices.ContainsFunc(r.Items, func(item core.FetchResult) bool { return item.Outcome == core.OutcomeContent }) {
 		return nil
 	}
-	*r = BatchResult{FetchResult: core.FetchResult{Outcome: core.OutcomeFailed}}
+	*r = BatchResult{FetchResult: core.FetchResult{Outcome: core.OutcomeFailed, HasUnknownSigners: true}}
 	return proof.ErrNotSigned
 }
