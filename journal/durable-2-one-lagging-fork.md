@@ -8,6 +8,7 @@
 
 **Fix.** Replaced content is held back only if its replacement has itself had three responses over 5 s. Until then the later fetch wins. The fetchers count that in the round, and a polling tab in its history.
 The root and the watchers, which apply the rule for a restarted fetcher, need a request that confirmed the replacement 5 s after it arrived.
+A return within those 5 s therefore raises no epoch, so a pool of nodes that alternates between two forks starts none.
 
 Holding back the first replacement instead would delay every real reorg by a request, and lose it if the next block comes first.
 

@@ -124,7 +124,7 @@ func (p *Peer) judgeResult(q *request, result *FetchResult, o *observation) (cur
 	current = e.record
 	if o.verdict.IsAccepted() && (o.verdict != record.VerdictSame || fetched.AsOf >= current.AsOf) {
 		if current = fetched; !f.descriptor.IsSigned() {
-			if o.verdict == record.VerdictAmended && (!fetched.IsServedAfter(e.record) || e.evidence.History.IsReturningFork(&f.descriptor.Contract, e.record, fetched)) {
+			if o.verdict == record.VerdictAmended && (!fetched.IsServedAfter(e.record) || e.evidence.History.IsReturningFork(&f.descriptor.Contract, e.record, fetched, p.now)) {
 				// The holders would take it for a lagging replica's.
 				fetched.Epoch++
 			}

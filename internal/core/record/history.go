@@ -204,7 +204,7 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return h.classifyEarlierPublication(contract, known, fetched, response)
 	case isSameVersion && !isSigned && isEarlier:
 		return h.classifyEarlierContent(contract, fetched, response)
-	case h.isSettled && h.IsReturningFork(contract, known, fetched):
+	case h.isSettled && h.IsReturningFork(contract, known, fetched, response.ReceivedAt):
 		// Before isSettled, the known content is as likely to be the lagging replica's, and the later fetch wins.
 		if h.addDispute(contract, false, fetched, response); h.dispute.hasLasted(response) {
 			return VerdictAmended
@@ -259,9 +259,9 @@ func (h *History) classifyEarlierPublication(contract *Contract, known, fetched 
 	return VerdictLagging
 }
 
-// IsReturningFork reports whether fetched has a content that known has replaced in a reorg, and no time of the provider shows it to be later.
-func (h *History) IsReturningFork(contract *Contract, known, fetched *Record) bool {
-	return known != nil && IsUntimedFork(contract, known, fetched) && slices.Contains(h.digests, computeDigest(fetched))
+// IsReturningFork reports whether fetched has a content that known replaced in a reorg ContradictionTime or more before now, and no time of the provider shows it to be later.
+func (h *History) IsReturningFork(contract *Contract, known, fetched *Record, now wire.Time) bool {
+	return known != nil && h.replacedAt != 0 && now-h.replacedAt >= ContradictionTime && IsUntimedFork(contract, known, fetched) && slices.Contains(h.digests, computeDigest(fetched))
 }
 
 // classifyEarlierContent judges other content of the known version with an earlier publish time. A lagging replica returns that after a reorg,
