@@ -269,7 +269,7 @@ func (p *Peer) confirmWithdrawal(f *feed) bool {
 	if s := f.floor; !s.isWithdrawn && f.notice.checkedAt > s.reviewedAt+confirmationSpacing {
 		s.reviewedAt = f.notice.checkedAt
 		candidate := Record{Hash: f.record.Hash, PublishedAt: f.record.PublishedAt, AsOf: f.proof.AsOf}
-		response := record.Response{ReceivedAt: f.notice.checkedAt, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
+		response := record.Response{GeneratedAfter: f.notice.checkedAt, ReceivedAt: f.notice.checkedAt, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
 		s.isWithdrawn = s.history.Judge(&f.descriptor.Contract, f.displayed, &candidate, &response) == record.VerdictNew
 	}
 	return f.floor.isWithdrawn

@@ -201,3 +201,17 @@ test('older items of a batch refute its unchanged ones', async () => {
   await advance(2 * PERIOD_MS);
   expectLive(mesh, source, ids);
 });
+
+test('items whose versions fell stop refuting their batch once another item advances', async () => {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' }, timing: { mode: 'sampled', periodMs: PERIOD_MS } });
+  const [mesh, ids] = [openMesh({ mode: 'direct' }), ['healthy', ...listIds(2)]];
+  let [healthyVersion, otherVersion] = [1, 500];
+  respond = () => Response.json(Object.fromEntries(ids.map((id) => [id, { price: id, version: id === 'healthy' ? healthyVersion : otherVersion }])));
+  subscribeAll(mesh, source, ids);
+  await advance(10_100);
+  otherVersion--;
+  await advance(10_000);
+  healthyVersion++;
+  await advance(20_000);
+  expectLive(mesh, source, ['healthy']);
+});

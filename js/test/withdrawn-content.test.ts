@@ -49,3 +49,19 @@ test('without times, the next response undoes one with another fork', async () =
   expect(states).toContain('live v100 2');
   expect(states.at(-1)).toBe('live v100 1');
 });
+
+test('after a reload, an earlier publication that Age dates before the stored one is not a withdrawal', async () => {
+  const startedAt = Date.now();
+  let isCached = false;
+  const fetch = (): Promise<Response> =>
+    Promise.resolve(isCached ? Response.json({ price: 1, time: startedAt - 30_000 }, { headers: { Age: String(Math.floor((Date.now() - startedAt) / 1000) + 5) } }) : Response.json({ price: 2, time: startedAt }));
+  const feed = declarePrices({ fetch, response: { content: 'price', publishedAt: 'time' }, timing: { mode: 'none', minIntervalMs: 2000, maxLagMs: 0 } });
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await advance(10_000);
+  mesh.close();
+  isCached = true;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  await advance(180_000);
+  expect(states.at(-1)).toMatch(/^stale \w+ v\d+ 2$/);
+});

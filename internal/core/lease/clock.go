@@ -51,7 +51,7 @@ func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Rec
 		bound = max(bound, reported)
 	}
 	if c.sampledAt == 0 || low+min(width, resolution)+resolution >= bound {
-		c.shortfall, c.contradiction, c.isGradual = shortfall{}, 0, false
+		c.shortfall, c.contradiction, c.reversal, c.isGradual = shortfall{}, 0, 0, false
 	} else if isStep, isProven := c.observeStep(contract, previous, fetched, s, bound); isStep || isWithdrawn {
 		isWithdrawn, c.steps = true, steps{isStepProven: isProven || isWithdrawn, raisedAt: receivedAt, stepSeenAt: cmp.Or(c.shortfall.startedAt, receivedAt), steppedAt: receivedAt, stepSize: bound - low}
 	}

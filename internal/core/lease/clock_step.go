@@ -19,6 +19,8 @@ type steps struct {
 	shortfall shortfall
 	// contradiction is the largest step that the provider's own times have shown during the shortfall.
 	contradiction time.Duration
+	// reversal is the shortfall of the last higher version with an earlier time, or zero. That proves a step, but none larger.
+	reversal time.Duration
 	// isGradual means that the shortfall has grown, as that of a replica does and that of a step does not.
 	isGradual bool
 	// isStepProven means that the provider's own times showed the last step, or that it was too large for lag.
@@ -81,7 +83,11 @@ func measureContradiction(contract *record.Contract, previous, fetched *record.R
 // observeStep takes in a sample that is behind bound, and reports whether the clock has been set back, and whether its times prove that.
 func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record.Record, s *Sample, bound time.Duration) (isStep, isProven bool) {
 	low, width := toDuration(fetched.AsOf)-s.ReceivedAt, max(s.ReceivedAt-s.CheckedAt, 0)
-	c.contradiction = max(c.contradiction, measureContradiction(contract, previous, fetched))
+	if contradiction := measureContradiction(contract, previous, fetched); contradiction == unknownAge {
+		c.reversal = max(bound-low, 0)
+	} else {
+		c.contradiction = max(c.contradiction, contradiction)
+	}
 	c.isGradual = c.isGradual || c.shortfall.lowerCount+1 >= maxLowerCount
 	if hasAdvanced, isBehind := c.shortfall.add(fetched.AsOf, width, s.ReceivedAt), low+width+resolution < bound; !isBehind || !hasAdvanced || s.isAtSteppedOffset {
 		return isBehind && s.isAtSteppedOffset, false
@@ -96,7 +102,7 @@ func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record
 	switch {
 	case c.shortfall.count < stepCount || elapsed < stepTime:
 		return false, false
-	case c.contradiction == unknownAge:
+	case c.contradiction == unknownAge || (c.reversal != 0 && size <= c.reversal+resolution):
 		return true, true
 	case c.shortfall.isRefutedBy(wallOffset, bound):
 		return false, false

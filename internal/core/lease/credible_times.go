@@ -15,8 +15,8 @@ const (
 	// Without a declared longest interval, no lease rests on a hint that is far beyond the recent ones: by a quarter once
 	// establishingHintCount versions have had one, and by hintJumpFactor times before.
 	establishingHintCount, hintJumpFactor = 2, 16
-	// hintDecayDivisor gives the part of longestHint that each version takes off.
-	hintDecayDivisor = 64
+	// Each version takes off longestHint the part that its own hint is of hintMemory, and at most one part in hintDecayDivisor.
+	hintMemory, hintDecayDivisor = time.Hour, 64
 	// initialHintInterval stands for the recent hints of a new feed.
 	initialHintInterval = 12 * time.Second
 )
@@ -133,6 +133,10 @@ func (e *Evidence) learnKeptHint(known, fetched *record.Record, o *Observation) 
 	if cmp.Or(fetched.PublishedAt, fetched.AsOf, o.Date, o.WallClock) < known.NextAt-resolution.Milliseconds() {
 		return
 	}
+	if fetched.Version != known.Version+1 && e.confirmedAt-e.publishedBefore < e.longestHint-resolution/2 {
+		// No response has shown that known outlasted the recent hints, so its successors may have come during an outage.
+		return
+	}
 	interval := o.ReceivedAt - e.publishedBefore
 	if known.PublishedAt != 0 {
 		interval = toDuration(known.NextAt - known.PublishedAt)
@@ -156,7 +160,8 @@ func (e *Evidence) reviewHint(contract *record.Contract, fetched *record.Record,
 		e.isHintRefuted = isHintRefuted(contract, fetched, start)
 	case interval <= maxInterval:
 		if isNew {
-			e.longestHint, e.hintCount = e.longestHint-e.longestHint/hintDecayDivisor, min(e.hintCount+1, establishingHintCount)
+			decay := min(e.longestHint/hintDecayDivisor, e.longestHint/(hintMemory/max(min(interval, hintMemory), time.Millisecond)))
+			e.longestHint, e.hintCount = e.longestHint-decay, min(e.hintCount+1, establishingHintCount)
 		} else if fetched.PublishedAt == 0 {
 			interval += age
 		}

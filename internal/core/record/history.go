@@ -96,7 +96,7 @@ type History struct {
 	amendmentCount uint8
 	dispute        dispute
 	// replacedAt is when a reorg without publish times led to the known content, or zero. confirmationCount responses have
-	// returned it since, and isSettled means that they have lasted as long as a dispute must.
+	// returned it since, or zero if it had been replaced before. isSettled means that they have lasted as long as a dispute must.
 	replacedAt        wire.Time
 	confirmationCount uint8
 	isSettled         bool
@@ -173,9 +173,11 @@ func (h *History) trackReplacement(contract *Contract, verdict Verdict, fetched 
 		h.replacedAt, h.confirmationCount, h.isSettled = 0, 0, false
 	}
 	if verdict == VerdictAmended && contract.HasReorgs && fetched.PublishedAt == 0 {
-		h.replacedAt = response.ReceivedAt
-	}
-	if h.replacedAt != 0 {
+		// A version whose contents alternate would otherwise be held back at every change.
+		if h.replacedAt = response.ReceivedAt; !slices.Contains(h.digests, computeDigest(fetched)) {
+			h.confirmationCount = 1
+		}
+	} else if h.confirmationCount > 0 {
 		h.confirmationCount = min(h.confirmationCount+1, contradictionCount)
 		h.isSettled = h.confirmationCount == contradictionCount && response.ReceivedAt-h.replacedAt >= ContradictionTime
 	}
@@ -253,7 +255,9 @@ func (h *History) classifyEarlierPublication(contract *Contract, known, fetched 
 	if publishedAt := uint64(fetched.PublishedAt); d.count == 0 || !d.isLower || d.version != publishedAt {
 		*d = dispute{isLower: true, version: publishedAt, startedAt: response.ReceivedAt}
 	}
-	if d.count = min(d.count+1, contradictionCount); d.count == contradictionCount && response.ReceivedAt-d.startedAt >= withdrawalTime {
+	// Without AsOf, a response that Age or MaxLag dates before the dispute may precede known.
+	isAfterKnown := fetched.AsOf != 0 || response.GeneratedAfter >= d.startedAt
+	if d.count = min(d.count+1, contradictionCount); d.count == contradictionCount && response.ReceivedAt-d.startedAt >= withdrawalTime && isAfterKnown {
 		return VerdictNew
 	}
 	return VerdictLagging

@@ -9,12 +9,12 @@ export type BatchReadings = ReadonlyMap<string, Reading>;
 
 /** core.hasOlderVersions: compares the items of a batch with the known versions of one provider's feeds. */
 export class BatchVersions {
-  private readonly known = new Map<string, { version: bigint; publishedAt: number; acceptedAt: number }>();
+  private readonly known = new Map<string, { version: bigint; publishedAt: number; firstAcceptedAt: number; acceptedAt: number }>();
   /** Each batch is compared once, before any of its items is accepted. */
   private readonly verdicts = new WeakMap<BatchReadings, boolean>();
 
   setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number): void {
-    this.known.set(id, { version, publishedAt, acceptedAt });
+    this.known.set(id, { version, publishedAt, firstAcceptedAt: this.known.get(id)?.firstAcceptedAt ?? acceptedAt, acceptedAt });
   }
 
   /** Reports whether `batch` is from a lagging replica: several of its items, and an eighth of them all, are behind their known versions. */
@@ -25,11 +25,15 @@ export class BatchVersions {
   }
 
   private countOlderItems(batch: BatchReadings, now: number): number {
+    // A replica that is ahead in one item is not behind any response since that item's first. An item that is older there has gone back.
+    let aheadSince = Infinity;
+    for (const [id, known] of this.known) if ((batch.get(id)?.version ?? 0n) > known.version) aheadSince = Math.min(aheadSince, known.firstAcceptedAt);
     let olderCount = 0;
     for (const [id, known] of this.known) {
       const { version, publishedAt = 0 } = batch.get(id) ?? {};
-      if (version !== undefined && version < known.version && publishedAt <= known.publishedAt) olderCount++;
-      else if (now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
+      const isOlder = version !== undefined && version < known.version && publishedAt <= known.publishedAt;
+      if (isOlder && known.acceptedAt < aheadSince) olderCount++;
+      else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
     }
     return olderCount;
   }

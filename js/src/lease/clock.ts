@@ -31,6 +31,8 @@ export class Clock {
   private shortfall = new Shortfall();
   /** The largest step that the provider's own times have shown during the shortfall. */
   private contradiction = 0;
+  /** The shortfall of the last higher version with an earlier time, or zero. That proves a step, but none larger. */
+  private reversal = 0;
   /** lease.clockFloor: set if a response behind the bound had an older version or repeated its `asOf`, and none has reached the bound since. */
   private isLagShown = false;
   private lastStep: { seenAt: number; acceptedAt: number; size: number } | undefined;
@@ -60,11 +62,11 @@ export class Clock {
     let isWithdrawn = isRecent && this.low > Math.max(low, wallOffset) + WALL_CLOCK_TOLERANCE;
     const bound = this.low - drift;
     if (this.sampledAt === 0 || low + Math.min(width, RESOLUTION) + RESOLUTION >= bound) {
-      [this.shortfall, this.contradiction, this.isLagShown] = [new Shortfall(), 0, false];
+      [this.shortfall, this.contradiction, this.reversal, this.isLagShown] = [new Shortfall(), 0, 0, false];
     } else if (isWithdrawn || this.observeStep(contract, previous, fetched, width, observation, bound)) {
       isWithdrawn = true;
       this.lastStep = { seenAt: this.shortfall.startedAt || receivedAt, acceptedAt: receivedAt, size: bound - low };
-      [this.shortfall, this.contradiction] = [new Shortfall(), 0];
+      [this.shortfall, this.contradiction, this.reversal] = [new Shortfall(), 0, 0];
     }
     if (this.sampledAt === 0 || isWithdrawn || low > this.low + this.width + drift) {
       [this.low, this.width, this.sampledAt] = [low, width, receivedAt];
@@ -82,14 +84,16 @@ export class Clock {
   /** Takes in a sample that is behind `bound`, and reports whether the clock has been set back. Replicas that have begun to lag look the same, so a step needs a witness. */
   private observeStep(contract: Contract, previous: Sample | undefined, fetched: Sample, fullWidth: number, { receivedAt, wallClock, date }: Observation, bound: number): boolean {
     const { asOf } = fetched;
-    this.contradiction = Math.max(this.contradiction, measureContradiction(contract, previous, fetched));
+    const contradiction = measureContradiction(contract, previous, fetched);
+    if (contradiction === Infinity) this.reversal = Math.max(bound - (asOf - receivedAt), 0);
+    else this.contradiction = Math.max(this.contradiction, contradiction);
     if (!this.shortfall.add(asOf, fullWidth, receivedAt) || asOf - receivedAt + fullWidth + RESOLUTION >= bound) return false;
     const { level, count, startedAt } = this.shortfall;
     const [size, width, wallOffset, elapsed] = [bound - level, Math.min(fullWidth, RESOLUTION), wallClock - receivedAt, receivedAt - startedAt];
     const agreesWithDate = date !== 0 && asOf + width >= date && asOf - date < RESOLUTION + width;
     const isProven = this.contradiction > RESOLUTION && this.contradiction + 2 * contract.jitter + RESOLUTION >= size;
     if (count < STEP_COUNT || elapsed < STEP_TIME) return false;
-    if (this.contradiction === Infinity) return true;
+    if (this.reversal !== 0 && size <= this.reversal + RESOLUTION) return true;
     if (this.shortfall.isRefutedBy(wallOffset, bound)) return false;
     // A device's clock can be as slow as replicas lag, so its agreement is no witness.
     return isProven || (agreesWithDate && !this.isLagShown);

@@ -13,7 +13,8 @@ export const MAX_PUBLISH_LEAD = 2500;
  */
 const ESTABLISHING_HINT_COUNT = 2;
 const HINT_JUMP_FACTOR = 16;
-/** Gives the part of the longest recent hint that each version takes off. */
+/** Each version takes off the longest recent hint the part that its own hint is of HINT_MEMORY, and at most one part in HINT_DECAY_DIVISOR. */
+const HINT_MEMORY = 3_600_000;
 const HINT_DECAY_DIVISOR = 64;
 /** Stands for the recent hints of a new feed. */
 const INITIAL_HINT_INTERVAL = 12_000;
@@ -58,11 +59,11 @@ export class Credibility {
     return { ...known, nextAt: Math.min(known.nextAt, this.maxNextAt) };
   }
 
-  /** Moves on from `known`, which existed at `publishedBefore` or is new if that is zero, to `fetched`. Returns both with their credible times. */
-  reviewTimes(contract: Contract, known: Sample | undefined, fetched: Sample, publishedBefore: number, observation: Observation): [Sample | undefined, Sample] {
+  /** Moves on from `known`, which existed at `publishedBefore` or is new if that is zero, and was current at `confirmedAt`, to `fetched`. Returns both with their credible times. */
+  reviewTimes(contract: Contract, known: Sample | undefined, fetched: Sample, publishedBefore: number, confirmedAt: number, observation: Observation): [Sample | undefined, Sample] {
     const isSame = known?.version === fetched.version;
     const credibleKnown = known && this.getCredibleSample(contract, known);
-    if (known && !isSame && this.maxNextAt === 0 && contract.maxInterval === 0 && publishedBefore !== 0) this.learnKeptHint(known, fetched, publishedBefore, observation);
+    if (known && !isSame && this.maxNextAt === 0 && contract.maxInterval === 0 && publishedBefore !== 0) this.learnKeptHint(known, fetched, publishedBefore, confirmedAt, observation);
     // A version before a hint that was not relied on is not early.
     if (credibleKnown && this.maxNextAt !== Infinity) credibleKnown.nextAt = 0;
     if (isPublishTimeRefuted(fetched)) {
@@ -82,8 +83,10 @@ export class Credibility {
   }
 
   /** Adds the unproven hint of `known` to the recent ones, if its successor `fetched` did not come before it. */
-  private learnKeptHint(known: Sample, fetched: Sample, publishedBefore: number, { receivedAt, date, wallClock }: Observation): void {
+  private learnKeptHint(known: Sample, fetched: Sample, publishedBefore: number, confirmedAt: number, { receivedAt, date, wallClock }: Observation): void {
     if ((fetched.publishedAt || fetched.asOf || date || wallClock) < known.nextAt - RESOLUTION) return;
+    // Unless a response has shown that `known` outlasted the recent hints, its successors may have come during an outage.
+    if (fetched.version !== known.version + 1n && confirmedAt - publishedBefore < this.longestHint - RESOLUTION / 2) return;
     this.longestHint = Math.max(this.longestHint, known.publishedAt ? known.nextAt - known.publishedAt : receivedAt - publishedBefore);
   }
 
@@ -97,7 +100,7 @@ export class Credibility {
     if (contract.maxInterval !== 0) {
       if (isHintRefuted(contract, fetched, providerStart || wallClock + WALL_CLOCK_TOLERANCE)) this.maxNextAt = 0;
     } else if (interval <= (isEstablished ? (Math.max(usual, age) * 5) / 4 + RESOLUTION : HINT_JUMP_FACTOR * Math.max(usual, age))) {
-      if (isNew) [this.longestHint, this.hintCount] = [this.longestHint - this.longestHint / HINT_DECAY_DIVISOR, this.hintCount + 1];
+      if (isNew) [this.longestHint, this.hintCount] = [this.longestHint * (1 - Math.min(Math.max(interval, 1) / HINT_MEMORY, 1 / HINT_DECAY_DIVISOR)), this.hintCount + 1];
       this.longestHint = Math.max(this.longestHint, fetched.publishedAt ? interval : interval + age, RESOLUTION);
     } else if (isEstablished || age < (this.longestHint ? 2 * usual : usual - RESOLUTION / 2)) {
       this.maxNextAt = 0;

@@ -99,7 +99,7 @@ export class Evidence {
     const isOutdated = observation.isOutdated && !fetched.asOf && age === undefined && !this.contract.hasMaxLag && known !== undefined && missedAt !== 0;
     if (!isOutdated) this.checkedAt = response.generatedAfter;
     else if (verdict === 'same') return verdict;
-    [known, fetched] = this.credibility.reviewTimes(this.contract, known, fetched, this.confirmedAt && this.publishedBefore, observation);
+    [known, fetched] = this.credibility.reviewTimes(this.contract, known, fetched, this.confirmedAt && this.publishedBefore, this.confirmedAt, observation);
     this.isInDoubt = false;
     if (receivedAt - this.earlySeenAt > EARLINESS_MEMORY) this.earliness = 0;
     const isPublishedLater = !!known?.publishedAt && fetched.publishedAt > known.publishedAt;

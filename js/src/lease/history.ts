@@ -126,7 +126,9 @@ export class History {
   private trackReplacement(contract: Contract, verdict: Verdict, fetched: Sample, response: ResponseTimes): void {
     if (verdict === 'new' || verdict === 'new_epoch') this.isEpochStart = verdict === 'new_epoch';
     if (verdict !== 'same') {
-      this.replacement = verdict === 'amended' && contract.hasReorgs && !fetched.publishedAt ? { count: 1, startedAt: response.receivedAt, isSettled: false } : undefined;
+      // A version whose contents alternate would otherwise be held back at every change.
+      const isFirstSight = !this.digests.includes(computeDigest(fetched));
+      this.replacement = verdict === 'amended' && contract.hasReorgs && !fetched.publishedAt && isFirstSight ? { count: 1, startedAt: response.receivedAt, isSettled: false } : undefined;
     } else if (this.replacement) {
       this.replacement.count++;
       this.replacement.isSettled = hasLasted(this.replacement, response);
@@ -181,7 +183,9 @@ export class History {
     const version = BigInt(fetched.publishedAt);
     if (this.dispute?.version !== version) this.dispute = undefined;
     const { count, startedAt } = this.addDispute(contract, true, { ...fetched, version }, response);
-    return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= WITHDRAWAL_TIME ? 'new' : 'lagging';
+    // Without `asOf`, a response that `Age` or `maxLag` dates before the dispute may precede `known`.
+    const isAfterKnown = fetched.asOf !== 0 || response.generatedAfter >= startedAt;
+    return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= WITHDRAWAL_TIME && isAfterKnown ? 'new' : 'lagging';
   }
 
   /** Reports whether `fetched`, whose version does not order it, can be older than `known`. */
