@@ -136,3 +136,24 @@ func TestWithdrawnNumberingDoesNotReplaceARestoredVersion(t *testing.T) {
 		}
 	})
 }
+
+// TestWithdrawnNumberingDoesNotReplaceARestoredVersion has higher versions with earlier times too, and needs them refused.
+func TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedStale(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lag-10", "expected live", func(t *testing.T) {
+		n := newTestNetwork(t, 4)
+		s := newOrderedSource(n, Contract{}, 0)
+		s.publishedAt = testEpoch
+		restored := Record{Version: 100, PublishedAt: testEpoch + n.now.Milliseconds() + 50_000, HasContent: true, Content: []byte("0 restored")}
+		restored.Hash = sha256.Sum256(restored.Content)
+		watcher := n.tabs[0]
+		watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode()})
+		for range 10 {
+			s.publish(s.version + 1)
+			n.run(2 * time.Second)
+		}
+		if status := watcher.values[s.id].Status; status != StatusLive {
+			t.Errorf("the status is %v after 10 higher versions, expected live", status)
+		}
+	})
+}

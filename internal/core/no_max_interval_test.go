@@ -47,3 +47,11 @@ func TestWrongHintWithoutMaxIntervalMakesNoMarkLate(t *testing.T) {
 		"by 30 s from then on":   {contract: contract, interval: 4 * time.Second, fields: "pan", editResult: shiftHint(during(time.Hour, 30*time.Second)), minFinalLive: 0.5},
 	}, "unsigned", "signed", "batched", "private")
 }
+
+func TestStallOfABusySampledSourceIsMarkedAfterAnEpisodeOfLag(t *testing.T) {
+	runTimesCases(t, map[string]timesCase{
+		"8 s for 20 s": {contract: sampledContract, interval: time.Second, fields: "pd", maxExcess: 8 * time.Second, getLag: func(elapsed time.Duration) time.Duration {
+			return max(during(20*time.Second, 8*time.Second)(elapsed), elapsed-55*time.Second)
+		}},
+	}, "unsigned", "batched", "private")
+}

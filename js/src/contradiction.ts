@@ -16,8 +16,11 @@ export class Contradiction {
   /** The last sample's position, and since when the samples have had it. */
   private last: { version: bigint; publishedAt: number; time: number } | undefined;
   private readonly contract: Contract;
+  private readonly mayHaveOtherOwner: boolean;
 
-  constructor(contract: Contract) {
+  /** `mayHaveOtherOwner` means that the shown value is private, and may be another user's. */
+  constructor(contract: Contract, mayHaveOtherOwner = false) {
+    this.mayHaveOtherOwner = mayHaveOtherOwner;
     this.contract = contract;
   }
 
@@ -43,9 +46,10 @@ export class Contradiction {
     }
     // An earlier time that advances will pass the shown one.
     if (hasTimes && !isShownFromPeer) return false;
-    // A sequence that has stopped will not reach the shown version.
-    const growth = unchangedMs < MAX_CATCH_UP_MS ? Number(current.version - first.version) : 0;
-    if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / elapsedMs)) return false;
+    // A sequence that has stopped will not reach the shown version. If the provider gave that version to this user, the sequence is a stuck replica's.
+    const hasStopped = unchangedMs >= MAX_CATCH_UP_MS && (isShownFromPeer || this.mayHaveOtherOwner);
+    const growth = hasStopped ? 0 : Number(current.version - first.version);
+    if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / Math.max(elapsedMs - unchangedMs, 1))) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
     // Without versions, only its publish times show that a replica advances.
     const quietMs = this.contract.isUnversioned ? unchangedMs : elapsedMs;

@@ -65,3 +65,34 @@ test('after a reload, an earlier publication that Age dates before the stored on
   await advance(180_000);
   expect(states.at(-1)).toMatch(/^stale \w+ v\d+ 2$/);
 });
+
+async function expectFloorAgainstStuckReplica(scope: 'public' | 'private'): Promise<void> {
+  let version = 158;
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version, price: version }));
+  const feed = declarePrices({ fetch, scope, response: { version: 'version', content: 'price' }, timing: TIMING });
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await advance(10_000);
+  mesh.close();
+  version = 139;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  for (; version < 145; version++) await advance(1000);
+  await advance(180_000);
+  expect(states.at(-1)).toMatch(/^stale \w+ v158 158$/);
+}
+
+test('after a reload, a replica that advances and then sticks does not lower the version', () => expectFloorAgainstStuckReplica('public'));
+
+// The test of web-9 has the same inputs from another user, and needs the lower version.
+test.fails('lag-11: nor does it in a private feed whose user is unknown', () => expectFloorAgainstStuckReplica('private'));
+
+// A provider that has withdrawn its last publication gives the same responses.
+test.fails("lag-12: a stuck replica behind a gateway's asOf does not replace later content", async () => {
+  let publication = { price: 2, time: Date.now() };
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ ...publication, now: Date.now() }));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { content: 'price', publishedAt: 'time', asOf: 'now' }, timing: TIMING }));
+  await advance(10_000);
+  publication = { price: 1, time: publication.time - 30_000 };
+  await advance(120_000);
+  expect(states.at(-1)).toMatch(/ 2$/);
+});

@@ -40,6 +40,8 @@ func (e *Evidence) observeActivity(contract *record.Contract, known, fetched *re
 	}
 	switch age := interval - max(e.publishedBefore-missedAt, 0); {
 	case contract.Timing != record.TimingSampled || contract.MaxInterval != 0 || o.IsDelayed:
+	case age > FreshnessBound && isRecentLag(e.LagSeenAt, o.ReceivedAt):
+		// A replica that catches up skips versions, which looks like a rest.
 	case age > FreshnessBound:
 		e.activity = activity{idleUntil: o.ReceivedAt + earlinessMemory}
 	case o.ReceivedAt > e.idleUntil:

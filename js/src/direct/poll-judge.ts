@@ -80,7 +80,7 @@ export class PollJudge {
     const provider = this.providers.get(feed);
     if (!isAtSamePosition(this.known, shown) || provider !== this.provider) {
       this.known = shown && toSample(shown);
-      this.contradiction = shown && new Contradiction(contract);
+      this.contradiction = shown && new Contradiction(contract, feed.options.scope === 'private' && shown.content === undefined);
       this.provider = provider;
       this.evidence = undefined;
     }

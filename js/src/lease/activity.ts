@@ -18,7 +18,7 @@ export class Activity {
   private briefVersionCount = 0;
 
   /** Takes in `fetched`, which was published at most `sinceMiss` after the last response with `known`. */
-  observe(contract: Contract, known: Sample, fetched: Sample, sinceMiss: number, receivedAt: number): void {
+  observe(contract: Contract, known: Sample, fetched: Sample, sinceMiss: number, receivedAt: number, hasLag: boolean): void {
     const interval = fetched.publishedAt - known.publishedAt;
     if (contract.blockTime) {
       if (receivedAt > this.idleUntil) this.longestAge = 0;
@@ -28,6 +28,8 @@ export class Activity {
       if (isIdle && 2 * interval >= this.longestAge) [this.idleUntil, this.longestAge] = [receivedAt + IDLE_MEMORY, Math.max(this.longestAge, interval)];
     } else if (contract.timing === 'sampled' && contract.maxInterval === 0 && !contract.isDelayed) {
       const age = interval - sinceMiss;
+      // A replica that catches up skips versions, which looks like a rest.
+      if (age > MAX_BRIEF_AGE && hasLag) return;
       if (age > MAX_BRIEF_AGE) [this.idleUntil, this.longestAge, this.briefVersionCount] = [receivedAt + IDLE_MEMORY, 0, 0];
       else if (receivedAt > this.idleUntil) [this.longestAge, this.briefVersionCount] = [Math.max(this.longestAge, age), this.briefVersionCount + 1];
     }

@@ -108,7 +108,7 @@ export class Evidence {
     else if (verdict === 'new' || fetched.publishedAt > known.publishedAt) this.observePublication(known, fetched, hasStalled ? { ...observation, sentAt: receivedAt } : observation);
     if (fetched.asOf) this.extendByClock(known, fetched, observation);
     if (fetched.asOf) return verdict;
-    if (known && isPublishedLater && missedAt !== 0) this.activity.observe(this.contract, known, fetched, Math.max(this.publishedBefore - missedAt, 0), receivedAt);
+    if (known && isPublishedLater && missedAt !== 0) this.activity.observe(this.contract, known, fetched, Math.max(this.publishedBefore - missedAt, 0), receivedAt, this.lagSeenAt !== 0 && receivedAt - this.lagSeenAt < LAG_MEMORY);
     if (isPublishedLater && missedAt !== 0) this.observeArrival(fetched, missedAt, observation);
     this.extendByRequest(fetched, observation);
     this.limitByPublishTime(fetched, observation);

@@ -1,0 +1,10 @@
+# lag-4, lag-11: a lagging replica after a reload
+
+**Found by** the lag tester (a model), on real processes.
+
+**lag-11.** A polling tab went from its stored version 158 to a replica's 145, live, once that had stood for a minute. The fix of web-9 had made every sequence that stops count as the provider's state.
+That now holds only if the stored value is from a peer, or is a private one of an unknown user. The sequence's rate is measured over the time in which it advanced. Test: `js/test/withdrawn-content.test.ts`.
+For a private feed of an unknown user, web-9 has the same inputs and needs the lower version, so that case is expected to fail. A replica that is stuck from the first response still replaces the stored version after 20 s, as a restarted numbering must.
+
+**lag-4, open, no attempt.** The responses that precede a stored value never reach the feed's evidence, so the replica is live from when it reaches the stored version until the next one. `js/test/lag-episodes.test.ts` has an expected failure.
+To try next: give no lease to the stored version after such a response.

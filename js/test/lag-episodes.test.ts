@@ -1,0 +1,57 @@
+// @vitest-environment happy-dom
+import { expect, test } from 'vitest';
+import { advance, declarePrices, openMesh, watchFeed } from './page.ts';
+
+/** Declares a sampled feed with a version every `intervalMs`, whose responses have the state at `getTime()`. */
+function declareReplica(intervalMs: number, getTime: () => number): ReturnType<typeof declarePrices> {
+  const startedAt = Date.now() - 60_000;
+  const fetch = (): Promise<Response> => {
+    const version = Math.floor((getTime() - startedAt) / intervalMs);
+    return Promise.resolve(Response.json({ version, price: version, time: startedAt + version * intervalMs }));
+  };
+  return declarePrices({ fetch, response: { version: 'version', content: 'price', publishedAt: 'time' }, timing: { mode: 'sampled', periodMs: 2000 } });
+}
+
+test('the stall of a busy sampled feed is marked after an episode of lag', async () => {
+  let getTime = (): number => Date.now();
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declareReplica(1000, () => getTime()));
+  await advance(25_000);
+  getTime = () => Date.now() - 8000;
+  await advance(20_000);
+  getTime = () => Date.now();
+  await advance(35_000);
+  expect(states.at(-1)).toMatch(/^live /);
+  const stalledAt = Date.now();
+  getTime = () => stalledAt;
+  await advance(10_000);
+  expect(states.at(-1)).toMatch(/^stale /);
+});
+
+test.fails('lag-4: after a reload, a replica that was seen to lag is not live when it reaches the stored version', async () => {
+  let lagMs = 0;
+  const feed = declareReplica(10_000, () => Date.now() - lagMs);
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await advance(35_000);
+  mesh.close();
+  lagMs = 20_000;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  await advance(22_000);
+  expect(states.filter((state) => state.startsWith('live '))).toEqual([]);
+});
+
+test.fails('lag-7: a device that is 20 s fast is live after eight versions with irregular hints', async () => {
+  const intervalsMs = [3000, 11_000, 2000, 4000, 3000, 12_000, 2500];
+  let [version, publishedAt] = [0, Date.now() - 20_000];
+  const getNextTime = (): number => publishedAt + (intervalsMs[version % intervalsMs.length] ?? 0);
+  const fetch = (): Promise<Response> => {
+    while (getNextTime() <= Date.now() - 20_000) [publishedAt, version] = [getNextTime(), version + 1];
+    return Promise.resolve(Response.json({ version, price: version, time: publishedAt, next: getNextTime() }));
+  };
+  const timing = { mode: 'hint', minIntervalMs: 2000, maxIntervalMs: 12_000 } as const;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', publishedAt: 'time', nextAt: 'next' }, timing }));
+  await advance(45_000);
+  const startIndex = states.length;
+  await advance(60_000);
+  expect(states.slice(startIndex).filter((state) => !state.startsWith('live '))).toEqual([]);
+});
