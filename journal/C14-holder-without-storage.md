@@ -14,4 +14,4 @@ the three closest routers, on which the election and the confirmation of a `Get`
 
 **Tests.** `TestPeersWithoutStorageDeliverAndServeButSaveNothing` and `TestVersionsSavedAmongPeersWithoutStorageSurviveTheirRestart`. In the other tests of the core a tab's memory stands for a storage.
 
-**Cost.** No `saved` event comes unless the root and its 16 closest neighbors include three devices with storage. In one of six test meshes, with three such peers among 11, the root had no link to the third. A root makes up to three more copies of each version.
+**Cost.** No `saved` event comes unless three devices with storage are within [two links of the root](durable-4-storage-beyond-the-neighbors.md). A root makes up to three more copies of each version.

@@ -18,8 +18,24 @@ Counting only one announcement per id would refuse a lone honest fetcher's retri
 
 `TestInventedRequestsDoNotStopASignedFeed` is expected to fail.
 
-## Not closed, though perhaps possible
+## A forged record in a table
 
-- A table item's last record is unsigned, so a forged one can make true responses look old. Carrying the signed announcement would add about 100 bytes per item, and several times that for an oracle.
-- For a signed feed with `as_of`, a member could require a signed unchanged answer before it counts a reported one for 10 minutes. That ends one burst's effect sooner, but a visitor that stays can still report failures.
-- Bandwidth and signature checks are not rationed per neighbor. A quota per link would bind a leaf, but any visitor can become a router, whose honest traffic has no such bound.
+A table item's last record is unsigned, and nothing but a later record displaces that of a signed feed. So one forged table, with a time a year ahead or an epoch, stopped a batched signed feed for good, and not for 10 minutes.
+
+A fetcher now drops that record if it outranks the provider's response, no response has been accepted for 10 minutes, and it has an epoch, a time in the future, or a higher number in a feed without times (`batch/unconfirmed.go`). A table's time of the last check is at most that of its message.
+The order of what watchers show never rested on the table. `TestForgedTableStopsAFeedNoLongerThanARetryAfterCan` has three such cases.
+
+Cost: if a replica of a signed batched feed without times lags for over 10 minutes, its version gets a new count of requests, once.
+Carrying the signed announcement, about 100 bytes per item, would not shorten the stall: the same table can report a `Retry-After`.
+
+## Why the rest cannot be closed
+
+**A signed unchanged answer as the condition for counting a request.** A request that failed, or whose fetcher crashed, has no signed answer and must count. A visitor would report those instead, and the two runs above apply.
+
+**A quota per neighbor.** A role is what a hello says, and routed messages are passed on unverified, with any origin. Take a run in which an honest router passes on a visitor's flood along with honest traffic, and one in which the visitor is that router and sends the same bytes.
+The receiver must treat the link alike, so a quota or a ban lets any visitor cut links between honest routers, and harms it no more than a new id. Checking signatures at each hop would not tell them apart either, because a visitor signs its invented feeds with its own key. Nor can a receiver stop packets from arriving.
+
+**A full holder.** Take a run in which a neighbor, as their root, has a holder store 96 MiB of real feeds that other pages watch, and one in which it sends the same records and nobody watches them. In the first those versions are saved, and must stay for 10 minutes.
+So they stay in the second, and the holder has no room. A quota per link would refuse the honest root of a small mesh, and routed publications arrive on every link.
+A holder does know the feeds that it watches itself, and we considered a reserve for those. It fails on replacements: they must be admitted up to the last byte, or withdrawn content would be served, so a visitor fills the reserve by replacing small versions with large ones.
+With one chosen id the visitor can also be the feed's root, and save nothing. `TestInventedFeedsWithTwoVersionsDoNotStopSaving` is expected to fail.

@@ -238,6 +238,9 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 		return p.failItem(group, item, &part, answer)
 	}
 	part.Age, part.HasAge, part.MaxAge, part.Date, part.isOutdated = result.Age, result.HasAge, result.MaxAge, result.Date, result.isOutdated
+	if q.batch.descriptors[index].IsSigned() {
+		item.DropUnconfirmed(part.Version, part.PublishedAt, p.getWallClock(), p.now)
+	}
 	view, o := p.buildItemView(group, item, q.batch.descriptors[index], part.Content), *whole
 	previous := view.election.round
 	current, isValid := p.judgeResult(&request{feed: view, sentAt: q.sentAt}, &part, &o)

@@ -89,8 +89,10 @@ func (r *rootState) findReplica(holder PeerID) *replica {
 
 // mayAskWitness reports whether a root that is not caught up can leave the confirmation of version to a witness.
 // The confirmation passes through the replicas, so only what other holders have listed is in doubt.
+// A save without the witness involves the next router only if that has storage, because no volatile peer is a spare.
 func (p *Peer) mayAskWitness(f *feed, version uint64) bool {
-	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.selectNextHop(uint64(f.id), 0) != nil || p.mayBeOnSmallSide() {
+	if f == nil || f.root == nil || f.root.replicas[replicaCount-1].link == nil || p.selectNextHop(uint64(f.id), 0) != nil || p.mayBeOnSmallSide() ||
+		p.countVolatileHolders(f) > 0 {
 		return false
 	}
 	return f.holding == nil || !slices.ContainsFunc(f.holding.awaited, func(a awaitedRange) bool {

@@ -24,6 +24,8 @@ const (
 	prefixNeighbor = 65
 	// prefixUnreachable marks an unrequested answer from a router that could not dial the receiver.
 	prefixUnreachable = 66
+	// prefixStorage asks the first router that receives the find for its neighbors with storage.
+	prefixStorage = 67
 	// mergeFanOut is how many neighbors are introduced to a newly seen overlay.
 	mergeFanOut = 4
 )
@@ -56,6 +58,7 @@ type discovery struct {
 	nearLostAt  Time
 	mergedAt    Time
 	unreachable []unreachablePeer
+	storageSearch
 }
 
 // getFindTimeout returns the time in which a routed message and its answer cross the overlay, with retransmissions.
@@ -88,6 +91,10 @@ func (p *Peer) answerFind(m *routed, isLastHop bool) bool {
 		return true
 	}
 	prefixBits := int(m.payload[0])
+	if prefixBits == prefixStorage {
+		p.forwardRouted(p.newReply(m, wire.MsgFound, encodeFound(m.key, prefixBits, p.listStorageRouters(m.key, m.origin.Peer))))
+		return true
+	}
 	isLastHop = isLastHop || prefixBits == prefixNeighbor
 	var peers []PeerID
 	isOffered := true
@@ -131,6 +138,10 @@ func (p *Peer) handleFound(m *routed, r *wire.Reader) {
 	path := slices.Clone(m.path)
 	slices.Reverse(path)
 	peers = slices.DeleteFunc(peers, func(peer PeerID) bool { return peer == p.id || peer == 0 })
+	if prefixBits == prefixStorage {
+		p.dialStorage(path, peers)
+		return
+	}
 	slices.SortFunc(peers, func(a, b PeerID) int { return cmp.Compare(a^p.id, b^p.id) })
 	if prefixBits == prefixUnreachable && p.findUnreachable(responder) == nil {
 		p.addUnreachable(unreachablePeer{peer: responder, until: p.now + unreachableInterval})

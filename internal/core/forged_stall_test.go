@@ -1,6 +1,7 @@
 package core
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 	"time"
@@ -52,7 +53,30 @@ func TestForgedDueTimeStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
 }
 
 func TestForgedTableStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
-	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	for name, forge := range map[string]func(item *batch.Item, known *Record, now Time){
+		"due time": func(item *batch.Item, _ *Record, now Time) { item.Plan.SetDueTime(now + 20*time.Hour) },
+		"record": func(item *batch.Item, known *Record, now Time) {
+			known.Version, known.PublishedAt, known.AsOf = known.Version+1e9, known.PublishedAt+year.Milliseconds(), known.AsOf+year.Milliseconds()
+			item.Evidence.CheckedAt = now
+		},
+		"epoch": func(item *batch.Item, known *Record, now Time) {
+			known.Epoch++
+			item.Evidence.CheckedAt = now
+		},
+		"record and check time": func(item *batch.Item, known *Record, now Time) {
+			known.PublishedAt, known.AsOf = known.PublishedAt+time.Hour.Milliseconds(), known.AsOf+time.Hour.Milliseconds()
+			item.Evidence.CheckedAt = now + 20*time.Hour
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkForgedTable(t, forge)
+		})
+	}
+}
+
+func checkForgedTable(t *testing.T, forge func(item *batch.Item, known *Record, now Time)) {
 	n := newBatchNetwork(t, 3)
 	n.subscribeLists(2, false)
 	visitor, group := n.addVisitor(), batch.DescribeGroup(newBatchedDescriptor("coin0"), 0, batch.TopLevel).ComputeID("test")
@@ -64,8 +88,9 @@ func TestForgedTableStopsAFeedNoLongerThanARetryAfterCan(t *testing.T) {
 				descriptor := newBatchedDescriptor(name)
 				item, _ := table.Enroll(descriptor.ComputeID("test"), descriptor, batch.Tree{}, batch.GetCapacity(descriptor), p.now)
 				response := n.buildResponse(descriptor)
-				item.SetKnown(p.parseResult(&feed{descriptor: descriptor}, &response))
-				item.Plan.SetDueTime(p.now + 20*time.Hour)
+				known := p.parseResult(&feed{descriptor: descriptor}, &response)
+				forge(item, known, p.now)
+				item.SetKnown(known)
 				item.Succeed(&batch.Answer{RequestID: 1, At: p.now, ServedAt: p.now, Share: 1}, 0)
 			}
 			var w wire.Writer
@@ -93,6 +118,23 @@ func TestInventedRequestsDoNotStopASignedFeed(t *testing.T) {
 		})
 		n.run(time.Minute)
 		n.requireLive(watchers, descriptor)
+	})
+}
+
+func TestInventedFeedsWithTwoVersionsDoNotStopSaving(t *testing.T) {
+	knownbug.ExpectFailure(t, "K27", "is saved up to version 0", func(t *testing.T) {
+		n := newCapacityNetwork(t, 3)
+		routers := n.listRunning()
+		// Each smaller size fills what the larger one has left.
+		for round, size := range []int{200_000, 2000, 20} {
+			content := make([]byte, size)
+			invented := Record{Hash: sha256.Sum256(content), HasContent: true, Content: content}
+			floodTab(routers[1], routers[0], 600, func(index int) message {
+				invented.Version = uint64(1 + index%2)
+				return buildStore(describeInvented(1000*round+index/2), invented.Encode())
+			})
+		}
+		n.requireNewFeedsSaved(routers)
 	})
 }
 

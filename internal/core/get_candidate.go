@@ -128,6 +128,9 @@ func (p *Peer) handleGot(m *routed) {
 	if err != nil || answer.Version != q.version {
 		return
 	}
+	if answered := p.gets[index]; answered.content == nil && len(m.record) > maxBodyBytes {
+		p.postponeRetries(answered)
+	}
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		if !isWaiting(get) {
 			return false
@@ -141,4 +144,14 @@ func (p *Peer) handleGot(m *routed) {
 		p.addOwnCandidate(get)
 		return p.completeGet(get)
 	})
+}
+
+// postponeRetries follows the first answer of several packets to a call. The answers to the calls that began with it
+// are probably queued behind that one, and a retry would add copies to the same queue. Three retries fit in the rest of the time limit.
+func (p *Peer) postponeRetries(answered *pendingGet) {
+	for _, get := range p.gets {
+		if get != answered && get.content == nil && get.attemptCount == 1 && (get.startedAt-answered.startedAt).Abs() < getRetryInterval/2 {
+			get.retryAt = max(get.retryAt, min(p.now+getRetryInterval/2, get.startedAt+getTimeLimit-3*getRetryInterval))
+		}
+	}
 }

@@ -88,14 +88,14 @@ func (p *Peer) sendQuery(f *feed, r *replica, ids []store.ID, needsInventory boo
 	p.send(r.link, message{kind: wire.MsgStoreQuery, head: w.Bytes})
 }
 
-// sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that.
+// sendMissing sends r.missing, newest first, while the background queue has room. A new version does not wait for that, if it cannot be saved without r.
 func (p *Peer) sendMissing(f *feed, r *replica, isSpare bool) {
 	h := f.holding
 	for len(r.missing) > 0 {
 		last, class := len(r.missing)-1, transport.ClassBackground
 		v := h.history.Get(r.missing[last])
 		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && p.now-v.StoredAt < savedReportWindow
-		isUrgent := isNew && !isSpare && !p.transport.HasTransfer(&r.link.Link, 0)
+		isUrgent := isNew && !r.link.isVolatile && !r.hasFailedWrite && (!isSpare || p.lacksHolder(f)) && !p.transport.HasTransfer(&r.link.Link, 0)
 		switch {
 		case isUrgent && !p.isOverdue(v):
 			class = transport.ClassControl

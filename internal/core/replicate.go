@@ -40,6 +40,8 @@ type replica struct {
 	earlyAcks []store.ID
 	// hasAnswered and hasReported mean that it has sent an acknowledgement and an inventory since selectedAt.
 	hasAnswered, hasReported bool
+	// hasFailedWrite is the state of its storage in its last acknowledgement.
+	hasFailedWrite bool
 	replicaRepair
 }
 
@@ -119,7 +121,12 @@ func (f *feed) listReplicas() []*replica {
 // listReplicaCandidates returns up to count neighbors, closest to the feed first, each on another device.
 func (p *Peer) listReplicaCandidates(f *feed, count int, allowsVolatile bool) (links []*link) {
 	devices := []uint32{p.options.Device}
-	for _, r := range p.table.ListClosest(uint64(f.id), maxReplicaCandidates) {
+	// Volatile neighbors do not use up the candidates for spares.
+	limit := maxReplicaCandidates
+	if !allowsVolatile {
+		limit += p.countVolatileRouters()
+	}
+	for _, r := range p.table.ListClosest(uint64(f.id), limit) {
 		if len(links) < count && (allowsVolatile || !r.Link.isVolatile) && (r.Link.device == 0 || !slices.Contains(devices, r.Link.device)) && (p.now >= r.Link.distrustedUntil || !r.Link.hasForged) {
 			links, devices = append(links, r.Link), append(devices, r.Link.device)
 		}
@@ -264,6 +271,9 @@ func (p *Peer) reviewSpares(f *feed) {
 	if len(links) > 0 && len(h.spares) < spareLimit && p.takeRepairToken() {
 		h.spares = append(h.spares, p.newReplica(f, links[0]))
 	}
+	if len(links) == 0 && len(h.spares) < volatileCount {
+		p.findStorage(f)
+	}
 }
 
 func (p *Peer) handleStore(l *link, r *wire.Reader) {
@@ -317,12 +327,14 @@ func (p *Peer) sendStoreAck(l *link, id FeedID, stored, missing []store.ID) {
 	w.PutUint64(uint64(id))
 	store.PutIDs(&w, stored)
 	store.PutIDs(&w, missing)
+	w.PutFlags(p.store.HasFailedWrite())
 	p.send(l, message{kind: wire.MsgStoreAck, head: w.Bytes})
 }
 
 func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 	f, stored, missing := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
-	if r.HasFailed || f == nil || f.root == nil {
+	var hasFailedWrite bool
+	if r.GetFlags(&hasFailedWrite); r.HasFailed || f == nil || f.root == nil {
 		return
 	}
 	h := p.openHolding(f)
@@ -330,6 +342,7 @@ func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 		if sender.link != l {
 			continue
 		}
+		sender.hasFailedWrite = hasFailedWrite
 		for _, id := range stored {
 			if sender.hasAnswered = true; h.history.Get(id) == nil {
 				sender.earlyAcks = appendBounded(sender.earlyAcks, id, maxEarlyAckCount)
@@ -376,7 +389,7 @@ func (p *Peer) reportSaved(f *feed) {
 			continue
 		}
 		// The event names only the version number, so it would count for the content that has replaced this one.
-		if v.IsSaved = true; h.history.Find(v.Record.Version) != v.Record {
+		if v.IsSaved = true; h.history.Find(v.Record.Version) != v.Record || f.findVersion(v.Record.Version).Hash != v.Record.Hash {
 			continue
 		}
 		holders := make([]PeerID, 0, 1+len(replicas))

@@ -51,6 +51,8 @@ const (
 	sweepCount     = 6
 	minSweepPeriod = 8
 	maxPendingGets = 256
+	// From minSpreadGets pending calls on, a leaf has the answers sent through all of its routers, because one lossy link carries about 50 KB/s.
+	minSpreadGets = 64
 	// maxRecentAnswers bounds the answers that a holder remembers.
 	maxRecentAnswers = 32
 )
@@ -242,6 +244,11 @@ func (p *Peer) sendGet(get *pendingGet) {
 	}
 	if m.isScattered = q.attemptCount > 0; !m.isScattered {
 		get.proxies = append(get.proxies[:0], m.origin.Gateway)
+		if routers := p.table.ListRouters(); p.role != roleRouter && len(p.gets) >= minSpreadGets && len(routers) > 0 {
+			if r := routers[uint64(get.id)%uint64(len(routers))]; !r.IsAvoided && !r.Link.IsSilent() {
+				m.origin.Gateway = r.Peer
+			}
+		}
 		p.forwardRouted(m)
 		return
 	}

@@ -42,16 +42,6 @@ func TestVersionsSavedAmongPeersWithoutStorageSurviveTheirRestart(t *testing.T) 
 			n.run(20 * time.Second)
 			n.subscribeAll(descriptor)
 			n.run(10 * time.Second)
-			root := n.listRoots(descriptor.ComputeID("test"))[0]
-			if slices.ContainsFunc(disks, func(disk *testDisk) bool {
-				return disk.tab != root && root.peer.links.getByPeer(disk.tab.peer.id) == nil
-			}) {
-				// Only the root's neighbors can be spares.
-				if saved := n.listSaved(); len(saved) > 0 {
-					t.Errorf("%d versions were saved by a root that lacks a link to a disk, expected none", len(saved))
-				}
-				return
-			}
 			if savedCount, versionCount := n.countSavedVersions(descriptor, 20*time.Second); savedCount < versionCount {
 				t.Errorf("%d of %d versions were saved, expected all", savedCount, versionCount)
 			}
@@ -67,6 +57,40 @@ func TestVersionsSavedAmongPeersWithoutStorageSurviveTheirRestart(t *testing.T) 
 			disks[0].start(n, Options{})
 			n.run(10 * time.Second)
 			n.requireAllSaved(n.listRunning()[0], descriptor)
+		})
+	}
+}
+
+func TestRootDialsPeersWithStorageThatAreNotItsNeighbors(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSeededTestNetwork(t, seed, 0)
+			n.hasVolatileTabs = true
+			for range HolderCount {
+				(&testDisk{entries: map[store.Key][]byte{}, writeDelay: 20 * time.Millisecond}).start(n, Options{})
+			}
+			n.grow(9 + 4*int(seed))
+			var ids []FeedID
+			for index := range 12 {
+				ids = append(ids, n.tabs[HolderCount].subscribe(newTestDescriptor(fmt.Sprint("coin", index)), SubscribeOptions{}))
+			}
+			n.run(time.Minute)
+			for _, tab := range n.tabs {
+				tab.events = nil
+			}
+			n.run(20 * time.Second)
+			savedCounts := map[FeedID]int{}
+			for _, tab := range n.tabs {
+				for _, event := range tab.events {
+					savedCounts[event.Feed] += compareBools(event.Kind == EventSaved, false)
+				}
+			}
+			for index, id := range ids {
+				if count := savedCounts[id]; count < 9 {
+					t.Errorf("feed %d saved %d versions in 20 s, expected at least 9", index, count)
+				}
+			}
 		})
 	}
 }

@@ -83,3 +83,65 @@ func TestReplicaThatMissedAReplacementIsNoWitness(t *testing.T) {
 		})
 	}
 }
+
+// The cut is too short for the replica to notice, and the next routers do not get the replacement.
+func TestWitnessDoesNotConfirmThroughPeersThatWereNoSpares(t *testing.T) {
+	for index := range uint64(6) {
+		t.Run(fmt.Sprint("seed ", index), func(t *testing.T) {
+			t.Parallel()
+			n := newSavedNetwork(t, index, 12, false, 300)
+			closest := n.listClosestTabs(n.id)
+			for _, tab := range closest[3:9] {
+				tab.runAction(func(p *Peer) {
+					p.isVolatile = true
+					for _, r := range p.table.ListRouters() {
+						p.sendHello(r.Link)
+					}
+				})
+			}
+			for _, tab := range closest[1:] {
+				tab.call(func(now Time) { tab.peer.Unsubscribe(now, n.id) })
+			}
+			n.run(20 * time.Second)
+			version, witness := n.waitUntilSaved(), closest[2]
+			n.nextVersion = version
+			n.runUntil("the provider has replaced the version", func() bool { return n.nextVersion == 0 })
+			n.isHalted, n.isCut = true, func(from, to *testTab) bool { return to == witness && slices.Contains(closest[:2], from) }
+			n.runUntil("the replacement is saved", func() bool { return n.isSaved[len(n.publications)-1] })
+			closest[0].isStopped, closest[1].isStopped = true, true
+			for _, disk := range n.disks {
+				if n.hasPublication(disk, len(n.publications)-1) {
+					// Its answer arrives after a confirmation would.
+					disk.tab.sendDelay = 500 * time.Millisecond
+				}
+			}
+			for range 60 {
+				n.checkGet(witness, version, GetTimeout)
+				n.checkGet(closest[7], version, GetTimeout)
+				n.run(200 * time.Millisecond)
+			}
+			n.run(GetTimeout)
+		})
+	}
+}
+
+// A watcher that becomes the root can have relayed a replacement of which it is no holder.
+func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *testing.T) {
+	t.Parallel()
+	n := newSavedNetwork(t, 1, 5, false, 300)
+	root := n.listClosestTabs(n.id)[0]
+	f, version := root.peer.feeds.get(n.id), n.waitUntilSaved()+1
+	for _, disk := range n.disks {
+		disk.writeDelay = 800 * time.Millisecond
+	}
+	n.runUntil("the root holds the next version", func() bool { return f.holding.history.Find(version) != nil })
+	n.isHalted = true
+	replacement := *f.holding.history.Find(version)
+	replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
+	replacement.Hash[0]++
+	f.record = &replacement
+	n.runUntil("three holders have written it", func() bool { return f.holding.history.Get(f.holding.newest).IsSaved })
+	if slices.ContainsFunc(root.events, func(event Event) bool { return event.Kind == EventSaved && event.Version == version }) {
+		t.Errorf("version %d was reported saved for its withdrawn content", version)
+	}
+}

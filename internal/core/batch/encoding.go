@@ -170,5 +170,6 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 	}
 	i.Plan.Decode(&sections[3], stamp)
 	i.Evidence.Decode(&sections[4], stamp)
+	i.Evidence.CheckedAt = min(i.Evidence.CheckedAt, stamp)
 	i.Ledger.DecodeEntries(&sections[5], stamp)
 }

@@ -43,9 +43,14 @@ func (e *Evidence) observeHeldReply(contract *record.Contract, known, fetched *r
 	}
 	// On a working connection the reply took no longer than a whole request, or than the retransmission of a segment.
 	sentAt := receivedAt - max(e.roundTrip, time.Second)
-	// The replies that a stalled connection has buffered arrive together. Without times, heartbeats or a longest interval, no stall would show.
-	if isUndated := max(fetched.AsOf, fetched.PublishedAt) == 0 && e.heartbeatGap == 0 && contract.MaxInterval == 0; isUndated || receivedAt-e.stallEndedAt < resolution {
+	// The replies that a stalled connection has buffered arrive together.
+	if receivedAt-e.stallEndedAt < resolution {
 		sentAt = min(sentAt, e.CheckedAt)
+	}
+	// Without times or frequent heartbeats, a late publication and a delayed reply look the same.
+	// The version was published after the last check, and lasts for the shortest interval.
+	if max(fetched.AsOf, fetched.PublishedAt) == 0 && !isUnchanged && (e.heartbeatGap == 0 || silence > minHeartbeatGap+resolution) {
+		sentAt = min(sentAt, e.CheckedAt+max(getMinInterval(contract, e.maxDelay)-e.getAdvance(), 0))
 	}
 	sentAt, e.mayHaveBacklog = max(o.SentAt, sentAt), !isUnchanged && receivedAt-o.SentAt <= e.roundTrip*3/2+resolution/4
 	switch {
