@@ -50,8 +50,8 @@ func (a *Account) ReviewTotal(now wire.Time) (hasChanged bool) {
 	}
 	copy(t.sums[1:], t.sums[:])
 	t.sums[0], t.others, t.startedAt = sum, nil, now
-	// The tolerance is the rounding of the shares on the wire.
-	if lowest := slices.Min(t.sums[:]); lowest > 1+2*shareUnit {
+	// The tolerance is the rounding of two other shares on the wire.
+	if lowest := slices.Min(t.sums[:]); lowest > 1+shareUnit {
 		a.addDeficits(Transfer{Deficit: math.Log(lowest * totalMargin)})
 		return true
 	}
