@@ -215,3 +215,31 @@ test('items whose versions fell stop refuting their batch once another item adva
   await advance(20_000);
   expectLive(mesh, source, ['healthy']);
 });
+
+/** Updates 2 of 8 quiet items, and the others `delayMs` later. Then the 2 go back. Returns the status of another item 30 s after that. */
+async function takeBackUpdates(delayMs: number): Promise<string> {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
+  const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(8), Array<number>(8).fill(100)];
+  respond = () => Response.json(Object.fromEntries(ids.map((id, index) => [id, { price: id, version: versions[index] }])));
+  subscribeAll(mesh, source, ids);
+  await advance(10_100);
+  versions.fill(101, ...(delayMs < 0 ? [2] : [0, 2]));
+  await advance(Math.abs(delayMs));
+  versions.fill(101);
+  await advance(8000);
+  versions.fill(100, 0, 2);
+  await advance(30_000);
+  return mesh.getState(source.withParameters({ id: 'coin7' })).status;
+}
+
+test('hooks-4: items that go back do not refute a quiet batch that has a later update than theirs', async () => {
+  expect(await takeBackUpdates(4000)).toBe('live');
+});
+
+test('items that lack the latest update of a quiet batch refute it, as those of a stuck replica must', async () => {
+  expect(await takeBackUpdates(-4000)).toBe('stale');
+});
+
+test.fails('hooks-4: items that go back do not refute a quiet batch that was updated together with them', async () => {
+  expect(await takeBackUpdates(0)).toBe('live');
+});

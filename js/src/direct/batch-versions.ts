@@ -7,14 +7,28 @@ const VERSION_MEMORY_MS = 120_000;
 /** The readings of one request, by feed id. */
 export type BatchReadings = ReadonlyMap<string, Reading>;
 
+interface KnownVersion {
+  version: bigint;
+  publishedAt: number;
+  /** When any version of the feed was first accepted. */
+  firstAcceptedAt: number;
+  /** When `version` was first accepted, and when last. */
+  changedAt: number;
+  acceptedAt: number;
+  /** When the previous, lower version was last accepted. */
+  precededAt: number;
+}
+
 /** core.hasOlderVersions: compares the items of a batch with the known versions of one provider's feeds. */
 export class BatchVersions {
-  private readonly known = new Map<string, { version: bigint; publishedAt: number; firstAcceptedAt: number; acceptedAt: number }>();
+  private readonly known = new Map<string, KnownVersion>();
   /** Each batch is compared once, before any of its items is accepted. */
   private readonly verdicts = new WeakMap<BatchReadings, boolean>();
 
   setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number): void {
-    this.known.set(id, { version, publishedAt, firstAcceptedAt: this.known.get(id)?.firstAcceptedAt ?? acceptedAt, acceptedAt });
+    const last = this.known.get(id);
+    const { changedAt, precededAt } = last?.version === version ? last : { changedAt: acceptedAt, precededAt: last && last.version < version ? last.acceptedAt : -Infinity };
+    this.known.set(id, { version, publishedAt, firstAcceptedAt: last?.firstAcceptedAt ?? acceptedAt, changedAt, acceptedAt, precededAt });
   }
 
   /** Reports whether `batch` is from a lagging replica: several of its items, and an eighth of them all, are behind their known versions. */
@@ -28,11 +42,14 @@ export class BatchVersions {
     // A replica that is ahead in one item is not behind any response since that item's first. An item that is older there has gone back.
     let aheadSince = Infinity;
     for (const [id, known] of this.known) if ((batch.get(id)?.version ?? 0n) > known.version) aheadSince = Math.min(aheadSince, known.firstAcceptedAt);
+    // Likewise, a replica that has an item's known version is behind no response that had the previous one.
+    let generatedAfter = -Infinity;
+    for (const [id, known] of this.known) if (batch.get(id)?.version === known.version) generatedAfter = Math.max(generatedAfter, known.precededAt);
     let olderCount = 0;
     for (const [id, known] of this.known) {
       const { version, publishedAt = 0 } = batch.get(id) ?? {};
       const isOlder = version !== undefined && version < known.version && publishedAt <= known.publishedAt;
-      if (isOlder && known.acceptedAt < aheadSince) olderCount++;
+      if (isOlder && known.acceptedAt < aheadSince && known.changedAt > generatedAfter) olderCount++;
       else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
     }
     return olderCount;
