@@ -22,6 +22,15 @@ func TestNodeThatAlwaysLagsWithoutDateIsNotLive(t *testing.T) {
 	}, "unsigned", "signed", "batched", "private")
 }
 
+// The responses are those of the case "a fast chain" in TestNodeThatAlwaysLagsWithoutDateIsNotLive.
+func TestHealthyChainWithoutDateIsLiveOnDevicesThatAre10MinutesFast(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "freshness-7 (cost)", "the final live fraction is 0.00", func(t *testing.T) {
+		const blockTime = 250 * time.Millisecond
+		timesCase{contract: sampledContract, interval: blockTime, fields: "p", blockTime: blockTime, deviceError: 10 * time.Minute, minFinalLive: 0.99}.run(t, "unsigned")
+	})
+}
+
 func TestOneFastDeviceAmongCorrectOnesIsLive(t *testing.T) {
 	const blockTime = 250 * time.Millisecond
 	runTimesCases(t, map[string]timesCase{

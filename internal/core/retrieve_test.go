@@ -275,7 +275,7 @@ func TestRoutersPassALargeAnswerOnBeforeItIsComplete(t *testing.T) {
 	t.Run("new holder", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 10*time.Second) })
 	t.Run("new holder, speed target", func(t *testing.T) {
 		// A holder that may have missed a replacement waits before it answers.
-		knownbug.ExpectFailure(t, "K12", "Get", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 3*time.Second) })
+		knownbug.ExpectFailure(t, "K12", "Get returned <nil>", func(t *testing.T) { checkLargeAnswerIsPassedOn(t, false, 3*time.Second) })
 	})
 }
 

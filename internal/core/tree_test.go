@@ -238,9 +238,9 @@ func TestTopsReportTheDelayOfTheirFirstHop(t *testing.T) {
 	n, descriptor, _ := newLeafNetwork(t, 100, 300)
 	id := descriptor.ComputeID("test")
 	n.run(40 * time.Second)
-	tops := n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop })
+	tops := n.listTabsWithFeed(id, func(f *feed) bool { return f.isTop && f.membership == nil })
 	if len(tops) < 2 {
-		t.Fatalf("the feed has %d tops, expected at least 2", len(tops))
+		t.Fatalf("%d tops are not members, expected at least 2", len(tops))
 	}
 	for _, tab := range n.listTabsWithFeed(id, func(f *feed) bool { return f.membership != nil }) {
 		tab.sendDelay = extraDelay

@@ -66,6 +66,9 @@ func TestNoSeedOfLaggingReplicasMakesAMarkLate(t *testing.T) {
 		"a slow device": func(t *testing.T, seed uint64) time.Duration {
 			return chainCase{behindFraction: 0.1, clockError: -5 * time.Second}.run(t, seed).excess
 		},
+		"half of the answers behind": func(t *testing.T, seed uint64) time.Duration {
+			return chainCase{behindFraction: 0.5}.run(t, seed).excess
+		},
 		"half of a private feed's answers behind": func(t *testing.T, seed uint64) time.Duration {
 			return chainCase{behindFraction: 0.5, isPrivate: true}.run(t, seed).excess
 		},

@@ -291,3 +291,15 @@ test('a public feed whose header was refused polls at once with a new one', asyn
   await act(() => advance(100));
   expect(result.current.status).toBe('live');
 });
+
+// 0.2.0 loaded all but the last of these. journal/web-1-* has the reason for the regression.
+test.fails.for([
+  ['fetch function', true],
+  ['request id', false],
+  ['timestamp', false],
+  ['request id', true],
+] as const)('page-2: a private feed with a new %s in every render loads (built in the parent: %s)', async ([kind, isBuiltInParent]) => {
+  const [{ status }, requestCount] = await renderRepeatedly('private', kind, isBuiltInParent);
+  expect(status).toBe('live');
+  expect(requestCount).toBeLessThanOrEqual(16);
+});

@@ -178,6 +178,14 @@ test('a sampled source is stale from 5 s after each sample', async () => {
   expect(server.requestTimes).toHaveLength(3);
 });
 
+// The next test's node that lags by 10 minutes gives the same responses.
+test.fails('freshness-7 (cost): a healthy feed without Date is live on a device whose clock is 10 minutes fast', async () => {
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf: Date.now() - 600_000 }));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { version: 'version', content: 'price', asOf: 'asOf' } }));
+  await advance(12_000);
+  expect(states).toContain('live v1 100');
+});
+
 test('a response without Date has no lease until its asOf time is within a minute of the wall clock', async () => {
   let asOf = Date.now() - 600_000;
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: 1, price: 100, asOf }));
