@@ -46,9 +46,7 @@ type floor struct {
 	isFromCopy bool
 	// isSigned means that the record has a valid signature of the provider, so that its position is certain.
 	isSigned bool
-	// isWithdrawn means that the provider of a feed without versions has gone back to an earlier publication.
-	isWithdrawn bool
-	history     record.History
+	history  record.History
 }
 
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
@@ -241,7 +239,7 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	case f.notice.leaseAt <= s.restoredAt && (!f.record.IsPublishedAfter(f.displayed) || (!contract.IsUnversioned && f.record.Version < f.displayed.Version)):
 		// The lease leaves room for a newer version that the mesh is about to deliver.
 		return false
-	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f) && !p.confirmWithdrawal(f):
+	case contract.IsUnversioned && f.record.Epoch <= f.displayed.Epoch && p.isPublishedBeforeDisplayed(f):
 		// The version is only the time of the request, which a lagging replica has answered.
 		return false
 	case p.isRestoredAhead(f):
@@ -262,17 +260,6 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	candidate := Record{Version: f.record.Version, Hash: f.record.Hash, PublishedAt: f.record.PublishedAt}
 	response := record.Response{ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
 	return s.history.Judge(contract, f.displayed, &candidate, &response) == record.VerdictNewEpoch
-}
-
-// confirmWithdrawal reports whether f.record, an earlier publication than the restored one, has passed the test that fetchers apply to such responses.
-func (p *Peer) confirmWithdrawal(f *feed) bool {
-	if s := f.floor; !s.isWithdrawn && f.notice.checkedAt > s.reviewedAt+confirmationSpacing {
-		s.reviewedAt = f.notice.checkedAt
-		candidate := Record{Hash: f.record.Hash, PublishedAt: f.record.PublishedAt, AsOf: f.proof.AsOf}
-		response := record.Response{GeneratedAfter: f.notice.checkedAt, ReceivedAt: f.notice.checkedAt, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
-		s.isWithdrawn = s.history.Judge(&f.descriptor.Contract, f.displayed, &candidate, &response) == record.VerdictNew
-	}
-	return f.floor.isWithdrawn
 }
 
 // evaluateLease returns whether f.record is live, expired or unconfirmed, and when that changes if nothing arrives.

@@ -89,7 +89,7 @@ func (p *Peer) isRestoredAhead(f *feed) bool {
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
 // No holder need have that value. The parent pulls the new record, as any in which a child is ahead.
 func (p *Peer) rebaseOnRestored(f *feed) bool {
-	if !p.isRestoredAhead(f) || (f.notice.leaseAt <= f.floor.restoredAt && !f.record.IsPublishedAfter(f.displayed)) || (p.isPublishedBeforeDisplayed(f) && !f.floor.isWithdrawn) {
+	if !p.isRestoredAhead(f) || (f.notice.leaseAt <= f.floor.restoredAt && !f.record.IsPublishedAfter(f.displayed)) || p.isPublishedBeforeDisplayed(f) {
 		return false
 	}
 	latest := f.proof

@@ -97,12 +97,12 @@ func (c publicationCase) run(t *testing.T, batchLimit int, isRestarted bool) {
 	}
 }
 
-func TestWithdrawnPublicationWithoutVersionsIsReplaced(t *testing.T) {
+func TestStuckReplicaWithoutVersionsDoesNotReplaceLaterContent(t *testing.T) {
 	sampled := Contract{Timing: record.TimingSampled, Period: time.Second}
 	for name, test := range map[string]publicationCase{
-		"as_of":                 {contract: sampled, hasAsOf: true, isReplaced: true},
-		"as_of without timing":  {hasAsOf: true, isReplaced: true},
-		"declared lag":          {contract: Contract{HasMaxLag: true}, isReplaced: true},
+		"as_of":                 {contract: sampled, hasAsOf: true},
+		"as_of without timing":  {hasAsOf: true},
+		"declared lag":          {contract: Contract{HasMaxLag: true}},
 		"replica without as_of": {contract: sampled},
 		"advancing replica":     {contract: sampled, hasAsOf: true, isLagging: true},
 	} {
@@ -112,10 +112,10 @@ func TestWithdrawnPublicationWithoutVersionsIsReplaced(t *testing.T) {
 	}
 }
 
-// The case "replica without as_of" above has the same inputs, and needs the opposite answer.
-func TestWithdrawnPublicationWithoutAsOfIsReplaced(t *testing.T) {
+// The case "as_of" above has the same inputs, and needs the opposite answer.
+func TestWithdrawnPublicationWithoutVersionsIsReplaced(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "recheck-2", `shows "withdrawn" as \w+ at \S+, expected "previous"`, func(t *testing.T) {
-		publicationCase{contract: Contract{Timing: record.TimingSampled, Period: time.Second}, isReplaced: true}.run(t, 0, true)
+		publicationCase{contract: Contract{Timing: record.TimingSampled, Period: time.Second}, hasAsOf: true, isReplaced: true}.run(t, 0, true)
 	})
 }

@@ -6,7 +6,7 @@ import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
-import { WALL_CLOCK_TOLERANCE, WITHDRAWAL_TIME } from './lease/history.ts';
+import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
 import { OwnerChange } from './owner-change.ts';
 import type { FeedDefinition, Reading } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
@@ -62,8 +62,6 @@ export class FeedDisplay<T> {
   private confirmedBy: Deadline | undefined;
   /** The `performance.now()` at which the mesh delivered `lastEntry`, unless it is from a poll or from storage. */
   private deliveredAt: number | undefined;
-  /** The publish time of a record that precedes `lastEntry`, and the `performance.now()` since which the mesh has had it. */
-  private earlierPublication: { publishedAt: number; time: number } | undefined;
   private readonly ownerChanges = { publishedAt: new OwnerChange(), asOf: new OwnerChange() };
   private isProcessing = false;
   private needsProcessing = false;
@@ -195,13 +193,10 @@ export class FeedDisplay<T> {
     return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
   }
 
-  /** For a source without versions, reports whether a record was published before `last`, unless the provider has withdrawn that by the rule of `History`. */
+  /** For a source without versions, reports whether a record was published before `last`. */
   private isFromLaggingReplica(candidate: Candidate<T>, { content, publishedAt: lastTime = 0 }: StoredEntry): boolean {
-    const { publishedAt = Infinity, asOf } = candidate.entry;
-    if (publishedAt >= lastTime || lastTime > Date.now() + WALL_CLOCK_TOLERANCE || (content && areBytesEqual(content, candidate.entry.content))) return false;
-    if (this.earlierPublication?.publishedAt !== publishedAt) this.earlierPublication = { publishedAt, time: performance.now() };
-    const isCurrent = isLive(candidate) && (asOf !== undefined || this.feed.contract.hasMaxLag);
-    return !isCurrent || performance.now() - this.earlierPublication.time < WITHDRAWAL_TIME;
+    const { publishedAt = Infinity } = candidate.entry;
+    return publishedAt < lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE && !(content && areBytesEqual(content, candidate.entry.content));
   }
 
   /** Reports whether a higher version can be from a numbering that the provider had left when it returned `last`. */
@@ -230,7 +225,7 @@ export class FeedDisplay<T> {
 
   private async show(candidate: Candidate<T>, entry: Entry): Promise<void> {
     const { lastEntry: last, feed } = this;
-    this.contradiction = this.earlierPublication = undefined;
+    this.contradiction = undefined;
     const isShown = this.value && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
     const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
     const confirmedBy = candidate.polled?.sendTime;

@@ -4,12 +4,8 @@ import { advance, declarePrices, openMesh, watchFeed } from './page.ts';
 
 const TIMING = { mode: 'sampled', periodMs: 2000 } as const;
 
-test.for([
-  { isReloaded: false, hasAsOf: true, expected: /^live v\d+ 1$/ },
-  { isReloaded: true, hasAsOf: true, expected: /^live v\d+ 1$/ },
-  { isReloaded: false, hasAsOf: false, expected: /^stale \w+ v\d+ 2$/ },
-  { isReloaded: true, hasAsOf: false, expected: /^stale \w+ v\d+ 2$/ },
-])('an earlier publication of a source without versions shows only after a minute of current responses (%j)', async ({ isReloaded, hasAsOf, expected }) => {
+/** Returns the state 110 s after a source without versions has gone back to an earlier publication. */
+async function serveEarlierPublication(isReloaded: boolean, hasAsOf: boolean): Promise<string | undefined> {
   let publication = { price: 2, time: Date.now() };
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ ...publication, now: Date.now() }));
   const feed = declarePrices({ fetch, response: { content: 'price', publishedAt: 'time', ...(hasAsOf && { asOf: 'now' }) }, timing: TIMING });
@@ -21,10 +17,22 @@ test.for([
     mesh.close();
     states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   }
-  await advance(50_000);
-  expect(states.at(-1)).toMatch(/^stale \w+ v\d+ 2$/);
-  await advance(60_000);
-  expect(states.at(-1)).toMatch(expected);
+  await advance(110_000);
+  return states.at(-1);
+}
+
+test.for([
+  { isReloaded: false, hasAsOf: true },
+  { isReloaded: true, hasAsOf: true },
+  { isReloaded: false, hasAsOf: false },
+  { isReloaded: true, hasAsOf: false },
+])('a stuck replica of a source without versions does not replace later content (%j)', async ({ isReloaded, hasAsOf }) => {
+  expect(await serveEarlierPublication(isReloaded, hasAsOf)).toMatch(/^stale \w+ v\d+ 2$/);
+});
+
+// The previous test has the same inputs, and needs the opposite answer.
+test.fails('recheck-2: a withdrawn publication is replaced', async () => {
+  expect(await serveEarlierPublication(false, true)).toMatch(/^live v\d+ 1$/);
 });
 
 test('without times, a fork that a reorg has replaced shows again only if it lasts', async () => {
@@ -85,14 +93,3 @@ test('after a reload, a replica that advances and then sticks does not lower the
 
 // The test of web-9 has the same inputs from another user, and needs the lower version.
 test.fails('lag-11: nor does it in a private feed whose user is unknown', () => expectFloorAgainstStuckReplica('private'));
-
-// A provider that has withdrawn its last publication gives the same responses.
-test.fails("lag-12: a stuck replica behind a gateway's asOf does not replace later content", async () => {
-  let publication = { price: 2, time: Date.now() };
-  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ ...publication, now: Date.now() }));
-  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ fetch, response: { content: 'price', publishedAt: 'time', asOf: 'now' }, timing: TIMING }));
-  await advance(10_000);
-  publication = { price: 1, time: publication.time - 30_000 };
-  await advance(120_000);
-  expect(states.at(-1)).toMatch(/ 2$/);
-});

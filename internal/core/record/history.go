@@ -51,8 +51,6 @@ const (
 	contradictionCount = 3
 	// ContradictionTime is the least time that those responses must span.
 	ContradictionTime = 5 * time.Second
-	// withdrawalTime is how long a feed without versions must return one earlier publication. A replica that merely lags moves on to the next.
-	withdrawalTime = time.Minute
 )
 
 // Response is the context of one fetched record.
@@ -76,7 +74,7 @@ type dispute struct {
 	isLater bool
 	// isConsistent means that the last two responses can be of one sequence. Each response sets it, so it is not encoded.
 	isConsistent bool
-	// version is the lowest of the responses' versions, or their publish time in a dispute of classifyEarlierPublication.
+	// version is the lowest of the responses' versions.
 	version, lastVersion uint64
 	fetcher              wire.PeerID
 	startedAt            wire.Time
@@ -203,7 +201,8 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 	case isSameVersion && !isSigned && h.mayPrecede(known, fetched, response):
 		return VerdictLagging
 	case contract.IsUnversioned && isEarlier:
-		return h.classifyEarlierPublication(contract, known, fetched, response)
+		// A provider that has withdrawn known gives the responses of a stuck replica, whose AsOf may be from a gateway.
+		return VerdictLagging
 	case isSameVersion && !isSigned && isEarlier:
 		return h.classifyEarlierContent(contract, fetched, response)
 	case h.isSettled && h.IsReturningFork(contract, known, fetched, response.ReceivedAt):
@@ -242,25 +241,6 @@ func (h *History) classify(contract *Contract, known, fetched *Record, response 
 		return VerdictNewEpoch
 	}
 	return VerdictHeld
-}
-
-// classifyEarlierPublication judges content with an earlier publish time in a feed without versions. The provider has withdrawn
-// known only if it keeps returning one such publication as current, by its AsOf or by the contract's MaxLag.
-func (h *History) classifyEarlierPublication(contract *Contract, known, fetched *Record, response *Response) Verdict {
-	isCurrent := fetched.AsOf > max(known.PublishedAt, known.AsOf) || (fetched.AsOf == 0 && contract.HasMaxLag)
-	if !isCurrent || fetched.AsOf > response.MaxTime {
-		return VerdictLagging
-	}
-	d := &h.dispute
-	if publishedAt := uint64(fetched.PublishedAt); d.count == 0 || !d.isLower || d.version != publishedAt {
-		*d = dispute{isLower: true, version: publishedAt, startedAt: response.ReceivedAt}
-	}
-	// Without AsOf, a response that Age or MaxLag dates before the dispute may precede known.
-	isAfterKnown := fetched.AsOf != 0 || response.GeneratedAfter >= d.startedAt
-	if d.count = min(d.count+1, contradictionCount); d.count == contradictionCount && response.ReceivedAt-d.startedAt >= withdrawalTime && isAfterKnown {
-		return VerdictNew
-	}
-	return VerdictLagging
 }
 
 // IsReturningFork reports whether fetched has a content that known replaced in a reorg ContradictionTime or more before now, and no time of the provider shows it to be later.

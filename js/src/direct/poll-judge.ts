@@ -3,7 +3,7 @@ import { Deadline } from '../deadline.ts';
 import { Clock } from '../lease/clock.ts';
 import type { Contract, Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
-import { hasSameContent, isAccepted, isCurrentAfter } from '../lease/history.ts';
+import { hasSameContent, isAccepted } from '../lease/history.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { StoredEntry } from '../value-store.ts';
 import { BatchVersions } from './batch-versions.ts';
@@ -96,9 +96,7 @@ export class PollJudge {
     let { known } = this;
     // The request may have been answered before the one whose result the mesh has delivered meanwhile.
     if (known && response.sentAt < deliveredAt && isUnordered(contract, known, fetched)) return undefined;
-    // The history decides whether the provider has withdrawn a publication that it has returned to this browser.
-    const mayBeWithdrawal = known !== undefined && contract.isUnversioned && !shown?.record && publishedAt !== 0 && isCurrentAfter(contract, known, fetched);
-    const isAbandoned = known !== undefined && this.contradiction !== undefined && !mayBeWithdrawal && this.mayPrecede(known, fetched, response);
+    const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
     if (known && isAbandoned) {
       if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined)) return undefined;
       known = undefined;

@@ -9,8 +9,6 @@ export const WALL_CLOCK_TOLERANCE = 60_000;
 /** This many consecutive responses over CONTRADICTION_TIME start an epoch where times cannot. */
 export const CONTRADICTION_COUNT = 3;
 export const CONTRADICTION_TIME = 5000;
-/** How long a feed without versions must return one earlier publication. A replica that merely lags moves on to the next. */
-export const WITHDRAWAL_TIME = 60_000;
 /** How many times faster than so far a version must grow to be held back. */
 const JUMP_FACTOR = 16;
 /** The ratio of two versions that needs no history to be a jump. */
@@ -38,7 +36,7 @@ interface Dispute {
   hasAdvanced: boolean;
   /** The last response had a lower version and a later publish time than the known sample. */
   isLater: boolean;
-  /** The lowest of their versions, or their publish time in a dispute of `classifyEarlierPublication`. */
+  /** The lowest of their versions. */
   version: bigint;
   lastVersion: bigint;
   /** The last two responses can be of one sequence. */
@@ -71,11 +69,6 @@ export function isWithinReplicaLag(known: Sample, fetched: Sample, rate: number)
 
 export function hasSameContent(known: Sample, fetched: Sample): boolean {
   return known.content === undefined || areBytesEqual(fetched.content, known.content);
-}
-
-/** Reports whether the `asOf` of `fetched`, or else the contract's `maxLag`, shows it to be current after `known` was. */
-export function isCurrentAfter(contract: Contract, known: Sample, fetched: Sample): boolean {
-  return fetched.asOf > Math.max(known.publishedAt, known.asOf) || (fetched.asOf === 0 && contract.hasMaxLag);
 }
 
 /** Returns the FNV-1a hash of the content, plus the version. */
@@ -148,7 +141,7 @@ export class History {
     if (contract.isUnversioned || fetched.version === known.version) {
       if (hasSameContent(known, fetched)) return holdBack('same');
       if (this.mayPrecede(known, fetched, response)) return 'lagging';
-      if (contract.isUnversioned) return isEarlier ? this.classifyEarlierPublication(contract, known, fetched, response) : holdBack('new');
+      if (contract.isUnversioned) return isEarlier ? 'lagging' : holdBack('new');
       const isUntimed = fetched.publishedAt === 0 && (known.asOf === 0 || fetched.asOf <= known.asOf);
       const isReplaced = contract.hasReorgs && this.digests.includes(computeDigest(fetched));
       // Before `isSettled`, the known content is as likely to be the lagging replica's, and the later fetch wins.
@@ -175,17 +168,6 @@ export class History {
     // A response that has lost its publish time is the likelier glitch.
     const isKnownGlitch = this.rate === 0 && isOfHigherMagnitude(known.version, fetched.version) && (!known.publishedAt || fetched.publishedAt !== 0);
     return hasLasted(dispute, response) && (dispute.hasAdvanced || isKnownGlitch) ? 'new_epoch' : 'held';
-  }
-
-  /** The provider has withdrawn `known` only if it keeps returning one earlier publication as current. */
-  private classifyEarlierPublication(contract: Contract, known: Sample, fetched: Sample, response: ResponseTimes): Verdict {
-    if (!isCurrentAfter(contract, known, fetched) || fetched.asOf > response.maxTime) return 'lagging';
-    const version = BigInt(fetched.publishedAt);
-    if (this.dispute?.version !== version) this.dispute = undefined;
-    const { count, startedAt } = this.addDispute(contract, true, { ...fetched, version }, response);
-    // Without `asOf`, a response that `Age` or `maxLag` dates before the dispute may precede `known`.
-    const isAfterKnown = fetched.asOf !== 0 || response.generatedAfter >= startedAt;
-    return count >= CONTRADICTION_COUNT && response.receivedAt - startedAt >= WITHDRAWAL_TIME && isAfterKnown ? 'new' : 'lagging';
   }
 
   /** Reports whether `fetched`, whose version does not order it, can be older than `known`. */
