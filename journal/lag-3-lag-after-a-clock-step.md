@@ -4,8 +4,8 @@
 
 **Cause.** One higher version with an earlier time counted as proof of a step of any size, until the shortfall ended. A lag that grew after a step of 4 s was then accepted as part of it.
 
-**Fix.** It proves no more than the shortfall of its own response, and a second. Go and TypeScript. Test: a shared case.
+**Fix.** It proves no more than the shortfall of its own response, and a second. A signed feed refuses that response, so its round carries that size in place of a flag.
+
+**Tests.** `TestSmallStepOfTheClockDoesNotExplainALagThatFollows` and a shared case.
 
 **Cost.** The feed is stale until the lag has ended.
-
-**What remains.** In the mesh, a signed feed refuses that response, and its round carries only a flag for it (`isStepShown`), which still proves any size. To try next: carry the size.

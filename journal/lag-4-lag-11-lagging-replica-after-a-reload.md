@@ -6,5 +6,7 @@
 That now holds only if the stored value is from a peer, or is a private one of an unknown user. The sequence's rate is measured over the time in which it advanced. Test: `js/test/withdrawn-content.test.ts`.
 For a private feed of an unknown user, web-9 has the same inputs and needs the lower version, so that case is expected to fail. A replica that is stuck from the first response still replaces the stored version after 20 s, as a restarted numbering must.
 
-**lag-4, open, no attempt.** The responses that precede a stored value never reach the feed's evidence, so the replica is live from when it reaches the stored version until the next one. `js/test/lag-episodes.test.ts` has an expected failure.
-To try next: give no lease to the stored version after such a response.
+**lag-4.** The responses that precede a stored value never reach the feed's evidence, so the replica was live from when it reached the stored version until the next one.
+If they have lasted for 5 s, a polling tab now gives that version no lease for a minute, unless it has `as_of`. Test: `js/test/lag-episodes.test.ts`. Cost: a quiet feed is stale for that minute.
+
+A restarted native peer has the same fault, and no fix was tried there: its new round has not seen the stored version, so only its display could withhold the lease. `TestLaggingReplicaIsNotLiveAtTheRestoredVersion` is expected to fail.

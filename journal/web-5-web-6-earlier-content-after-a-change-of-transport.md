@@ -8,7 +8,7 @@ After a reload, the first poll replaced it with content whose `asOf` was earlier
 **Cause.** Each transport ordered only its own responses by their times. The page let a live record pass a polled value with a later publish time. Polling measured a replica's
 progress in versions, which such a source lacks, and so took it for a response that does not change. A stored entry had no `asOf`.
 
-**Fix.** A record that was published before a polled value waits, unless it stays current for a minute, as in recheck-2. The 20 s of an unchanged response start again with each publish time.
+**Fix.** A record that was published before a polled value is refused. The 20 s of an unchanged response start again with each publish time.
 An entry keeps its `asOf`, whichever transport delivered it, and polling starts from that.
 
 **Test.** `js/test/earlier-content.test.ts`.

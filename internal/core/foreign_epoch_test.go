@@ -157,3 +157,25 @@ func TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedStale(t *testing.T) {
 		}
 	})
 }
+
+func TestLaggingReplicaIsNotLiveAtTheRestoredVersion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lag-4", "expected stale", func(t *testing.T) {
+		n := newTestNetwork(t, 1)
+		s := newOrderedSource(n, Contract{}, 0)
+		n.run(time.Minute)
+		// The replica is 20 s behind a feed with a version every 10 s.
+		startedAt := n.now
+		n.respond = func(*Descriptor) FetchResult {
+			index := int64((n.now - startedAt) / (10 * time.Second))
+			return FetchResult{Version: uint64(100 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + startedAt.Milliseconds() + (index-2)*10_000}
+		}
+		restored := Record{Version: 102, PublishedAt: testEpoch + startedAt.Milliseconds(), HasContent: true, Content: []byte("2")}
+		restored.Hash = sha256.Sum256(restored.Content)
+		watcher := n.tabs[0]
+		watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode()})
+		if liveTime := n.measureLiveTime(watcher, s.id, 29*time.Second); liveTime > 0 {
+			t.Errorf("the watcher was live for %v, expected stale", liveTime)
+		}
+	})
+}

@@ -366,3 +366,11 @@ func TestAsOfThatIsAheadCostsOnlyItsOwnVersion(t *testing.T) {
 		"without Date": {contract: contract, fields: "pa", editResult: shiftAsOf, minFinalLive: 0.9},
 	}, "unsigned", "signed", "batched", "private")
 }
+
+func TestSmallStepOfTheClockDoesNotExplainALagThatFollows(t *testing.T) {
+	runTimesCases(t, map[string]timesCase{
+		"4 s": {contract: sampledContract, interval: time.Second, fields: "pa", getClockError: returnUntilFault(4 * time.Second), getLag: func(elapsed time.Duration) time.Duration {
+			return min(getElapsedTime(elapsed)/2, 15*time.Second)
+		}},
+	}, "unsigned", "signed", "batched", "private")
+}

@@ -27,7 +27,7 @@ test('the stall of a busy sampled feed is marked after an episode of lag', async
   expect(states.at(-1)).toMatch(/^stale /);
 });
 
-test.fails('lag-4: after a reload, a replica that was seen to lag is not live when it reaches the stored version', async () => {
+test('after a reload, a replica that was seen to lag is not live when it reaches the stored version', async () => {
   let lagMs = 0;
   const feed = declareReplica(10_000, () => Date.now() - lagMs);
   const mesh = openMesh({ mode: 'direct' });

@@ -19,8 +19,8 @@ type clockFloor struct {
 	isLagShown bool
 	// isBehind means that the last AsOf was behind floorOffset, and that no Date header agreed with it.
 	isBehind bool
-	// isStepShown means that one of the responses behind it had a higher signed version with an earlier time.
-	isStepShown bool
+	// shownStep is the shortfall of the first response behind it that had a higher signed version with an earlier time, or zero.
+	shownStep time.Duration
 }
 
 func (f *clockFloor) hasFloor() bool { return f.floorVoteCount > 0 || f.isLagShown || f.isBehind }
@@ -32,20 +32,22 @@ func (e *Evidence) noteLag(contract *record.Contract, clock *Clock, known, fetch
 	}
 	isDated := agreesWithDate(fetched, o.Date, min(o.ReceivedAt-o.SentAt, resolution))
 	e.isBehind = e.isBehind && !isDated
-	if low, _ := clock.GetSampledLow(o.ReceivedAt); toDuration(fetched.AsOf)-o.SentAt+resolution >= low {
-		e.isStepShown = false
+	low, _ := clock.GetSampledLow(o.ReceivedAt)
+	if toDuration(fetched.AsOf)-o.SentAt+resolution >= low {
+		e.shownStep = 0
 		return
 	}
 	if !e.hasFloor() {
-		e.floorOffset, _ = clock.GetSampledLow(o.ReceivedAt)
+		e.floorOffset = low
 	}
 	e.isBehind = !isDated
 	e.isLagShown = e.isLagShown || order < 0 || (order == 0 && known != nil && fetched.AsOf == known.AsOf)
 	if len(fetched.Signature) != 0 {
 		// The order of signed records refuses a higher version with an earlier time, so it never becomes a sample.
-		if e.isStepShown = e.isStepShown || measureContradiction(contract, known, fetched) == unknownAge; e.isStepShown {
-			clock.contradiction = unknownAge
+		if e.shownStep == 0 && measureContradiction(contract, known, fetched) == unknownAge {
+			e.shownStep = low - (toDuration(fetched.AsOf) - o.ReceivedAt)
 		}
+		clock.reversal = max(clock.reversal, e.shownStep)
 	}
 }
 
@@ -61,7 +63,7 @@ func (e *Evidence) updateFloor(clock *Clock, fetched *record.Record, o *Observat
 		}
 	case clock.shortfall.count > 0:
 	case agreesWithCalendar(clock.low, o.getWallOffset()):
-		e.clockFloor = clockFloor{clock.low, min(e.floorVoteCount+floorVoteWeight, maxFloorVoteCount), false, false, false}
+		e.clockFloor = clockFloor{clock.low, min(e.floorVoteCount+floorVoteWeight, maxFloorVoteCount), false, false, 0}
 	case isAtFloor:
 		e.floorVoteCount, e.isLagShown, e.isBehind = max(e.floorVoteCount, 1)-1, false, false
 	default:

@@ -102,7 +102,7 @@ func (c *Clock) observeStep(contract *record.Contract, previous, fetched *record
 	switch {
 	case c.shortfall.count < stepCount || elapsed < stepTime:
 		return false, false
-	case c.contradiction == unknownAge || (c.reversal != 0 && size <= c.reversal+resolution):
+	case c.reversal != 0 && size <= c.reversal+resolution:
 		return true, true
 	case c.shortfall.isRefutedBy(wallOffset, bound):
 		return false, false

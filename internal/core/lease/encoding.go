@@ -59,9 +59,11 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 	if e.isLagShown {
 		votes++
 	}
-	if e.isBehind || e.isStepShown {
+	if e.isBehind || e.shownStep != 0 {
 		w.PutByte(votes | shortfallFlag)
-		w.PutFlags(e.isBehind, e.isStepShown)
+		if w.PutFlags(e.isBehind, e.shownStep != 0); e.shownStep != 0 {
+			w.PutDuration(e.shownStep)
+		}
 	} else {
 		w.PutByte(votes)
 	}
@@ -159,7 +161,10 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 	}
 	votes := r.GetByte()
 	if votes&shortfallFlag != 0 {
-		r.GetFlags(&e.isBehind, &e.isStepShown)
+		var hasShownStep bool
+		if r.GetFlags(&e.isBehind, &hasShownStep); hasShownStep {
+			e.shownStep = max(r.GetDuration(), 0)
+		}
 	}
 	if e.floorVoteCount, e.isLagShown = votes>>1&maxFloorVoteCount, votes&1 != 0; e.hasFloor() {
 		e.floorOffset = getOffset(r, stamp)

@@ -13,6 +13,8 @@ import type { PolledResponse } from './fetch-reading.ts';
 const CLOCK_BASE_MS = 36e9;
 /** The wall clock gaining this much on the monotonic clock means that the device slept. */
 const SLEEP_THRESHOLD_MS = 1000;
+/** How long a shown version has no lease after the responses have been behind it for FRESHNESS_BOUND_MS. */
+const LAG_DOUBT_MS = 60_000;
 
 /** What the polls of all feeds of one provider have shown since the device last slept. */
 interface ProviderState {
@@ -59,6 +61,8 @@ export class PollJudge {
   private known: Sample | undefined;
   /** Set while `known` is a shown value that no poll has returned. */
   private contradiction: Contradiction | undefined;
+  /** When the first and the last response behind that value arrived, until a later one has replaced it. */
+  private refusals: { firstAt: number; lastAt: number } | undefined;
   private readonly feed: FeedDefinition;
   private readonly providers: ProviderStates;
   private readonly onDoubt: ((lease: Deadline) => void) | undefined;
@@ -82,7 +86,7 @@ export class PollJudge {
       this.known = shown && toSample(shown);
       this.contradiction = shown && new Contradiction(contract, feed.options.scope === 'private' && shown.content === undefined);
       this.provider = provider;
-      this.evidence = undefined;
+      this.evidence = this.refusals = undefined;
     }
     const evidence = (this.evidence ??= new Evidence(contract, provider.clock));
     const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0, ageMs, date = 0 } = response.reading;
@@ -98,6 +102,7 @@ export class PollJudge {
     if (known && response.sentAt < deliveredAt && isUnordered(contract, known, fetched)) return undefined;
     const isAbandoned = known !== undefined && this.contradiction !== undefined && this.mayPrecede(known, fetched, response);
     if (known && isAbandoned) {
+      this.refusals = { firstAt: this.refusals?.firstAt ?? receivedAt, lastAt: receivedAt };
       if (!this.contradiction?.add(known, { ...fetched, version: contract.isUnversioned ? known.version : version }, shown?.record !== undefined)) return undefined;
       known = undefined;
     }
@@ -111,7 +116,11 @@ export class PollJudge {
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
     this.contradiction = undefined;
     if (feed.format.batch && !contract.isUnversioned) provider.batchVersions.setKnown(feed.id, fetched, receivedAt);
-    const lease = response.sendTime.extend(evidence.leaseAt + FRESHNESS_BOUND_MS - observation.sentAt);
+    if (verdict !== 'same') this.refusals = undefined;
+    // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
+    const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
+    const leaseAt = lagMs >= FRESHNESS_BOUND_MS && !asOf ? Math.min(evidence.leaseAt, observation.sentAt - lagMs) : evidence.leaseAt;
+    const lease = response.sendTime.extend(leaseAt + FRESHNESS_BOUND_MS - observation.sentAt);
     if (evidence.isInDoubt) this.onDoubt?.(lease);
     return { sample: fetched, lease };
   }
