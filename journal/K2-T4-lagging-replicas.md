@@ -12,7 +12,7 @@ A polling tab applies the same rule to the readings of one request. Tests: `Test
 
 | case | runs with a late mark, before | after | live, before | after |
 | --- | --- | --- | --- | --- |
-| chain, half of the answers one block behind | 62 of 200 | 0 of 200 | 38% | 38% |
+| chain, half of the answers one block behind | 62 of 200 | 0 of 200, but 13 of 1,000 | 38% | 38% |
 | the same, private | 15 of 100 | 4 of 200 | 44% | 44% |
 | chain, a tenth behind | 0 | 0 of 200 | 93% | 93% |
 | the same, device 5 s slow | 11 of 200 | 11 of 200 | 85% | 85% |

@@ -8,6 +8,7 @@
 
 **Failed attempt.** The earlier publication was accepted once responses had returned it as current for a minute, by `as_of` or a declared `maxLagMs`. That passed its tests, and was undone because of
 [lag-2 and lag-12](lag-2-lag-12-old-response-taken-for-a-withdrawal.md): an old publication then showed live, which is worse than a withdrawn one that is marked stale.
+The durability tester (a model) had also found that short runs or a lagging replica kept that minute from ending (durable-12), which is now part of this bug.
 
 **Why it stays open.** A replica that is stuck at the previous publication, behind a gateway that supplies `as_of`, returns the same bytes at the same times as a provider that has withdrawn the last one.
 `TestStuckReplicaWithoutVersionsDoesNotReplaceLaterContent` requires stale, so `TestWithdrawnPublicationWithoutVersionsIsReplaced` and a test in `js/test/withdrawn-content.test.ts` are expected to fail.

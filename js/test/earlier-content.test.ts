@@ -18,7 +18,7 @@ async function watchValues(feed: Feed<number>, mode: 'direct' | 'mesh'): Promise
   return { values, close: () => mesh.close() };
 }
 
-test.for([false, true])('web-5: a record without versions that was published before the polled value shows only if it stays current for a minute (hasAsOf: %s)', async (hasAsOf) => {
+test.for([false, true])('web-5: a record without versions that was published before the polled value never shows (hasAsOf: %s)', async (hasAsOf) => {
   server.remoteConfig = { mode: 'direct' };
   const mesh = openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 500 });
   let lagMs = 0;
@@ -35,7 +35,7 @@ test.for([false, true])('web-5: a record without versions that was published bef
   };
   expect(await displayFor(70_000, () => Date.now() - lagMs)).toBe(polledTime);
   expect(await displayFor(56_000, () => polledTime - 1)).toBe(polledTime);
-  expect(await displayFor(8000, () => polledTime - 1)).toBe(hasAsOf ? polledTime - 1 : polledTime);
+  expect(await displayFor(8000, () => polledTime - 1)).toBe(polledTime);
   expect(await displayFor(2000, () => polledTime + 1)).toBe(polledTime + 1);
 });
 
