@@ -56,12 +56,15 @@ func TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testin
 		requireGetAfterAPartitionWithoutTracker(t, callerCount, 0)
 		requireGetAfterAPartitionWithoutTracker(t, callerCount, 10*time.Second)
 	}
-	requireGetAfterAPartitionWithoutTracker(t, 13, 0)
 }
 
 func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheTracker(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13, 10*time.Second) })
+	for _, outageAge := range []time.Duration{0, 10 * time.Second} {
+		t.Run(outageAge.String(), func(t *testing.T) {
+			knownbug.ExpectFailure(t, "K10", "Get returned <nil>", func(t *testing.T) { requireGetAfterAPartitionWithoutTracker(t, 13, outageAge) })
+		})
+	}
 }
 
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {

@@ -339,8 +339,12 @@ func (p *Peer) mergeShare(l *link, report shareReport) {
 
 // reviewOutage reports or refutes a failure of the tracker.
 func (p *Peer) reviewOutage() {
+	if p.role != roleRouter {
+		return
+	}
 	s := &p.share
-	if p.role == roleRouter && s.outage.Review(p.now, p.join.tracker.IsConnected(), s.account.GetState().GetLevel()*s.sample.getSurvivingFraction(p.now)) {
+	level := s.account.GetState().GetLevel() * s.sample.getSurvivingFraction(p.now)
+	if s.outage.Review(p.now, p.join.tracker.IsConnected(), !p.hasWorkingRouterBesides(nil), level) {
 		s.exchangeCount = shareExchangeCount
 	}
 }
