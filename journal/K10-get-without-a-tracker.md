@@ -15,7 +15,6 @@ A peer whose component has under three quarters of the share, and which cannot r
 Test: `TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker`. A leaf that has lost both routers has no share, and was already not joined. A peer that does not use the tracker at the time, as in a large mesh most do not, cannot know that it is down.
 
 The larger side of an unequal split cannot tell it from the crash of a few tabs during an outage, after which it must stay joined: the two executions give it the same packets.
-If the split begins with the outage, that side [stops](K16-K26-shares-without-tracker.md) and is not joined either.
 `TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheTracker` is expected to fail.
 
 ## Seed 7009 of `TestRandomSplits`

@@ -13,7 +13,7 @@ Even where all knew of the outage, twelve groups of a twelfth each have the inpu
 ## The fix of K16
 
 Routers gossip a sequence number, which a router that fails to reach the tracker makes odd, and one that is connected makes even (`share/outage.go`). Once it has been odd for 5 s, a component
-that lacks the whole share stops paying. That is before the other side's claim ends, also when the connections only time out. The level is kept, so links that answer again restore it.
+that lacks a majority stops paying. That is before the other side's claim ends, also when the connections only time out. The level is kept, so links that answer again restore it.
 
 | option | verdict |
 | --- | --- |
@@ -21,12 +21,13 @@ that lacks the whole share stops paying. That is before the other side's claim e
 | stop under three quarters | Leaves K16 whenever the larger side loses the tracker. Not built. |
 | each router acts on its own failures | Most routers of a large mesh never dial the tracker, and one blocked device would stop its leaves. Not built. |
 | gossip the time of the last contact | Every delayed message would move that time forward. Not built. |
-| stop, unless the outage was established while the share was whole | Chosen. Every router that is lost later had no tracker either. |
+| stop, unless the outage was established while the share was whole | Every router that is lost later had no tracker either. Built first, but one crash could still stop all feeds ([bill-3](bill-3-crash-during-a-tracker-outage.md)). |
+| stop under 0.58, unless the outage was established above it | Chosen. It leaves K16 where the larger side loses the tracker. |
 
-**Cost.** If a sixteenth of the routers or more are lost from about 20 s before an outage to 5 s into it, all feeds stop until the tracker or those routers return. One host that runs both the only tracker and
-a peer of a small mesh does that when it fails. Messages with a share are 2 bytes longer, and each change of the number costs every router up to five exchanges.
+**Cost.** If two or more routers, about 40% or more of all, are lost from about 20 s before an outage until 9 s after it is noticed, all feeds stop until the tracker or those routers return.
+Messages with a share are 2 bytes longer, and each change of the number costs every router up to five exchanges.
 
-**What remains.** A tracker that returns to one side only, a lost part of under a sixteenth that keeps it, and a newcomer that reaches a tracker which the whole mesh cannot. The mesh has the same inputs as in a plain outage,
+**What remains.** A tracker that returns to one side only, a minority that alone keeps it, and a newcomer that reaches a tracker which the whole mesh cannot. The mesh has the same inputs as in a plain outage,
 so only stopping in every outage would close these. When a stopped side gets the tracker back beside one that has claimed, it pays for 6 s until one of them yields, and for good if its share is under a quarter.
 
 ## The sampling error
