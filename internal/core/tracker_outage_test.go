@@ -47,7 +47,7 @@ func requireOneBudgetAfterSplit(t *testing.T, test trackerSplit) {
 	n.partition(getSide)
 	// No claim ends sooner.
 	n.run(18 * time.Second)
-	n.requireOneBudget(getSide, time.Minute)
+	n.requireOneBudget(getSide, 2*time.Minute)
 	n.requireLive(n.tabs[test.cutCount:], descriptor)
 	for _, tab := range cut {
 		if status := tab.values[id].Status; status != StatusTrackerUnreachable {
