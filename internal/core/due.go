@@ -128,6 +128,9 @@ func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedu
 		At: o.servedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
 		Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
 	})
+	if !f.isPrivate {
+		next.DelayRetryOfStoppedFeed(&f.descriptor.Contract, &f.election.ledger, o.servedAt)
+	}
 	return next
 }
 
@@ -139,7 +142,11 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 	case o.hasFailed():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
 		ledger.AddExtraRequests(o.requestID, o.extraCount)
-		ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
+		if f.isGroup() || f.isPrivate {
+			ledger.Settle(o.requestID, o.servedAt, schedule.Answer{Kind: schedule.AnswerFailed})
+		} else {
+			ledger.SettleFailure(&f.descriptor.Contract, o.requestID, o.servedAt)
+		}
 	case f.isGroup():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
 		ledger.AddExtraRequests(o.requestID, o.extraCount)
