@@ -18,7 +18,7 @@ Likewise any request can reach a lagging replica that returns a version which ha
 Once the checker counted them ([T2](T2-failed-requests-in-the-checker.md)), seed 12 of `TestRandomFaults` had a quiet version with four throttled requests and five answers. The ledger counted no failure toward a version.
 
 **Fix** (`schedule/failed_requests.go`). If the first answer after an outage shows a version that has outlasted its contract, up to four of the failures count toward it. Two requests are always left for the end of the pause.
-`TestFailuresOfAShortOutageCountTowardAStoppedVersion`. Cost: a pause that overlaps an outage has fewer requests, so its end is found later.
+`TestFailuresOfAShortOutageCountTowardAStoppedVersion`. Cost: a pause that overlaps an outage has fewer requests, so its end is found later ([bill-4](bill-4-feeds-late-after-a-provider-restart.md)).
 
 **Open.** A longer outage passes 8 before any answer can show that the version has stayed, and holding it to 8 would leave every outage unprobed for minutes. `TestFailuresOfALongOutageCountTowardAStoppedVersion` is expected to fail.
 The failures of a whole batch, and those of a feed without a longest interval, are not charged either.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // A failed request counts toward the version that was current, which only a later answer shows. If that version has
@@ -33,4 +34,13 @@ func (l *Ledger) chargeFailures(failureCount int, o *Observation) {
 			l.addEntry(entry{at: o.ServedAt, id: firstID + index, cost: requestCost, kind: AnswerSame})
 		}
 	}
+}
+
+// computeRecoveryDueTime returns the latest time for the request after chargeFailures. A provider that has restarted
+// serves its last version first and soon publishes again, so the backoff for that request starts one interval after o.
+func computeRecoveryDueTime(contract *record.Contract, o *Observation, q quota) wire.Time {
+	if q.remainingCount < keptRequestCount {
+		return wire.Never
+	}
+	return o.ServedAt + getLongestInterval(contract) + spreadRequests(0, q.renewedAt-o.ServedAt, q.remainingCount)
 }

@@ -144,13 +144,22 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		p.checkedAt, p.hasVersion = o.ServedAt, true
 	}
 	ledger.Settle(id, o.ServedAt, answer)
-	if failureCount > 0 && o.Verdict.IsAccepted() && o.Current != nil && hasOutlastedContract(contract, ledger, o) {
+	isOverdueAfterOutage := failureCount > 0 && o.Verdict.IsAccepted() && o.Current != nil && hasOutlastedContract(contract, ledger, o)
+	if isOverdueAfterOutage {
 		// The first failure was only its fetcher's, so the plan has not counted it.
 		ledger.chargeFailures(failureCount+1, o)
+		// None of the remaining requests goes to a prompt retry.
+		p.lateCount = max(p.lateCount, 2)
 	}
 	q := ledger.getQuota(o.ServedAt, contract, o.Share)
 	q.isNewFeed = q.isNewFeed || (isFirstVersion && !ledger.HasExcess())
 	p.dueAt = p.chooseDueTime(contract, o, q)
+	if isOverdueAfterOutage {
+		if o.isNew() && o.ServedAt >= p.overdueAt && q.remainingCount <= q.limit/2 && contract.Timing != record.TimingLongPoll {
+			p.dueAt = p.backOff(contract, o, q)
+		}
+		p.dueAt = min(p.dueAt, computeRecoveryDueTime(contract, o, q))
+	}
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
 	if o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone) {
