@@ -40,7 +40,7 @@ test('after a reload, a replica that was seen to lag is not live when it reaches
   expect(states.filter((state) => state.startsWith('live '))).toEqual([]);
 });
 
-test.fails('lag-7: a device that is 20 s fast is live after eight versions with irregular hints', async () => {
+test('lag-7: a device that is 20 s fast is live after eight versions with irregular hints', async () => {
   const intervalsMs = [3000, 11_000, 2000, 4000, 3000, 12_000, 2500];
   let [version, publishedAt] = [0, Date.now() - 20_000];
   const getNextTime = (): number => publishedAt + (intervalsMs[version % intervalsMs.length] ?? 0);

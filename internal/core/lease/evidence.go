@@ -259,6 +259,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
 	foundAt := e.limitFoundTime(limit - e.getWindow())
 	e.countLateMiss(shift, e.limitFoundTime(before))
+	e.countLateHit(contract, fetched, before, o)
 	e.carry(slotCount*shift, foundAt, min(limit, foundAt+e.getWindow()+resolution/2), unknown)
 	e.LeaseAt, e.publishedBefore, e.publishedAfter = unknown, before, [2]wire.Time{unknown, unknown}
 	for _, after := range candidates {

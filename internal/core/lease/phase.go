@@ -106,6 +106,17 @@ func (e *Evidence) countLateMiss(shift time.Duration, hitAt wire.Time) {
 	}
 }
 
+// countLateHit counts a new hinted version that the device's calendar puts over two of its intervals before foundAt, the earliest arrival.
+// A current replica would have returned a later one, so it tests the calendar as a late miss does. It follows countLateMiss.
+func (e *Evidence) countLateHit(contract *record.Contract, fetched *record.Record, foundAt wire.Time, o *Observation) {
+	if e.calendarAt != 0 || o.Date != 0 || fetched.PublishedAt == 0 || !hasHint(contract, fetched) {
+		return
+	}
+	if age := toDuration(o.WallClock-fetched.PublishedAt) - (o.ReceivedAt - foundAt); age > max(2*toDuration(fetched.NextAt-fetched.PublishedAt), FreshnessBound) {
+		e.lateMissCount = min(e.lateMissCount+1, CalendarTestCount)
+	}
+}
+
 // isLaterThanCalendar reports whether the earliest hit, at hitAt, is after the calendar's window. Either the device is fast or the answers lag.
 func (e *Evidence) isLaterThanCalendar(hitAt wire.Time) bool {
 	return e.calendarAt != 0 && hitAt > e.calendarAt+e.getWindow()+resolution/2

@@ -1,6 +1,6 @@
 import { Activity } from './activity.ts';
 import type { Clock } from './clock.ts';
-import { getEarliestNext, getMaxInterval, getMinInterval, type Contract, type Sample } from './contract.ts';
+import { getEarliestNext, getMaxInterval, getMinInterval, hasHint, type Contract, type Sample } from './contract.ts';
 import { Credibility, getPublishLead, MAX_PUBLISH_LEAD } from './credible-times.ts';
 import { compareVersions, DateClock } from './date-clock.ts';
 import { hasSameContent, History, isAccepted, WALL_CLOCK_TOLERANCE, type ResponseTimes, type Verdict } from './history.ts';
@@ -212,7 +212,8 @@ export class Evidence {
   }
 
   /** Carries the bounds on the publication of `known` over to that of `fetched`. */
-  private observePublication(known: Sample, fetched: Sample, { sentAt, receivedAt, date }: Observation): void {
+  private observePublication(known: Sample, fetched: Sample, observation: Observation): void {
+    const { sentAt, receivedAt, date } = observation;
     const { contract } = this;
     let interval = getMinInterval(contract, 0);
     let before = receivedAt;
@@ -244,6 +245,7 @@ export class Evidence {
     }
     const isLateMiss = this.nextMiss >= this.calendarAt + shift + this.maxDelay - this.minDelay - RESOLUTION / 2 && this.nextMiss < this.limitFoundTime(before);
     if (isLateMiss && this.isLaterThanCalendar(this.limitFoundTime(before) - shift)) this.lateMissCount++;
+    this.countLateHit(fetched, before, observation);
     const unknown = receivedAt - UNKNOWN_AGE;
     const [first = unknown, second = unknown] = candidates.filter((after) => after > unknown && after <= limit).sort((a, b) => b - a);
     [this.leaseAt, this.publishedBefore, this.publishedAfter] = [unknown, before, [first, second]];
@@ -252,6 +254,13 @@ export class Evidence {
     [this.misses, this.nextMiss] = [[misses[0] ?? unknown, misses[1] ?? unknown, misses[2] ?? unknown], unknown];
     const maxLocatedAt = Math.min(limit, foundAt + this.maxDelay - this.minDelay + RESOLUTION / 2);
     this.locatedAt = Math.max(this.locatedAt + shift > maxLocatedAt ? unknown : this.locatedAt + shift, this.misses[2]);
+  }
+
+  /** Counts a new hinted version that the device's calendar puts over two of its intervals before `foundAt`, the earliest arrival. It tests the calendar as a late miss does. */
+  private countLateHit(fetched: Sample, foundAt: number, { date, wallClock, receivedAt }: Observation): void {
+    if (this.calendarAt !== 0 || date || !fetched.publishedAt || !hasHint(this.contract, fetched)) return;
+    const age = wallClock - fetched.publishedAt - (receivedAt - foundAt);
+    if (age > Math.max(2 * (fetched.nextAt - fetched.publishedAt), FRESHNESS_BOUND_MS)) this.lateMissCount++;
   }
 
   /** Carries `hitSentAt` forward by `shift`, to a new version that a request from `sentAt` found. */
