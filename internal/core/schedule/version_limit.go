@@ -136,6 +136,9 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		// Only an answer can show that the version was replaced, so the remaining requests are spread out.
 		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
 	}
+	if getLongestInterval(contract) == 0 {
+		end = max(end, l.getSpreadStallEnd(&current, limit))
+	}
 	if excess := unsettledCount - MaxRequestsPerVersion/2; excess >= 0 && contract.Timing == record.TimingLongPoll {
 		// Silent polls count as a stopped feed's, but the provider may only hang, so some must remain for its recovery.
 		end = max(end, current.times[current.count-1]-entryLifetime+silentPollDelays[min(excess, len(silentPollDelays)-1)])
@@ -169,6 +172,22 @@ func (l *Ledger) getStallEnd(limit int) wire.Time {
 		return -wire.Never
 	}
 	return slow.times[slow.count-1] + min(firstStallDelay<<min(excess, maxDoublingCount), maxStallDelay)
+}
+
+// getSpreadStallEnd is getStallEnd for a contract without a longest interval. Its unanswered requests count
+// for 10 minutes, so the rest of limit must last until the first of current expires.
+func (l *Ledger) getSpreadStallEnd(current *expiries, limit int) wire.Time {
+	slow := l.listSlowRequests()
+	if slow.count < 2 || l.isWoken {
+		return -wire.Never
+	}
+	firstAt, lastAt := slow.times[0], slow.times[slow.count-1]
+	firstIndex, _ := slices.BinarySearch(current.times[:current.count], lastAt)
+	remainingCount := limit - (current.count - firstIndex)
+	if firstIndex == current.count || remainingCount <= 0 || (slow.count < hedgedCount && remainingCount > keptRequestCount) {
+		return -wire.Never
+	}
+	return lastAt + spreadRequests(lastAt-firstAt, current.times[firstIndex]-firstAt, remainingCount)
 }
 
 // getCapacityEnd returns the time from which addEntry need not remove an answered request that still counts.
