@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
@@ -94,5 +96,49 @@ func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
 	n.run(50 * time.Second)
 	if !slices.Equal(verdicts, []bool{true, false}) {
 		t.Errorf("got the verdicts %v under a cap of 3, expected one extra request", verdicts)
+	}
+}
+
+// bill-6. The versions are 2 to 12 s apart.
+func TestRedirectedBatchOfAnIrregularFeedKeepsTheAverageCost(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "bill-6", "requests per update in window 0", checkCostOfRedirectedIrregularBatch)
+}
+
+func checkCostOfRedirectedIrregularBatch(t *testing.T) {
+	for name, contract := range map[string]Contract{"blind": countedContracts["blind"], "default": {}, "hint": {Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}} {
+		n := newTestNetwork(t, 3)
+		s := newStoppableSource(n, contract, time.Second)
+		s.makeBatched()
+		version, publishedAt, nextAt := uint64(0), n.now, n.now
+		publishDueVersions := func() {
+			for ; nextAt <= n.now; version++ {
+				publishedAt, nextAt = nextAt, nextAt+time.Duration(2+version*7%11)*time.Second
+			}
+		}
+		n.respond = func(*Descriptor) FetchResult {
+			publishDueVersions()
+			return FetchResult{Version: version, Content: []byte{byte(version)}, AsOf: testEpoch + n.now.Milliseconds(), PublishedAt: testEpoch + publishedAt.Milliseconds(), NextAt: testEpoch + nextAt.Milliseconds()}
+		}
+		for _, tab := range n.tabs {
+			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				for _, q := range tab.peer.fetcher.requests {
+					tab.peer.CountExtraRequest(q.id)
+				}
+				return result, 0
+			}
+			tab.subscribe(s.descriptor, buildSubscribeOptions(s.descriptor))
+		}
+		for index := range 3 {
+			firstVersion := version
+			n.requestTimes = nil
+			n.run(10 * time.Minute)
+			publishDueVersions()
+			cost := 2 * float64(len(n.requestTimes)) / float64(version-firstVersion)
+			// A new feed may exceed the average by the limit of one version.
+			if maxCost := 1.5 + float64(max(1-index, 0)*schedule.MaxRequestsPerVersion)/float64(version-firstVersion); cost > maxCost || cost < 1 {
+				t.Errorf("%s: %.2f requests per update in window %d, expected 1 to %.2f", name, cost, index, maxCost)
+			}
+		}
 	}
 }
