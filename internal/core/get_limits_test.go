@@ -70,15 +70,18 @@ func TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheT
 func TestGetIsOnTimeOverSlowLinks(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K12", "Get returned <nil>", func(t *testing.T) {
-		n := newTestNetwork(t, 100)
-		descriptor := newTestDescriptor("eth")
-		n.tabs[0].subscribe(descriptor, SubscribeOptions{})
-		n.run(20 * time.Second)
-		version := n.getVersion(descriptor) - 3
-		n.loss, n.extraDelay = 0.1, 1500*time.Millisecond
-		for _, tab := range n.tabs[:12] {
-			if tab.peer.GetStats().IsJoined {
-				n.requireGet(tab, descriptor, version, getTimeLimit)
+		// Some seeds have no late call.
+		for seed := range uint64(10) {
+			n := newSeededTestNetwork(t, seed+1, 100)
+			descriptor := newTestDescriptor("eth")
+			n.tabs[0].subscribe(descriptor, SubscribeOptions{})
+			n.run(20 * time.Second)
+			version := n.getVersion(descriptor) - 3
+			n.loss, n.extraDelay = 0.1, 1500*time.Millisecond
+			for _, tab := range n.tabs[:12] {
+				if tab.peer.GetStats().IsJoined {
+					n.requireGet(tab, descriptor, version, getTimeLimit)
+				}
 			}
 		}
 	})
