@@ -243,3 +243,24 @@ test('items that lack the latest update of a quiet batch refute it, as those of 
 test.fails('hooks-4: items that go back do not refute a quiet batch that was updated together with them', async () => {
   expect(await takeBackUpdates(0)).toBe('live');
 });
+
+test('final-1: an item that is subscribed again does not vouch for a stuck replica', async () => {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
+  const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(8), Array<number>(9).fill(100)];
+  respond = () => Response.json(Object.fromEntries([...ids, 'returning'].map((id, index) => [id, { price: id, version: versions[index] }])));
+  subscribeAll(mesh, source, ids);
+  const subscribeReturning = (): (() => void) => mesh.subscribe(source.withParameters({ id: 'returning' }), () => {});
+  const unsubscribe = subscribeReturning();
+  await advance(10_100);
+  unsubscribe();
+  await advance(4000);
+  // The replica has the second version of the returning item, and lacks the later updates of two others.
+  versions[8] = 101;
+  versions.fill(101, 0, 2);
+  await advance(8000);
+  versions.fill(100, 0, 2);
+  await advance(4000);
+  subscribeReturning();
+  await advance(20_000);
+  expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
+});

@@ -10,8 +10,8 @@ export type BatchReadings = ReadonlyMap<string, Reading>;
 interface KnownVersion {
   version: bigint;
   publishedAt: number;
-  /** When any version of the feed was first accepted. */
-  firstAcceptedAt: number;
+  /** The feeds of the last response in which `version` was accepted. */
+  batchIds: ReadonlySet<string>;
   /** When `version` was first accepted, and when last. */
   changedAt: number;
   acceptedAt: number;
@@ -24,11 +24,14 @@ export class BatchVersions {
   private readonly known = new Map<string, KnownVersion>();
   /** Each batch is compared once, before any of its items is accepted. */
   private readonly verdicts = new WeakMap<BatchReadings, boolean>();
+  private readonly idsByBatch = new WeakMap<BatchReadings, ReadonlySet<string>>();
 
-  setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number): void {
+  setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number, batch: BatchReadings = new Map()): void {
+    const batchIds = this.idsByBatch.get(batch) ?? new Set(batch.keys());
+    this.idsByBatch.set(batch, batchIds);
     const last = this.known.get(id);
     const { changedAt, precededAt } = last?.version === version ? last : { changedAt: acceptedAt, precededAt: last && last.version < version ? last.acceptedAt : -Infinity };
-    this.known.set(id, { version, publishedAt, firstAcceptedAt: last?.firstAcceptedAt ?? acceptedAt, changedAt, acceptedAt, precededAt });
+    this.known.set(id, { version, publishedAt, batchIds, changedAt, acceptedAt, precededAt });
   }
 
   /** Reports whether `batch` is from a lagging replica: several of its items, and an eighth of them all, are behind their known versions. */
@@ -39,9 +42,8 @@ export class BatchVersions {
   }
 
   private countOlderItems(batch: BatchReadings, now: number): number {
-    // A replica that is ahead in one item is not behind any response since that item's first. An item that is older there has gone back.
-    let aheadSince = Infinity;
-    for (const [id, known] of this.known) if ((batch.get(id)?.version ?? 0n) > known.version) aheadSince = Math.min(aheadSince, known.firstAcceptedAt);
+    // A replica that is ahead in one item is behind no response that had that item. An item that is older than it was there has gone back.
+    const aheadIds = [...this.known].filter(([id, { version }]) => (batch.get(id)?.version ?? 0n) > version).map(([id]) => id);
     // Likewise, a replica that has an item's known version is behind no response that had the previous one.
     let generatedAfter = -Infinity;
     for (const [id, known] of this.known) if (batch.get(id)?.version === known.version) generatedAfter = Math.max(generatedAfter, known.precededAt);
@@ -49,7 +51,7 @@ export class BatchVersions {
     for (const [id, known] of this.known) {
       const { version, publishedAt = 0 } = batch.get(id) ?? {};
       const isOlder = version !== undefined && version < known.version && publishedAt <= known.publishedAt;
-      if (isOlder && known.acceptedAt < aheadSince && known.changedAt > generatedAfter) olderCount++;
+      if (isOlder && !aheadIds.some((aheadId) => known.batchIds.has(aheadId)) && known.changedAt > generatedAfter) olderCount++;
       else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
     }
     return olderCount;

@@ -115,7 +115,7 @@ export class PollJudge {
     // The known sample of a version is the one with the latest `asOf`.
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
     this.contradiction = undefined;
-    if (feed.format.batch && !contract.isUnversioned) provider.batchVersions.setKnown(feed.id, fetched, receivedAt);
+    if (feed.format.batch && !contract.isUnversioned) provider.batchVersions.setKnown(feed.id, fetched, receivedAt, response.batchReadings);
     if (verdict !== 'same') this.refusals = undefined;
     // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
     const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
