@@ -13,7 +13,7 @@ import (
 // both applies that rule itself, and then raises the epoch. The root and the watchers apply it for a fetcher that has started since.
 
 const (
-	// storedForkTime is how long responses must return a withdrawn fork before it replaces the stored content.
+	// storedForkTime is how long responses must return a fork with an earlier time before it replaces the stored content.
 	storedForkTime = 20 * time.Second
 	maxForkCount   = 8
 )
@@ -33,7 +33,7 @@ func (t *forkTimer) measureDuration(fork *Record, checkedAt Time) time.Duration 
 }
 
 // reviewFork reports whether the root's storage shows published, whose content is in content, to be a withdrawn fork of the latest version.
-// Once that has lasted for storedForkTime, it also returns an unsigned copy of published that outranks the stored one.
+// Once that has lasted, it also returns an unsigned copy of published that outranks the stored one.
 func (p *Peer) reviewFork(f *feed, published, content *Record, n *notice) (rebased *Record, isWithdrawn bool) {
 	contract, history, timer := &f.descriptor.Contract, f.holding.history, &f.election.rebase.fork
 	if !contract.HasReorgs || contract.IsUnversioned {
@@ -67,7 +67,12 @@ func (p *Peer) reviewFork(f *feed, published, content *Record, n *notice) (rebas
 		*timer = forkTimer{}
 		return nil, true
 	}
-	if timer.measureDuration(published, n.checkedAt) < storedForkTime {
+	// Without times the watchers follow a returning fork after record.ContradictionTime, and Get must agree with them.
+	minDuration := record.ContradictionTime
+	if isEarlier {
+		minDuration = storedForkTime
+	}
+	if timer.measureDuration(published, n.checkedAt) < minDuration {
 		return nil, true
 	}
 	n.recordAge = max(n.recordAge-time.Duration(max(stored.Revision, published.Revision)-published.Revision)*time.Millisecond, 0)

@@ -178,7 +178,7 @@ func (s *orderedSource) restartRound(fetchers []*testTab) {
 
 func TestReplacedForkReturnsOnlyIfItLasts(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
-		for _, duration := range []time.Duration{4 * time.Second, time.Minute} {
+		for _, duration := range []time.Duration{4 * time.Second, 16 * time.Second, time.Minute} {
 			name := fmt.Sprintf("restarted %t/for %v", isRestarted, duration)
 			runWithAndWithoutBatches(t, name, func(t *testing.T, batchLimit int) {
 				s, expected, fetchers, watcher := startReorg(t, batchLimit, 0)
@@ -187,7 +187,7 @@ func TestReplacedForkReturnsOnlyIfItLasts(t *testing.T) {
 					s.restartRound(fetchers)
 				}
 				s.rank--
-				if s.subscribe(fetchers); duration == time.Minute {
+				if s.subscribe(fetchers); duration > 4*time.Second {
 					expected = string(s.buildContent())
 					n.run(duration)
 				} else {
