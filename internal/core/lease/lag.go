@@ -54,8 +54,8 @@ func (e *Evidence) limitByDate(after wire.Time, mayLag bool, fetched *record.Rec
 		return after
 	}
 	sinceWindow := toDuration(o.Date-fetched.PublishedAt) - e.getWindow()
-	if !mayLag && e.locatedAt > o.ReceivedAt-sinceWindow+resolution {
-		// Every replica serves its versions later than their publish times say.
+	if !mayLag && e.misses[2] > o.ReceivedAt-sinceWindow && e.locatedAt > o.ReceivedAt-sinceWindow+resolution {
+		// Every replica serves its versions later than their publish times say. The hits of other feeds do not show that, because their requests may all be late.
 		return after
 	}
 	// Date is rounded down, and was read after SentAt.
