@@ -33,7 +33,7 @@ type request struct {
 	hasTimedOut bool
 	// extraCount is the number of calls of CountExtraRequest.
 	extraCount int
-	// permittedAt is the earliest time for the request by the ranking and the ledger, for CheckInvariants.
+	// permittedAt is the earliest time for the request by the ranking and, unless it is a batched feed's first, the ledger. CheckInvariants reads it.
 	permittedAt Time
 	batch       *batchRequest // Nil unless feed is a group.
 }
@@ -119,7 +119,9 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
-	q.permittedAt = max(rankedAt-p.getLead(f), e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
+	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest(p.now) {
+		q.permittedAt = max(q.permittedAt, e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
+	}
 	f.membership.request = q
 	p.fetcher.requests = append(p.fetcher.requests, q)
 	p.stats.PaidRequestCount++

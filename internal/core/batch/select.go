@@ -128,7 +128,12 @@ func (t *Table) Select(r *Request) []*Item {
 			first = i
 		}
 	}
-	if index := slices.IndexFunc(items, func(i *Item) bool { return i.IsFirstRequestDue(r.SentAt, r.Share) }); r.IsInDebt && index >= 0 {
+	if r.IsInDebt {
+		index := slices.IndexFunc(items, func(i *Item) bool { return i.IsFirstRequestDue(r.SentAt, r.Share) })
+		if index < 0 {
+			// The feed for which the ledger has yielded is refused, has a restored count, or has no request to spare.
+			return nil
+		}
 		first = items[index]
 		items = slices.Insert(slices.Delete(items, index, index+1), 0, first)
 	}

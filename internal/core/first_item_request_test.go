@@ -1,0 +1,72 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// newIndebtedSource returns a source of feedCount feeds. The retries of the first 5, which the provider
+// does not know, have put the group of the only paying tab in debt. That tab's declaration allows the first allowedCount.
+func newIndebtedSource(t *testing.T, feedCount, allowedCount int) *batchedSource {
+	n := newTestNetwork(t, 1)
+	s := newBatchedSource(n, batchedContracts["declared"], feedCount)
+	s.isMissing = func(index int) bool { return index < 5 }
+	resolveItem := func(parameter string) *Descriptor {
+		if index := slices.IndexFunc(s.feeds[:allowedCount], func(feed *stoppableSource) bool { return feed.descriptor.Name == parameter }); index >= 0 {
+			return s.feeds[index].descriptor
+		}
+		return nil
+	}
+	for _, feed := range s.feeds[:5] {
+		n.tabs[0].subscribe(feed.descriptor, SubscribeOptions{ResolveItem: resolveItem})
+		n.run(10 * time.Second)
+	}
+	n.run(100 * time.Second)
+	return s
+}
+
+// countRequestsInDebt runs for duration, and checks the first tab's invariants while each of its requests is open.
+// It returns the number of requests that the group's ledger would have refused just before they were sent.
+func (n *testNetwork) countRequestsInDebt(duration time.Duration) (count int) {
+	n.t.Helper()
+	p := n.tabs[0].peer
+	for range duration / testLatency {
+		requestCount := p.stats.PaidRequestCount
+		isInDebt := slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+			f := entry.feed
+			return f.isGroup() && f.membership != nil && f.election.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, 1) > p.now+2*tickInterval
+		})
+		if n.run(testLatency); isInDebt && p.stats.PaidRequestCount > requestCount {
+			count++
+		}
+		if err := p.CheckInvariants(); err != nil {
+			n.t.Error(err)
+			return count
+		}
+	}
+	return count
+}
+
+func TestFirstRequestOfAFeedInAnIndebtedGroupKeepsTheInvariants(t *testing.T) {
+	t.Parallel()
+	s := newIndebtedSource(t, 6, 6)
+	n := s.network
+	s.subscribeFeeds(n.tabs[0], s.feeds[5:])
+	if count := n.countRequestsInDebt(FreshnessBound); count != 1 {
+		t.Errorf("%d requests passed the group's ledger, expected the new feed's first one", count)
+	}
+}
+
+func TestRefusedFeedsLetNoRequestPassTheLedgerOfAnIndebtedGroup(t *testing.T) {
+	t.Parallel()
+	s := newIndebtedSource(t, 25, 5)
+	n := s.network
+	watcher := n.addTab(Options{IsReceiveOnly: true})
+	for feeds := range slices.Chunk(s.feeds[5:], 1) {
+		s.subscribeFeeds(watcher, feeds)
+		if count := n.countRequestsInDebt(15 * time.Second); count != 0 {
+			t.Fatalf("%d requests passed the group's ledger after the enrollment of refused feed %s, expected 0", count, feeds[0].descriptor.Name)
+		}
+	}
+}
