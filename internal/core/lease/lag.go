@@ -78,8 +78,10 @@ func (e *Evidence) observeUntimedHit(contract *record.Contract, versionStep uint
 		return 1
 	}
 	// Retries make a hit much later than the earliest one, and probes only a little earlier.
-	slotCount = max((cmp.Or(o.SentAt, o.ReceivedAt)-e.hitSentAt+contract.Period/8)/contract.Period, 1)
-	if e.observeHit(slotCount*contract.Period, o); uint64(slotCount) != versionStep {
+	elapsed := cmp.Or(o.SentAt, o.ReceivedAt) - e.hitSentAt
+	slotCount = max((elapsed+contract.Period/8)/contract.Period, 1)
+	// Version numbers can have gaps, so a request just before the earliest hit's phase may have preceded the last of those slots.
+	if e.observeHit(slotCount*contract.Period, o); uint64(slotCount) != versionStep || elapsed < slotCount*contract.Period {
 		return 1
 	}
 	return slotCount
