@@ -29,3 +29,5 @@ One of the two must stay under the whole share in both of its cases: either one 
 
 **Tests.** `TestOneCrashAtAnyTimeOfATrackerOutageLeavesFeedsLive` and `TestSuccessiveCrashesLeaveFeedsLiveWhileTheTrackerIsSilentOrReturnsBriefly` fail without the fix.
 `TestSideSuspendsItsShareInASplitAfterAnEarlierTrackerOutage` checks that the exemption ends. Expected to fail: `TestMajorityWithoutTheTrackerAndMinorityWithItShareOneBudget`.
+
+The tester of the last fixes (a model) reported the same as final-2, and confirmed the fix.

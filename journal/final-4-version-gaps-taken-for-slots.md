@@ -6,6 +6,6 @@
 
 **Cause.** A version step that equaled the number of elapsed slots proved the slot. That number is rounded up by an eighth of the period, so a retry just before the second slot took one publication for two.
 
-**Fix.** The proof needs the whole of those periods since the earliest hit. A polling tab never used the version step.
+**Fix.** The proof needs the whole of those periods since the earliest hit, and the declared jitter, which the first fix had left out and the reviewer (a model) found. A polling tab never used the version step.
 
 **Test.** `TestGapsInVersionNumbersMakeNoMarkLateAfterShortOutages`.

@@ -19,3 +19,5 @@ By the code, the same held for a feed that got a restored count in the selection
 
 **Not changed.** The scenario's group was healthy, but this member's ledger had 8 minutes of spending without income.
 The probable cause is `window.merge`, which takes another peer's spending and keeps its own income. That error can only delay the member's requests.
+
+The reviewer (a model) showed that the new invariant missed a fault in `IsFirstRequestDue`, which it shared with the product. It now has its own condition, `HasNoRequest`.

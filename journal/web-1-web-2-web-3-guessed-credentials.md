@@ -19,3 +19,5 @@ A public feed with a header that its own component computes in every render rest
 
 **Failed attempts.** Each of these left a path to another user's data: ignoring what changes in a repeated render (web-3), what changes twice together with the feed's state (recheck-1, web-2),
 or what changes six times in a row; exempting headers by name; and restarting only in renders that are not for the feed's own state.
+
+The hooks tester (a model) reported the private feed that no longer loads as hooks-8.

@@ -119,7 +119,7 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 		id: p.lastRequestID, ledgerID: uint32(p.random.Uint64()), feed: f, sentAt: p.now, isWarm: p.now-c.openedAt >= connectionSetupTime,
 		isLongPoll: hasKnownVersion && f.descriptor.Contract.Timing == record.TimingLongPoll, batch: selected,
 	}
-	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest(p.now) {
+	if q.permittedAt = rankedAt - p.getLead(f); !selected.hasFirstRequest() {
 		q.permittedAt = max(q.permittedAt, e.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)))
 	}
 	f.membership.request = q

@@ -42,8 +42,8 @@ func (p *Peer) findFirstRequests(group *feed, share float64) (hasAny, hasOwn boo
 }
 
 // hasFirstRequest reports whether b names a feed whose first request passes the group's ledger. b may be nil.
-func (b *batchRequest) hasFirstRequest(now Time) bool {
-	return b != nil && b.share >= batch.SplitShare && slices.ContainsFunc(b.items, func(item *batch.Item) bool { return item.IsFirstRequestDue(now, b.share) })
+func (b *batchRequest) hasFirstRequest() bool {
+	return b != nil && b.share >= batch.SplitShare && slices.ContainsFunc(b.items, (*batch.Item).HasNoRequest)
 }
 
 // isGroupInDebt reports whether the group's ledger or this tab's own refuses a request now.

@@ -11,16 +11,26 @@ import (
 func TestGapsInVersionNumbersMakeNoMarkLateAfterShortOutages(t *testing.T) {
 	t.Parallel()
 	const period, versionStep = 5 * time.Second, 2
-	for seed := range uint64(20) {
-		n := newSeededTestNetwork(t, seed, 3)
-		descriptor := &Descriptor{Source: "gaps", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period}}
-		n.respond = func(*Descriptor) FetchResult {
-			if n.now%(23*time.Second+time.Duration(seed)*100*time.Millisecond) < 4*time.Second {
-				return FetchResult{Outcome: OutcomeFailed}
-			}
-			version := versionStep * uint64(n.now/period+1)
-			return FetchResult{Version: version, Content: fmt.Append(nil, version)}
+	for _, jitter := range []time.Duration{0, 2 * time.Second} {
+		// A quarter of the publications use nearly all of the jitter.
+		getPublishTime := func(slot Time) Time {
+			return slot*period + Time((uint64(slot)*0x9E3779B97F4A7C15>>40)%4/3)*jitter*19/20
 		}
-		n.requireNoOutdatedLiveValue(n.subscribeAll(descriptor), 10*time.Minute, func(version uint64) Time { return Time(version/versionStep) * period })
+		for seed := range uint64(20) {
+			n := newSeededTestNetwork(t, seed, 3)
+			descriptor := &Descriptor{Source: "gaps", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: jitter}}
+			n.respond = func(*Descriptor) FetchResult {
+				if n.now%(23*time.Second+time.Duration(seed)*100*time.Millisecond) < 4*time.Second {
+					return FetchResult{Outcome: OutcomeFailed}
+				}
+				slot := n.now / period
+				if n.now < getPublishTime(slot) {
+					slot--
+				}
+				version := versionStep * uint64(slot+1)
+				return FetchResult{Version: version, Content: fmt.Append(nil, version)}
+			}
+			n.requireNoOutdatedLiveValue(n.subscribeAll(descriptor), 10*time.Minute, func(version uint64) Time { return getPublishTime(Time(version / versionStep)) })
+		}
 	}
 }

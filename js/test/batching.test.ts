@@ -264,3 +264,18 @@ test('final-1: an item that is subscribed again does not vouch for a stuck repli
   await advance(20_000);
   expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
 });
+
+test('an item whose new version is invalid does not vouch for a stuck replica', async () => {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' }, validate: (data) => data !== 'invalid' });
+  const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(9), Array<number>(9).fill(100)];
+  respond = () => Response.json(Object.fromEntries(ids.map((id, index) => [id, { price: index === 8 && versions[8] === 101 ? 'invalid' : id, version: versions[index] }])));
+  subscribeAll(mesh, source, ids);
+  await advance(10_100);
+  versions[8] = 101;
+  await advance(4000);
+  versions.fill(101, 0, 2);
+  await advance(8000);
+  versions.fill(100, 0, 2);
+  await advance(20_000);
+  expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
+});

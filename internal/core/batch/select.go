@@ -38,6 +38,11 @@ func (i *Item) IsFirstRequestDue(now wire.Time, share float64) bool {
 	return i.requestID == 0 && i.restoredKey == 0 && i.isActive() && i.Ledger.CountUnsettled() == 0 && i.getDueTime(share) <= now
 }
 
+// HasNoRequest reports whether the table knows of no request for the feed. It is for the invariants, which must not depend on IsFirstRequestDue.
+func (i *Item) HasNoRequest() bool {
+	return i.requestID == 0 && i.restoredKey == 0 && i.Ledger.CountUnsettled() == 0
+}
+
 // GetDueTime returns when the group's next request should reach the provider: when half of its
 // feeds are due, or one is and spacing has passed since the last request. It is at most IdleInterval after now.
 func (t *Table) GetDueTime(now wire.Time, share float64, spacing time.Duration) wire.Time {

@@ -81,7 +81,7 @@ func (e *Evidence) observeUntimedHit(contract *record.Contract, versionStep uint
 	elapsed := cmp.Or(o.SentAt, o.ReceivedAt) - e.hitSentAt
 	slotCount = max((elapsed+contract.Period/8)/contract.Period, 1)
 	// Version numbers can have gaps, so a request just before the earliest hit's phase may have preceded the last of those slots.
-	if e.observeHit(slotCount*contract.Period, o); uint64(slotCount) != versionStep || elapsed < slotCount*contract.Period {
+	if e.observeHit(slotCount*contract.Period, o); uint64(slotCount) != versionStep || elapsed < slotCount*contract.Period+contract.Jitter {
 		return 1
 	}
 	return slotCount

@@ -10,7 +10,7 @@ export type BatchReadings = ReadonlyMap<string, Reading>;
 interface KnownVersion {
   version: bigint;
   publishedAt: number;
-  /** The feeds of the last response in which `version` was accepted. */
+  /** The feeds that were accepted from the last response in which `version` was. */
   batchIds: ReadonlySet<string>;
   /** When `version` was first accepted, and when last. */
   changedAt: number;
@@ -24,10 +24,10 @@ export class BatchVersions {
   private readonly known = new Map<string, KnownVersion>();
   /** Each batch is compared once, before any of its items is accepted. */
   private readonly verdicts = new WeakMap<BatchReadings, boolean>();
-  private readonly idsByBatch = new WeakMap<BatchReadings, ReadonlySet<string>>();
+  private readonly idsByBatch = new WeakMap<BatchReadings, Set<string>>();
 
   setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number, batch: BatchReadings = new Map()): void {
-    const batchIds = this.idsByBatch.get(batch) ?? new Set(batch.keys());
+    const batchIds = (this.idsByBatch.get(batch) ?? new Set<string>()).add(id);
     this.idsByBatch.set(batch, batchIds);
     const last = this.known.get(id);
     const { changedAt, precededAt } = last?.version === version ? last : { changedAt: acceptedAt, precededAt: last && last.version < version ? last.acceptedAt : -Infinity };
