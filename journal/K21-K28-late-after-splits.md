@@ -3,7 +3,7 @@
 **Found in** the project's earlier records. **Open, and partly traced.**
 
 K28: seeds 13, 69, 75, 235, 285 and 312 of `TestRandomSplits` passed when they were run again. Nothing was changed for them, and every change to the protocol shifts a seed's trace, so that shows no fix.
-Seed 385, with an overloaded tab, has failed in every build that was tried. `TestMeshWithAnOverloadedTabConvergesAfterItsFaults` runs it, and is expected to fail.
+Seed 385, with an overloaded tab, failed in every build until 5bfd440. `TestMeshWithAnOverloadedTabConvergesAfterItsFaults` runs it, and now passes, as do those six and 8044, 8173, 8194 and 8197. No change was aimed at it, so the cause may remain.
 
 K21: the audit's run was not repeated. In the core's simulation, batched feeds behind lagging replicas lack a version on the largest side for 41 to 57 s, on the first seed.
 `TestBatchedFeedsReachTheLargestSideOfASplitInTime` is expected to fail. Its cause may differ from the audit's.
