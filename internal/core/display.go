@@ -136,8 +136,8 @@ func (f *feed) isRestoredFromCopy() bool { return f.floor != nil && f.floor.isFr
 func (p *Peer) releaseRestored(f *feed) bool {
 	// Only a failure to join proves that. f.status does not: a peer that has links is isolated while its share is low.
 	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
-	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier.
-	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
+	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier. A copy waits for any.
+	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || f.isRestoredFromCopy() || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
 	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld) {
 		return true
 	}

@@ -63,3 +63,31 @@ func TestRestoredCopyShowsNoEarlierVersion(t *testing.T) {
 func TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion(t *testing.T) {
 	knownbug.ExpectFailure(t, "K5", `shows version \d+ after`, func(t *testing.T) { requireNoEarlierVersion(t, false) })
 }
+
+// A copy from before a restart of the provider's numbering has a higher version than the mesh, and an earlier publish time.
+func TestRestoredCopyOfASignedFeedWaitsForTheMeshsRecord(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, 4), newTestDescriptor("eth")
+	n.allowsNewEpochs = true
+	id := n.subscribeAll(descriptor)
+	n.run(time.Minute)
+	old, restartedAt := n.tabs[0].values[id].Record, n.now.Truncate(descriptor.Contract.Period)
+	n.respond = func(*Descriptor) FetchResult {
+		return n.signResponse(descriptor, uint64((n.now-restartedAt)/descriptor.Contract.Period)+1, n.now.Truncate(descriptor.Contract.Period))
+	}
+	n.run(30 * time.Second)
+	// The subscription has to begin while the next version is on its way.
+	for _, tab := range n.tabs {
+		tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, 800 * time.Millisecond }
+	}
+	for range 8 {
+		restarted := n.addTab(Options{})
+		n.run(2 * time.Second)
+		restarted.subscribe(descriptor, SubscribeOptions{Restored: old.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: true})
+		for end := n.now + 3300*time.Millisecond; n.now < end; n.run(10 * time.Millisecond) {
+			if shown := restarted.values[id].Record; shown != nil && shown.PublishedAt <= old.PublishedAt {
+				t.Fatalf("the peer shows version %d of its copy while the mesh has a later one", shown.Version)
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# audit-1: what the audit's four scenarios showed at 5bfd440 (partly open)
+
+Seed 521 with `--provider-date`, all four at once beside the test suite: timers were up to 650 ms late, and syncs took up to 1 s. None passed.
+
+| scenario | check | finding |
+| --- | --- | --- |
+| `restart` | `lost_storage` | **Fixed.** A restored copy of a signed feed showed its old value 1 s after the start. The mesh's record was current, but had another epoch and had not yet replaced it, and a signed value did not wait for that. A copy now waits for any record. Test: `TestRestoredCopyOfASignedFeedWaitsForTheMeshsRecord`. |
+| `unreliable` | `saved` | One of 20,437 had two `held` reports by its deadline, and a third 1.2 s after it, during the rolling restart. Not traced. |
+| all but `split` | `retrieval` | 17 calls were late or failed. In `churn` the median was 7 s, the wait after a change of holders (K12). |
+| all but `churn` | `restore` | The wait for the mesh that the fix of K5 added. |
+| `churn` | `retry_after`, `outage_backoff` | K18. |
+| `split` | `version_rule` | After the provider's stall, a version is the time of a request that was sent up to 10 s before the publication which it returned. |
+| `split` | `small_side`, `majority_side` | A side of 3 shows `tracker_unreachable` in place of `isolated`. Feeds of the 70% side were stale for up to 39 s, against 25. Not traced. |
+| `unreliable` | `recovery`, `progress`, `batch_item` | 8 subscriptions did not end live, among them a batched feed whose pause overlapped a split (K19). 7 deliveries beside a bad item were late. |
+| `unreliable` | `no_exit` | Two restarted clients found their directory still locked, probably by the killed process. |
+
+Only the first row has a test.
