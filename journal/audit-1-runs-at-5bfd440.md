@@ -15,3 +15,8 @@ Seed 521 with `--provider-date`, all four at once beside the test suite: timers 
 | `unreliable` | `no_exit` | Two restarted clients found their directory still locked, probably by the killed process. |
 
 Only the first row has a test.
+
+## The independent record
+
+The tester of the last fixes (a model) ran its own load and checker at the same commit. Content, order, leases, `saved` and `Get` held. Two stopped feeds had 28 and 27 requests for one version, in bursts after restarts that mostly had empty or old disks.
+That was not traced or repeated. An earlier run had 5 of 5,004 calls of `Get` take 11 to 19 s after all peers restarted (K11), and its fault script flagged 28 replaced contents from `Get`, probably unsaved values of the direct fallback.

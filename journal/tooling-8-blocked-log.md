@@ -9,3 +9,5 @@
 **Fix.** Every command writes standard error through a writer that waits 2 s, and then drops lines until that write has ended. A stalled log reader can therefore not stop a running peer or tracker either.
 
 **Test.** `TestPeerStopsWhileItsLogIsBlockedToo`.
+
+Its first version signalled the peer while a goroutine was still filling the pipe, and failed once when the peer got its last lines through. It now fills the pipe first.

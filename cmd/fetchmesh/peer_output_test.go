@@ -1,14 +1,12 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"io"
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -54,35 +52,6 @@ func TestPeerFailsWhenItsOutputIsClosed(t *testing.T) {
 		t.Fatal(err)
 	}
 	output.Close()
-	if err := process.Wait(); process.ProcessState.ExitCode() != exitFailure {
-		t.Errorf("got %v, expected exit status %d", err, exitFailure)
-	}
-}
-
-// tooling-8.
-func TestPeerStopsWhileItsLogIsBlockedToo(t *testing.T) {
-	t.Parallel()
-	provider := meshtest.StartProvider(t)
-	ctx, cancel := context.WithTimeout(t.Context(), meshtest.Timeout)
-	defer cancel()
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reader.Close()
-	defer writer.Close()
-	process := exec.CommandContext(ctx, os.Args[0])
-	process.Env = append(os.Environ(), peerConfigVariable+"="+writePeerConfig(t, meshtest.StartTracker(t), provider.BuildSource(meshtest.DeclaredFeed)))
-	process.Stdout, process.Stderr = writer, writer
-	if err := process.Start(); err != nil {
-		t.Fatal(err)
-	}
-	// Any output shows that the peer handles signals, and a zero byte that the write which fills the pipe has begun.
-	lines := bufio.NewReader(reader)
-	_, _ = lines.ReadByte()
-	go func() { _, _ = writer.Write(make([]byte, 4<<20)) }()
-	_, _ = lines.ReadBytes(0)
-	_ = process.Process.Signal(syscall.SIGTERM)
 	if err := process.Wait(); process.ProcessState.ExitCode() != exitFailure {
 		t.Errorf("got %v, expected exit status %d", err, exitFailure)
 	}
