@@ -107,21 +107,18 @@ async function startProxy(scope: Scope, anvil: Anvil): Promise<RpcProxy> {
 }
 
 /** Installs the contracts and mines a block every BLOCK_TIME_MS. Block N leaves the treasury with N tokens and 2N wei. */
-async function startMining(scope: Scope, anvil: Anvil): Promise<void> {
+async function startMining(anvil: Anvil): Promise<void> {
   await installMulticall3(anvil);
   await anvil.call('anvil_setCode', token.address, readFileSync(join(EXAMPLE_DIRECTORY, 'Token.hex'), 'utf8').trim());
   const [sender] = await anvil.call<string[]>('eth_accounts');
   const data = encodeFunctionData({ ...token, functionName: 'mint', args: [treasury, 1n] });
-  const abortController = new AbortController();
-  const mineBlocks = async (): Promise<void> => {
+  anvil.startJob(async (signal) => {
     for (let time = Math.ceil(Date.now() / 1000) * 1000; ; time += BLOCK_TIME_MS) {
       await anvil.call('eth_sendTransaction', { from: sender, to: token.address, data, value: '0x2', gas: '0x30000' });
-      await sleep(Math.max(time - Date.now(), 0), undefined, { signal: abortController.signal });
+      await sleep(Math.max(time - Date.now(), 0), undefined, { signal });
       await anvil.call('evm_mine', time / 1000);
     }
-  };
-  mineBlocks().catch((error: unknown) => assert.ok(abortController.signal.aborted, String(error)));
-  scope.after(() => abortController.abort());
+  });
 }
 
 /** A context of its own gives the tab its own storage, like another user's, and a window in which its timers are not throttled. */
@@ -166,7 +163,7 @@ test('a wagmi app moves its public reads to the mesh', { timeout: 600_000 + 2 * 
   assert.ok(addedLineCount <= 10, `docs/viem.md adds ${addedLineCount} lines`);
   const anvil = await startAnvil(context, undefined, ['--timestamp', String(Math.floor(Date.now() / 1000) - 3600)]);
   const [proxy, tracker, browser] = await Promise.all([startProxy(context, anvil), startTracker(context), launchChromium(context, { isNetworkInspected: false })]);
-  await startMining(context, anvil);
+  await startMining(anvil);
   const getHead = async (): Promise<number> => Number(await anvil.call<string>('eth_blockNumber'));
 
   const tabs = {} as Record<SiteName, [Page, Page, ...Page[]]>;

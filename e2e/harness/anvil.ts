@@ -15,12 +15,17 @@ export interface Anvil {
   process: ManagedProcess;
   /** Sends one JSON-RPC request and returns its result. */
   call<T>(method: string, ...params: unknown[]): Promise<T>;
+  /** Runs `job` until `signal` aborts, which precedes the node's termination. An earlier failure fails the test. */
+  startJob(job: (signal: AbortSignal) => Promise<void>): void;
 }
 
 /** Starts a real Ethereum node. Without `blockTimeSeconds` it mines only on request. */
 export async function startAnvil(scope: Scope, blockTimeSeconds?: number, extraArguments: string[] = []): Promise<Anvil> {
   const launcher = fileURLToPath(new URL('../node_modules/@foundry-rs/anvil/bin.mjs', import.meta.url));
   const mining = blockTimeSeconds ? ['--block-time', String(blockTimeSeconds)] : ['--no-mining'];
+  // `after` hooks run in the order of their registration, so this one has to precede that of the process.
+  const abortController = new AbortController();
+  scope.after(() => abortController.abort());
   const started = startProcess(scope, process.execPath, [launcher, '--port', '0', ...mining, ...extraArguments]);
   const url = `http://${(await started.waitForOutput(/Listening on (\S+)/))[1]}`;
   async function call<T>(method: string, ...params: unknown[]): Promise<T> {
@@ -33,7 +38,12 @@ export async function startAnvil(scope: Scope, blockTimeSeconds?: number, extraA
     if (body.error) throw new Error(`${method} failed: ${body.error.message}`);
     return body.result;
   }
-  return { url, process: started, call };
+  function startJob(job: (signal: AbortSignal) => Promise<void>): void {
+    job(abortController.signal).catch((error: unknown) => {
+      if (!abortController.signal.aborted) throw error;
+    });
+  }
+  return { url, process: started, call, startJob };
 }
 
 export async function installMulticall3(anvil: Anvil): Promise<void> {

@@ -61,15 +61,12 @@ export async function startChain(scope: Scope, anvil: Anvil, options: ChainOptio
     blocks.push({ number: Number(number), hash, balance, visibleAt: Math.max(slotTime + options.getDelayMs(slot), slot < 0 ? 0 : Date.now()) });
   }
   for (const slot of [-2, -1]) await mineBlock(slot);
-  const abortController = new AbortController();
-  const mining = (async () => {
+  anvil.startJob(async (signal) => {
     for (let slot = 0; ; slot++) {
-      await sleep(Math.max(firstSlotTime + slot * SLOT_MS - Date.now(), 0), undefined, { signal: abortController.signal });
+      await sleep(Math.max(firstSlotTime + slot * SLOT_MS - Date.now(), 0), undefined, { signal });
       if (!options.isSlotSkipped(slot)) await mineBlock(slot);
     }
-  })();
-  mining.catch((error: unknown) => assert.ok(abortController.signal.aborted, String(error)));
-  scope.after(() => abortController.abort());
+  });
 
   const { url } = await startHttpServer(scope, (request, response) => {
     const headers = { 'access-control-allow-origin': '*', 'access-control-allow-headers': '*', 'access-control-max-age': '600' };
