@@ -166,12 +166,21 @@ func (p *Peer) mayStayAlone() bool {
 func (p *Peer) getJoinStatus() Status {
 	switch j := &p.join; {
 	case p.share.isJoined:
-	case j.tracker.IsUnreachable() || (j.joinedAt != 0 && p.share.outage.IsEstablished(p.now)):
+	case p.isTrackerUnreachable():
 		return StatusTrackerUnreachable
 	case p.share.wasJoined || j.joinFailureCount > 0 || j.isolatedAt != 0:
 		return StatusIsolated
 	}
 	return StatusLive
+}
+
+// isTrackerUnreachable reports whether this peer's attempts or its component's reports show an outage. A peer in a mesh may have stopped trying, so its failures expire.
+func (p *Peer) isTrackerUnreachable() bool {
+	j, outage := &p.join, &p.share.outage
+	if j.joinedAt == 0 {
+		return j.tracker.IsUnreachable()
+	}
+	return (j.tracker.IsUnreachable() && outage.HasRecentFailure(p.now)) || outage.IsEstablished(p.now)
 }
 
 // isCutOff reports whether no router answers. A peer that blames itself for that keeps its links, and a new one settles the question.

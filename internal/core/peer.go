@@ -175,7 +175,7 @@ func (p *Peer) Close(now Time) {
 func (p *Peer) GetStats() Stats {
 	stats := p.stats
 	// Only the tracker can link a side of a split to the holders on the others.
-	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.join.tracker.IsUnreachable()
+	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.isTrackerUnreachable()
 	stats.IsJoined, stats.Share = p.isJoined() && !cannotMerge, p.getShare()
 	stats.IsRouter = p.role == roleRouter
 	stats.PeerCountEstimate = p.estimatePeerCount()

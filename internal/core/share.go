@@ -60,8 +60,10 @@ type shareState struct {
 	isJoined, wasJoined bool
 	// isSmallSide means that the recorded share was last under batch.SplitShare, so that the ledgers may not allow every version.
 	isSmallSide bool
-	sample      linkSample
-	awaited     []awaitedRouter
+	// joinStatus is the last result of Peer.getJoinStatus that the feeds have.
+	joinStatus Status
+	sample     linkSample
+	awaited    []awaitedRouter
 }
 
 // getShare returns the fraction of the deployment's request budget that this peer's component may spend.
@@ -178,6 +180,10 @@ func (p *Peer) announceShare() {
 	if hasStatusChanged {
 		p.table.hasChanged = p.table.hasChanged || isJoined != s.isJoined
 		s.isJoined, s.wasJoined, s.isSmallSide = isJoined, s.wasJoined || isJoined, isSmallSide
+	}
+	// A tracker outage begins and ends without any change of the share.
+	if joinStatus := p.getJoinStatus(); hasStatusChanged || joinStatus != s.joinStatus {
+		s.joinStatus = joinStatus
 		p.updateAllStatuses()
 	}
 	current := p.getShare()

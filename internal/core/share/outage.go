@@ -63,6 +63,11 @@ func (o *Outage) GetReport() OutageReport { return o.report }
 // NoteFailure records that this peer's connection to the tracker failed or timed out.
 func (o *Outage) NoteFailure(now wire.Time) { o.failedAt = now }
 
+// HasRecentFailure reports whether this peer has failed to reach the tracker so recently that it may still be retrying.
+func (o *Outage) HasRecentFailure(now wire.Time) bool {
+	return o.failedAt != 0 && now-o.failedAt < failureLifetime
+}
+
 // IsSuspected reports whether a router has failed to reach the tracker, and none has reached it since.
 func (o *Outage) IsSuspected() bool { return o.report.Sequence%2 == 1 }
 
@@ -102,7 +107,7 @@ func (o *Outage) Review(now wire.Time, isConnected, isAlone bool, level float64)
 	if o.isAlone = isAlone; isConnected {
 		o.failedAt = 0
 	}
-	isFailing := o.failedAt != 0 && now-o.failedAt < failureLifetime && now-o.changedAt >= reportInterval
+	isFailing := o.HasRecentFailure(now) && now-o.changedAt >= reportInterval
 	if (o.IsSuspected() && isConnected) || (!o.IsSuspected() && isFailing) {
 		return o.Merge(now, OutageReport{Sequence: o.report.Sequence + 1})
 	}
