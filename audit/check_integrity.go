@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"slices"
 	"strings"
 )
@@ -61,7 +62,7 @@ func checkLostStorage(h *history, r *result) {
 }
 
 // checkVersionRule requires that a reorg or epoch feed shows the provider's version, that a versionless feed shows a time between
-// publication and display, and that only an epoch feed's number decreases. checkVersionOrder covers the order of their contents.
+// publication and display or that of a stalled request for it, and that only an epoch feed's number decreases. checkVersionOrder covers the order of their contents.
 func checkVersionRule(h *history, r *result) {
 	highest := map[[2]string]uint64{}
 	for _, e := range h.byEvent["state"] {
@@ -76,6 +77,10 @@ func checkVersionRule(h *history, r *result) {
 			isValid = -eventDelayMs <= difference && difference <= e.Time-published.Time+eventDelayMs
 			// An old Date counts as age, so the response of a provider whose clock is slow can be dated by it.
 			isValid = isValid || difference < 0 && slices.ContainsFunc(h.requests[versionKey{e.Feed, e.Version}], func(request entry) bool { return request.Date == e.ProviderVersion })
+			// A stalled request returns a later publication, and the version is still the time of that request.
+			isValid = isValid || slices.ContainsFunc(h.requests[versionKey{e.Feed, e.Version}], func(request entry) bool {
+				return request.CalledAt != 0 && math.Abs(published.Time+difference-request.CalledAt) <= eventDelayMs
+			})
 		}
 		key := [2]string{h.clients[e.Client].start.Directory, e.Feed}
 		isOrdered := isEpochFeed(e.Feed) || e.ProviderVersion >= highest[key]

@@ -126,14 +126,14 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		return addEntries(entry{Time: 44000, Event: "state", Client: 7, Feed: feed, Version: version, Hash: hash})
 	}
 	// Client 7 shows version for the versionless content, whose response had a Date of 920000.
-	dateVersionless := func(version uint64) edit {
+	dateVersionless := func(version uint64, stalledAt float64) edit {
 		return func(entries []entry) []entry {
 			for index, e := range entries {
 				if e.Feed == versionlessFeed && e.Event == "state" {
 					entries[index].Version = version
 				}
 			}
-			return append(entries, entry{Time: 41100, Event: "request", Client: 7, Feed: versionlessFeed, Version: 1, Status: "200", Date: 920000})
+			return append(entries, entry{Time: 41100, Event: "request", Client: 7, Feed: versionlessFeed, Version: 1, Status: "200", Date: 920000, CalledAt: stalledAt})
 		}
 	}
 	repeatRequest := func(version uint64, count int) edit {
@@ -298,8 +298,11 @@ func TestEachEditFailsOnlyItsCheck(t *testing.T) {
 		{"reorg under another version", "version_rule", []edit{addState(reorgFeed, 2, "b")}},
 		{"versionless content with a later fetch time", "", []edit{addState(versionlessFeed, 943900, "a")}},
 		{"versionless content with an earlier fetch time", "version_rule", []edit{addState(versionlessFeed, 941099, "a")}},
-		{"versionless content with the Date of its response", "", []edit{dateVersionless(920000)}},
-		{"versionless content from before the Date of its response", "version_rule", []edit{dateVersionless(919000)}},
+		{"versionless content with the Date of its response", "", []edit{dateVersionless(920000, 0)}},
+		{"versionless content from before the Date of its response", "version_rule", []edit{dateVersionless(919000, 0)}},
+		{"versionless content with the time of its stalled request", "", []edit{dateVersionless(931000, 31000)}},
+		{"versionless content from before its stalled request", "version_rule", []edit{dateVersionless(930700, 31000)}},
+		{"versionless content from the stall of its request", "version_rule", []edit{dateVersionless(931300, 31000)}},
 		{"versionless content with a future fetch time", "version_rule", []edit{addState(versionlessFeed, 944251, "a")}},
 		{"late restore", "restore", []edit{changeEntries("state", 4, 0, func(e *entry) { e.Time += 2000 })}},
 		{"outdated value restored within 7 s", "", []edit{delayRestart(4000)}},

@@ -117,12 +117,16 @@ func readClient(request *http.Request) int {
 
 // ServeHTTP answers /{client}/{feed...}. Of the responses of signed sources, 2% lag and 1% have content that does not match the signature.
 func (p *provider) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	time.Sleep(time.Until(p.recorder.start.Add(time.Duration(p.stallEndMs.Load()) * time.Millisecond)))
+	var stalledAt float64
+	if stall := time.Until(p.recorder.start.Add(time.Duration(p.stallEndMs.Load()) * time.Millisecond)); stall > 0 {
+		stalledAt = p.recorder.getTime()
+		time.Sleep(stall)
+	}
 	p.mutex.Lock()
 	draw, delay := p.random.Float64(), time.Duration(5+p.random.IntN(35))*time.Millisecond
 	p.mutex.Unlock()
 	client := readClient(request)
-	e := entry{Time: p.recorder.getTime(), Event: "request", Client: client, Feed: request.PathValue("feed")}
+	e := entry{Time: p.recorder.getTime(), Event: "request", Client: client, Feed: request.PathValue("feed"), CalledAt: stalledAt}
 	f, status := p.catalog.byPath[e.Feed], http.StatusOK
 	var body []byte
 	clientStatus, isRefused := p.clientStatuses.Load(client)

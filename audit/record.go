@@ -39,7 +39,7 @@ type entry struct {
 	// Reason is a stale reason, an error, or the name of a fault.
 	Reason    string  `json:"reason,omitempty"`
 	LiveUntil float64 `json:"live_until,omitempty"`
-	// CalledAt is when the call that returned this state began, so the state is not older than that.
+	// CalledAt is when the call that returned this state began, so the state is not older than that. In a request it is the arrival, if a stall delayed the answer.
 	CalledAt float64 `json:"called_at,omitempty"`
 	GetID    int     `json:"get_id,omitempty"`
 	IsJoined bool    `json:"joined,omitempty"`
