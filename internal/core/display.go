@@ -40,7 +40,7 @@ type display struct {
 // floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
 type floor struct {
 	restoredAt, reviewedAt Time
-	// isOld means that the record's times or its age in storage show it to be out of date.
+	// isOld means that the record's times or its age in storage show it to be out of date, and that the storage may have been rolled back.
 	isOld bool
 	// isFromCopy is SubscribeOptions.IsRestoredFromCopy.
 	isFromCopy bool
@@ -54,7 +54,10 @@ func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && (!restored.HasContent || sha256.Sum256(restored.Content) == restored.Hash) {
 		isOld := options.IsRestoredFromCopy || options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
-		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld, isFromCopy: options.IsRestoredFromCopy}
+		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld && !options.IsRestoredIntact, isFromCopy: options.IsRestoredFromCopy}
+		if options.RestoredAge > 0 {
+			f.servedBefore = max(p.now-options.RestoredAge, 0)
+		}
 		if f.descriptor.IsSigned() {
 			_, err := p.options.VerifyRecord(f.id, f.descriptor, options.Restored)
 			f.floor.isSigned = err == nil
@@ -166,7 +169,7 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 		return false
 	case previous != nil && (p.isWithdrawnFork(f) || f.deferReturningFork()):
 		return false
-	case previous != nil && f.floor == nil && (p.mayPrecedeDisplayed(f) || f.hasOverlappingRecord()):
+	case previous != nil && ((f.floor == nil && p.mayPrecedeDisplayed(f)) || f.hasOverlappingRecord()):
 		return false
 	case previous == nil || (order > 0 && next.Version >= previous.Version && (f.floor == nil || !p.isPublishedBeforeDisplayed(f))):
 		// Only publish times order a restored record that has the epoch of another mesh, or was fetched outside the mesh.

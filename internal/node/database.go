@@ -21,6 +21,8 @@ type database struct {
 	damage atomic.Pointer[error]
 	// beforeCommit, which may be nil, ends each transaction of Update.
 	beforeCommit func(*bbolt.Tx) error
+	// marker is set only in the state database.
+	marker *commitMarker
 }
 
 // openInspectedDatabase opens the existing file at path, unless it is damaged.

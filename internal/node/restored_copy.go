@@ -9,7 +9,7 @@ import (
 
 // The last run may have shown later values than a copy of state.db has. Each transaction therefore records the file's inode, the
 // time and its own id under writtenKey. A copy has another inode or, if it was written over the original, a later change time, which no tool can set.
-// A snapshot of the file system has neither. A false detection, as after chown, only makes stored values wait for a confirmation.
+// A snapshot of the file system has neither, and only commitMarker shows it. A false detection, as after chown, only makes stored values wait for a confirmation.
 var (
 	// writtenKey of metaBucket has the inode, and the Unix milliseconds and the id of the last transaction, all big-endian. Earlier releases do not write it.
 	writtenKey = []byte("written")
@@ -26,25 +26,32 @@ type fileIdentity struct {
 	changedAt time.Time
 }
 
-// detectCopy sets copiedKey if the state database is not the file of its last transaction, and makes every later one set writtenKey.
+// detectCopy sets copiedKey if the state database is not the file of its last transaction, and makes every later one set writtenKey and the marker.
 // It must precede the run's first transaction that writes.
 func detectCopy(database *database) error {
 	identity, err := readFileIdentity(database.bolt.Path())
 	if err != nil {
 		return err
 	}
+	database.marker = openCommitMarker(database.bolt.Path())
 	database.beforeCommit = func(transaction *bbolt.Tx) error {
+		transactionID := uint64(transaction.ID())
+		transaction.OnCommit(func() { database.marker.recordCommit(transactionID) })
 		written := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.inode), uint64(time.Now().UnixMilli()))
-		return transaction.Bucket(metaBucket).Put(writtenKey, binary.BigEndian.AppendUint64(written, uint64(transaction.ID())))
+		return transaction.Bucket(metaBucket).Put(writtenKey, binary.BigEndian.AppendUint64(written, transactionID))
 	}
 	var copiedAt int64
 	err = database.View(func(transaction *bbolt.Tx) error {
+		savedAt := getLastSaveTime(transaction)
+		if database.marker.compareDatabase(identity.inode, uint64(transaction.ID()), savedAt) {
+			copiedAt = savedAt
+		}
 		written := transaction.Bucket(metaBucket).Get(writtenKey)
 		if len(written) != 24 {
 			return nil
 		}
 		// An earlier release may have saved values since. 0.1.0 records no time, so its writes explain any change time.
-		recordedAt, savedAt := decodeTime(written[8:16]), getLastSaveTime(transaction)
+		recordedAt := decodeTime(written[8:16])
 		writtenAt := max(recordedAt, savedAt)
 		hasUndatedWrite := binary.BigEndian.Uint64(written[16:]) != uint64(transaction.ID()) && savedAt <= recordedAt
 		if binary.BigEndian.Uint64(written) != identity.inode || !hasUndatedWrite && identity.changedAt.After(time.UnixMilli(writtenAt).Add(maxCommitTime)) {

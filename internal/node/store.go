@@ -30,8 +30,8 @@ import (
 const (
 	databaseName = "state.db"
 	stateFormat  = "1"
-	// lockTimeout covers a previous process that is still exiting.
-	lockTimeout = time.Second
+	// lockTimeout covers a previous process that is still exiting. A killed one holds the lock until its pending sync has ended.
+	lockTimeout = 10 * time.Second
 	// unknownAge makes a record without a time of writing count as old.
 	unknownAge = time.Duration(math.MaxInt64)
 )
@@ -58,6 +58,8 @@ type storedValue struct {
 	age time.Duration
 	// isFromCopy means that the database has been replaced by a copy since the write. Only diskStore.load sets it.
 	isFromCopy bool
+	// isIntact means that no run has shown a later value. Only diskStore.load sets it.
+	isIntact bool
 }
 
 // store keeps the last displayed record of each feed. It is safe for concurrent use.
@@ -238,6 +240,7 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 	var needsMigration bool
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		value, needsMigration = readValue(transaction, feed), hasFormat1Record(transaction, feed, format1ID)
+		value.isIntact = !value.isFromCopy && s.database.marker.isIntact(getEntry(transaction, savedBucket, feed))
 		return nil
 	})
 	if err != nil || !needsMigration {

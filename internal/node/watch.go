@@ -214,7 +214,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			n.watches[id] = w
 			options := feed.BuildSubscribeOptions(restored.record)
 			options.RestoredEpoch, options.RestoredAge, options.CredentialsID = restored.epoch, restored.age, w.credentialsID
-			options.IsRestoredFromCopy = restored.isFromCopy
+			options.IsRestoredFromCopy, options.IsRestoredIntact = restored.isFromCopy, restored.isIntact
 			if _, err = n.peer.Subscribe(now, feed.Descriptor, options); err != nil {
 				delete(n.watches, id)
 				return

@@ -1,0 +1,74 @@
+package core
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+)
+
+func TestIntactValueIsShownAtOnceOnASideThatCannotFetch(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, 20), newTestDescriptor("eth")
+	id := n.subscribeAll(descriptor)
+	n.run(20 * time.Second)
+	isOnSmallSide := func(tab *testTab) bool { return tab.index%10 < 3 }
+	n.partition(func(tab *testTab) int { return compareBools(isOnSmallSide(tab), false) })
+	failRequest := func(FetchResult) (FetchResult, time.Duration) { return FetchResult{Outcome: OutcomeFailed}, 0 }
+	for _, tab := range n.tabs {
+		if isOnSmallSide(tab) {
+			tab.alterResponse = failRequest
+		}
+	}
+	n.run(20 * time.Second)
+	stored := n.tabs[5].values[id].Record
+	n.run(10 * time.Second)
+	restarted := n.addTab(Options{})
+	restarted.alterResponse = failRequest
+	restarted.subscribe(descriptor, SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second, IsRestoredIntact: true})
+	for end := n.now + time.Minute; n.now < end; n.run(sampleInterval) {
+		if value := restarted.values[id]; value.Record.Compare(stored) != 0 || value.Status == StatusLive {
+			t.Fatalf("the peer shows %+v, expected stale version %d", value, stored.Version)
+		}
+	}
+	n.isCut = nil
+	n.run(time.Minute)
+	n.requireLive([]*testTab{restarted}, descriptor)
+}
+
+// The restored content is from a request that the provider held for 8 s. A request that was sent later, and answered at once, has older content and a later version.
+func TestRequestThatOverlappedTheRestoredOneDoesNotReplaceIt(t *testing.T) {
+	for name, contract := range map[string]Contract{"no versions": {IsUnversioned: true}, "reorgs": {HasReorgs: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 3)
+			s, tab := newOrderedSource(n, contract, 0), n.addTab(Options{IsReceiveOnly: true})
+			n.run(15 * time.Second)
+			encodeResponse := func(content string, age time.Duration) []byte {
+				fetchTime := uint64(testEpoch + (n.now - age).Milliseconds())
+				response := &Record{Version: 100, Revision: fetchTime, HasContent: true, Content: []byte(content), Hash: sha256.Sum256([]byte(content))}
+				if contract.IsUnversioned {
+					response.Version, response.Revision = fetchTime, 0
+				}
+				tab.peer.signRecord(&feed{id: s.id}, response)
+				return response.Encode()
+			}
+			overlapping := encodeResponse("overlapping", 2*time.Second)
+			deliver := func(age time.Duration) string {
+				tab.call(func(now Time) {
+					p, f := tab.peer, tab.peer.feeds.get(s.id)
+					p.HandleTimer(now)
+					p.acceptUpdate(f, p.verifyRecord(f, overlapping, p.id), notice{checkedAt: p.now - age, leaseAt: p.now - age, dueAt: p.now + 2*time.Second}, nil, OriginPeer, p.now)
+				})
+				return string(tab.values[s.id].Record.Content)
+			}
+			tab.subscribe(s.descriptor, SubscribeOptions{Restored: encodeResponse("held", 9*time.Second), RestoredAge: time.Second})
+			if content := deliver(2 * time.Second); content != "held" {
+				t.Errorf("the tab shows %q, expected the restored content", content)
+			}
+			n.run(2 * time.Second)
+			if content := deliver(0); content != "overlapping" {
+				t.Errorf("the tab shows %q, expected the content that a later request has confirmed", content)
+			}
+		})
+	}
+}
