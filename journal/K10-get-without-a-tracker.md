@@ -12,7 +12,10 @@ Native peers could reconnect through fixed ICE credentials and known addresses, 
 ## What a peer can know
 
 A peer whose component has under three quarters of the share, and which cannot reach the tracker, now reports that it is not joined. It still pays its share, delivers and serves.
-Test: `TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker`. A leaf that has lost both routers has no share, and was already not joined. A peer that does not use the tracker at the time, as in a large mesh most do not, cannot know that it is down.
+Test: `TestJoinedCallerRetrievesAfterAPartitionThatEndsWithoutTheTracker`. A leaf that has lost both routers has no share, and was already not joined.
+
+Most peers of a large mesh never dial the tracker, and stayed joined (K10b: 1,000 simulated tabs, split 60 to 40 during an outage). They now go by their routers' report of the outage.
+Test: `TestNoTabOfASideWithoutTheTrackerReportsThatItIsJoined`. That scenario had 7 failed calls by joined callers and has 2, which began 0.05 and 5.1 s after the split. No peer can know of a split at its start.
 
 The larger side of an unequal split cannot tell it from the crash of a few tabs during an outage, after which it must stay joined: the two executions give it the same packets.
 `TestJoinedCallerOfALargeMajorityRetrievesAfterAPartitionThatEndsWithoutTheTracker` is expected to fail.

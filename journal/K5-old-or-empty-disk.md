@@ -20,18 +20,32 @@ Such a value remains the floor, and the feed stays `loading` until it has a curr
 Tests: `TestRestoredCopyShowsNoValueUntilItHasCaughtUp` on real files, and `TestRestoredCopyShowsNoEarlierVersion`.
 Cost: one more key in each transaction. After a move to another file system, `chown` or `chmod`, a feed has no offline value until it has saved a new one.
 
+## An intact directory
+
+The audit's `restore` check then failed in three scenarios: clients with their own, intact directories showed no stored value for 7 to 107 s. A snapshot of a volume keeps the inode and the change time,
+so nothing in the directory separates a peer that crashed at version 48 from one that reached 71 and was rolled back, and both had to wait.
+
+The evidence has to be outside the disk. After each commit, and before the value shows, the peer writes the inode and the transaction's number to a file in `/dev/shm` that is named after the database's path (`commit_marker.go`).
+
+| at the next start | verdict |
+| --- | --- |
+| the database has that transaction, or one more | intact: its values show at once |
+| it has an earlier one, or another inode | a copy. This also covers a snapshot and a directory that was moved back, which used to show an old value offline |
+| no marker, or more transactions | unknown: an old value waits for the mesh, as before |
+
+Only values that were saved under the marker are intact, so one run on a rolled-back disk does not clear the others.
+
+Rejected: showing every value that is not from a detected copy after 5 s, which is K5 again for snapshots; the boot id, because a file system can be rolled back without a reboot; the mount's unique id, which needs Linux 6.8 and misses `zfs rollback`.
+
+Tests: `TestCommitMarkerSeparatesIntactFromRolledBackValues`, `TestIntactValueIsShownAtOnceOnASideThatCannotFetch`. The audit's check is unchanged.
+Cost: one write to memory per transaction, and a file outside the state directory. Two containers that share `/dev/shm` and use one path for different directories take each other's marker for a rollback, which delays their stored values.
+
+## The original script
+
+It waits 60 s for a value on a peer with an empty disk, on a side that cannot reach the provider, and now ends with a timeout. That is right: every record on that side is below what the peer has shown.
+
 ## What remains
 
-Take one peer that stopped at version 48, and another that went on to 71 and whose file system or virtual machine was then rolled back to a snapshot at 48.
-Both start offline from the same bytes and metadata, so any rule shows 48 on both or on neither, and the first is the documented offline start. The same holds for a page, which sees no metadata of IndexedDB, and for a copy that an earlier release wrote last.
+Take one peer that stopped at version 48, and another that went on to 71 and whose virtual machine was then rolled back to a snapshot at 48. After a reboot both have the same bytes and metadata, and no marker.
+Any rule shows 48 on both or on neither. Offline it shows, which is the documented offline start, and in a mesh both wait. The same holds in a new container, outside Linux, and for a page, which sees no metadata of IndexedDB.
 `TestOldDiskOfAnOfflinePeerShowsNoEarlierVersion` is expected to fail.
-
-## An original directory on a side that cannot fetch
-
-The audit's `restore` check fails in `split`: a client that restarted on the 30% side showed no stored value for 107 s. Release 0.2.0 showed it after 5 s. We looked at showing it again where `state.db` is not a copy, and did not.
-
-The detection proves only that a file is a copy. A snapshot of a volume, the usual backup of a virtual machine, keeps the inode and the change time. So a peer that crashed at 48, and one that reached 71 and was rolled back to 48,
-have the same files and the same messages from their side, which is behind both. Showing 48 on the first shows it on the second, which is K5 as the history tester met it. The boot id does not separate them, because a file system can be rolled back without a reboot.
-The case "old" of `TestRestartedPeerOnAnOutdatedSideShowsNoEarlierVersion` is both executions. The wait is thus the cost of the fix. The offline start has the same risk, but there the value is the only one that the peer may ever get.
-
-The check should have the documented rule. A stored value under 5 s old shows within 2 s of the start. An older one shows within 22 s of the start or, if a split overlaps that time, of the end of the split plus the time in which the share recovers.
