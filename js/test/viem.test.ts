@@ -414,6 +414,44 @@ test('connectors-18: after reads that went to the provider, no shared read comes
   expect(await settle(read)).toBe(101n);
 });
 
+test.for(['a block watcher', 'nothing'])('pages-1: a new set of calls, kept by %s, does not take the reads back to a lagging node', async (keeper) => {
+  let lagBlockCount = 0;
+  const fetch = (_url: unknown, init?: RequestInit): Promise<Response> => {
+    const { params } = JSON.parse(init?.body as string) as { params: [{ data: Hex }] };
+    const head = getHead() - BigInt(lagBlockCount);
+    const chainState: Record<string, number> = { '0x0f28c97d': (node.startTime + Number(head - 100n) * BLOCK_TIME_MS) / 1000, '0x3408e470': 1 };
+    return Promise.resolve(Response.json({ result: answerAggregate(params[0].data, (data) => chainState[data] ?? head) }));
+  };
+  const { client, reads } = openReads({ fetch });
+  const blockNumbers: bigint[] = [];
+  if (keeper === 'a block watcher') client.watchBlockNumber({ onBlockNumber: (blockNumber) => blockNumbers.push(blockNumber), onError: () => undefined });
+  const readSupply = async (): Promise<void> => {
+    void client.readContract(supply).then((value) => blockNumbers.push(value), () => undefined);
+    await advance(2000);
+  };
+  for (let index = 0; index < 14; index++) await readSupply();
+  const highest = blockNumbers.at(-1);
+  lagBlockCount = 3;
+  for (let index = 0; index < 6; index++) await readSupply();
+  void client.readContract(decimals).then((value) => blockNumbers.push(value), () => undefined);
+  await advance(4000);
+  expect(reads.getStatus().status).toBe('stale');
+  for (let index = 0; index < 30; index++) await readSupply();
+  expect(blockNumbers).toEqual(blockNumbers.toSorted((a, b) => Number(a - b)));
+  expect(blockNumbers.at(-1)).toBeGreaterThan(highest ?? Infinity);
+});
+
+test('a new set of calls follows a chain that has a lower block with a later timestamp', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(100, encodeResults(100, 1));
+  await advance(60_000);
+  const read = client.readContract(decimals);
+  await advance(100);
+  await getWorker().display(7, { ...encodeResults(7, 1), timestamp: 2 });
+  expect(await settle(read)).toBe(7n);
+});
+
 test.for(['reads', 'a block watcher'])('connectors-4: a call that fails its feed leaves the set, which is kept by %s', async (keeper) => {
   const oversizedData = encodeFunctionData(decimals).slice(2);
   const { client } = openReads({ fetch: (url, init) => ((init?.body as string).includes(oversizedData) ? Promise.resolve(new Response('', { status: 413 })) : answerFeed(url as string, init as RequestInit)) });

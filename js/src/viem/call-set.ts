@@ -3,6 +3,7 @@ import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
+import { BlockFloor } from './block-floor.ts';
 import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
 import { StaleReadError } from './stale-read-error.ts';
@@ -70,7 +71,7 @@ function findEmptyFailure({ results }: EthereumCallResults): number {
 /**
  * The calls that a tab keeps reading on one chain. They form one feed, or as few as the limits of a feed allow, which depends
  * only on the set: a tab pays for at most that feed, and tabs that read the same calls share it. Invariant: an answer comes from
- * a live version, and from no earlier block than any that was live when the read began.
+ * a live version, and from no earlier block than any that had been live when the read began, unless that has been withdrawn.
  */
 export class CallSet {
   private readonly members = new Map<string, Member>();
@@ -81,6 +82,7 @@ export class CallSet {
   /** The feed without calls, while one with calls fails. If it is live, a call is the cause and not the node. */
   private controlGroup: Group | undefined;
   private controlFailedAt = -Infinity;
+  private readonly floor = new BlockFloor();
   private readonly excludedCalls = new ExcludedCalls();
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
@@ -123,10 +125,11 @@ export class CallSet {
    */
   read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer | undefined> {
     const key = getKey(call);
-    const minBlockNumber = Math.max(this.getBlockNumber() ?? 0, earliestBlockNumber);
+    const initialBlockNumber = this.getBlockNumber() ?? this.floor.getBlockNumber();
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const isExcluded = this.isExcluded(call);
+        const minBlockNumber = Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), earliestBlockNumber);
         const answer = isExcluded ? undefined : this.answer(call, minBlockNumber);
         const state = this.getCurrentState(key);
         if (!isExcluded && !answer && !isTimedOut && (!state.error || this.regroupTimer !== undefined || this.isControlPending())) return;
@@ -212,11 +215,16 @@ export class CallSet {
   }
 
   private findAnswer(key: string): CallAnswer | undefined {
+    const liveGroups = [...this.currentGroups, ...this.previousGroups, this.controlGroup].flatMap((group) => {
+      const data = group && this.getLiveData(group);
+      return data ? [{ group, data }] : [];
+    });
+    const blocks = liveGroups.map(({ group, data: { blockNumber, timestamp } }) => ({ blockNumber, timestamp, feedId: group.feed.id, epoch: this.getState(group).epoch ?? 0 }));
+    if (!this.floor.update(blocks)) return undefined;
     let best: CallAnswer | undefined;
-    for (const group of [...this.currentGroups, ...this.previousGroups, this.controlGroup]) {
-      const data = group && hasKey(group, key) ? this.getLiveData(group) : undefined;
-      if (!data || data.blockNumber <= (best?.blockNumber ?? -1)) continue;
-      const index = group?.indexes.get(key) ?? -1;
+    for (const { group, data } of liveGroups) {
+      if (!hasKey(group, key) || data.blockNumber <= (best?.blockNumber ?? -1)) continue;
+      const index = group.indexes.get(key) ?? -1;
       best = { blockNumber: data.blockNumber, timestamp: data.timestamp, result: index < findEmptyFailure(data) ? data.results[index] : undefined };
     }
     return best;

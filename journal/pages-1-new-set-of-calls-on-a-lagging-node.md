@@ -1,0 +1,14 @@
+# pages-1: after one more read, viem's shared reads went back to a lagging node's block, live
+
+**Found by** the pages tester (a model).
+
+**Symptom.** The URL failed over to a node 20 blocks behind, which the tab's feed refused. After a read that was new to the tab, `watchBlockNumber` gave 24 and then 5, with the status `live`.
+
+**Cause.** Another set of calls is another feed, which has no floor. A read's minimum was the highest block that was live at that moment, and none was.
+
+**Fix.** `BlockFloor` keeps the highest block that any feed of the chain has had live. Lower blocks answer nothing, and the status is `stale`, unless the floor was withdrawn:
+a lower block has a later timestamp, the floor's own feed has begun an epoch, or the floor's timestamp is over a minute ahead. So a forged or reorganized floor ends with the next block.
+
+**Test.** `pages-1` in `js/test/viem.test.ts`.
+
+**Cost.** After a reorg to a lower block with an earlier timestamp, a tab that has just changed its set of calls waits for the next block. The floor is in memory, so a reload has only the floor of each feed.
