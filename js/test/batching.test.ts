@@ -265,6 +265,23 @@ test('final-1: an item that is subscribed again does not vouch for a stuck repli
   expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
 });
 
+test('pages-3: an item that is first polled on a lagging replica does not vouch for it when it advances there', async () => {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
+  const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(7), Array<number>(8).fill(100)];
+  respond = () => Response.json(Object.fromEntries([...ids, 'added'].map((id, index) => [id, { price: id, version: versions[index] }])));
+  subscribeAll(mesh, source, ids);
+  await advance(10_100);
+  versions.fill(101, 0, 2);
+  await advance(8000);
+  versions.fill(100, 0, 2);
+  await advance(4000);
+  mesh.subscribe(source.withParameters({ id: 'added' }), () => {});
+  await advance(8000);
+  versions[7] = 101;
+  await advance(20_000);
+  expect(mesh.getState(source.withParameters({ id: 'coin6' })).status).toBe('stale');
+});
+
 test('an item whose new version is invalid does not vouch for a stuck replica', async () => {
   const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' }, validate: (data) => data !== 'invalid' });
   const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(9), Array<number>(9).fill(100)];

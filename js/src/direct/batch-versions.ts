@@ -15,9 +15,11 @@ interface KnownVersion {
   /** When `version` was first accepted, and when last. */
   changedAt: number;
   acceptedAt: number;
-  /** When the previous, lower version was last accepted. */
-  precededAt: number;
+  /** The last response from which the previous, lower version was accepted. */
+  preceding: Acceptance | undefined;
 }
+
+type Acceptance = Pick<KnownVersion, 'acceptedAt' | 'batchIds'>;
 
 /** core.hasOlderVersions: compares the items of a batch with the known versions of one provider's feeds. */
 export class BatchVersions {
@@ -30,8 +32,9 @@ export class BatchVersions {
     const batchIds = (this.idsByBatch.get(batch) ?? new Set<string>()).add(id);
     this.idsByBatch.set(batch, batchIds);
     const last = this.known.get(id);
-    const { changedAt, precededAt } = last?.version === version ? last : { changedAt: acceptedAt, precededAt: last && last.version < version ? last.acceptedAt : -Infinity };
-    this.known.set(id, { version, publishedAt, batchIds, changedAt, acceptedAt, precededAt });
+    const lower = last && last.version < version ? { acceptedAt: last.acceptedAt, batchIds: last.batchIds } : undefined;
+    const { changedAt, preceding } = last?.version === version ? last : { changedAt: acceptedAt, preceding: lower };
+    this.known.set(id, { version, publishedAt, batchIds, changedAt, acceptedAt, preceding });
   }
 
   /** Reports whether `batch` is from a lagging replica: several of its items, and an eighth of them all, are behind their known versions. */
@@ -45,13 +48,13 @@ export class BatchVersions {
     // A replica that is ahead in one item is behind no response that had that item. An item that is older than it was there has gone back.
     const aheadIds = [...this.known].filter(([id, { version }]) => (batch.get(id)?.version ?? 0n) > version).map(([id]) => id);
     // Likewise, a replica that has an item's known version is behind no response that had the previous one.
-    let generatedAfter = -Infinity;
-    for (const [id, known] of this.known) if (batch.get(id)?.version === known.version) generatedAfter = Math.max(generatedAfter, known.precededAt);
+    const earlierResponses = [...this.known].flatMap(([id, { version, preceding }]) => (preceding && batch.get(id)?.version === version ? [preceding] : []));
     let olderCount = 0;
     for (const [id, known] of this.known) {
       const { version, publishedAt = 0 } = batch.get(id) ?? {};
       const isOlder = version !== undefined && version < known.version && publishedAt <= known.publishedAt;
-      if (isOlder && !aheadIds.some((aheadId) => known.batchIds.has(aheadId)) && known.changedAt > generatedAfter) olderCount++;
+      const hasKnownVersion = ({ acceptedAt, batchIds }: Acceptance): boolean => batchIds.has(id) && known.changedAt <= acceptedAt;
+      if (isOlder && !aheadIds.some((aheadId) => known.batchIds.has(aheadId)) && !earlierResponses.some(hasKnownVersion)) olderCount++;
       else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
     }
     return olderCount;
