@@ -98,9 +98,9 @@ export class RequestCaps {
     this.startPolls();
   }
 
-  /** Counts one poll and calls `start`, as soon as the caps allow it, in order of arrival. Returns the function that cancels the wait. */
-  queuePoll(feed: CappedFeed, start: () => void): () => void {
-    const poll = { feed, since: performance.now(), start };
+  /** Counts one poll and calls `start`, as soon as the caps allow it, in order of `since`, the start of its wait. Returns the function that cancels the wait. */
+  queuePoll(feed: CappedFeed, start: () => void, since = performance.now()): () => void {
+    const poll = { feed, since, start };
     this.waitingPolls.add(poll);
     this.startPolls();
     return () => {
@@ -164,7 +164,8 @@ export class RequestCaps {
   private startPolls(): void {
     const now = performance.now();
     let nextTime = Infinity;
-    for (const poll of this.waitingPolls) {
+    for (const poll of [...this.waitingPolls].sort((a, b) => a.since - b.since)) {
+      if (!this.waitingPolls.has(poll)) continue;
       const { feed, since } = poll;
       const { cap, heldUntil } = this.getSource(feed);
       const tabWideTime = feed.options.scope === 'public' ? this.tabWide.getTokenTime(since) : 0;

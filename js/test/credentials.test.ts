@@ -282,6 +282,22 @@ test.for([
   expect(fetch).toHaveBeenCalledTimes(expectedCount);
 });
 
+test.for([1, 1.5, 2])('pages-6: a feed with a new header in every render keeps its position in the queue of a cap of %d', async (maxRequestsPerMinute) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const urls: string[] = [];
+  const fetch = (url: string): Promise<Response> => (urls.push(url), Promise.resolve(Response.json('price')));
+  const declarePrice = (path: string, id: number): Feed<unknown> =>
+    declareAccount('header', String(id), { scope: 'public', trust: 'trustPeers', url: `https://provider.test/${path}`, maxRequestsPerMinute, fetch });
+  for (const path of ['first', 'second']) mesh.subscribe(declarePrice(path, 0), () => {});
+  const { rerender } = renderHook((id: number) => useFeed(mesh, declarePrice('computed', id)), { initialProps: 0 });
+  for (let id = 1; id <= 370; id++) {
+    await act(() => advance(1000));
+    rerender(id);
+  }
+  expect(urls.filter((url) => url.endsWith('computed')).length).toBeGreaterThanOrEqual(Math.floor(urls.length / 3));
+  expect(urls.length).toBeGreaterThanOrEqual(6);
+});
+
 test('a public feed whose header was refused polls at once with a new one', async () => {
   const mesh = openMesh({ mode: 'direct' });
   const fetch = (_: string, { headers }: RequestInit): Promise<Response> => Promise.resolve(Response.json('price', { status: new Headers(headers).get('Authorization') === 'valid' ? 200 : 401 }));

@@ -45,6 +45,8 @@ export class Poller<T> implements BisectionMember {
   private request: { abortController: AbortController; members: Poller<unknown>[] } | undefined;
   private timer: ReturnType<typeof setTimeout> | undefined;
   private dueAt = 0;
+  /** Since when the next poll has waited for a cap. */
+  private queuedAt: number | undefined;
   private lastDurationMs = 0;
   private failure: ProviderError | undefined;
   private failureCount = 0;
@@ -71,9 +73,9 @@ export class Poller<T> implements BisectionMember {
    * Takes over the schedule of `previous`, which has polled the feed with other headers or secrets, and reports whether it did.
    * It does not after a refusal, which the new ones may end.
    */
-  inheritSchedule({ feed, failure, failureCount, dueAt, lastDurationMs }: Poller<T>): boolean {
+  inheritSchedule({ feed, failure, failureCount, dueAt, lastDurationMs, queuedAt }: Poller<T>): boolean {
     if (failure?.kind === 'rejected' || feed.options.url !== this.feed.options.url || feed.pollIntervalMs !== this.feed.pollIntervalMs) return false;
-    [this.failure, this.failureCount, this.lastDurationMs] = [failure, failureCount, lastDurationMs];
+    [this.failure, this.failureCount, this.lastDurationMs, this.queuedAt] = [failure, failureCount, lastDurationMs, queuedAt];
     this.schedule(Math.max(dueAt - performance.now(), 0));
     return true;
   }
@@ -134,10 +136,12 @@ export class Poller<T> implements BisectionMember {
     this.timer = undefined;
     const delay = this.context.client.retryDelays.get(this.feed);
     if (delay) {
+      this.queuedAt = undefined;
       this.schedule(Math.ceil(delay.retryAfterMs));
       return this.reportFailure(delay);
     }
-    this.cancelWait = this.context.caps.queuePoll(this.feed, () => void this.poll());
+    this.queuedAt ??= performance.now();
+    this.cancelWait = this.context.caps.queuePoll(this.feed, () => void this.poll(), this.queuedAt);
     this.isCapped = this.request === undefined;
     if (this.isCapped) this.listener.onCapped();
   }
@@ -177,6 +181,7 @@ export class Poller<T> implements BisectionMember {
     for (const member of members) {
       member.cancelPoll();
       member.request = request;
+      member.queuedAt = undefined;
       member.dueAt = Math.min(member.dueAt, performance.now());
     }
     const startedAt = performance.now();
