@@ -66,6 +66,8 @@ func checkRetrieval(h *history, r *result) {
 	var durations []float64
 	for _, get := range h.byEvent["get"] {
 		answer, isAnswered := results[get.GetID]
+		// A client reads no command until fetchmesh.New has returned.
+		get.Time = max(get.Time, answer.CalledAt)
 		deadline := get.Time + getRetrievalLimit(h, get.Time)
 		isRequestedVersion := cmp.Or(answer.ProviderVersion, answer.Version) == get.Version
 		if answer.Status == "ok" && (answer.Time <= deadline || !isRequestedVersion) {

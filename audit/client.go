@@ -130,9 +130,10 @@ func runClient(configPath string) error {
 	return nil
 }
 
-// printGetResult calls Get, and reports whether the peer was joined just before the call.
+// printGetResult calls Get, and reports the time of the call and whether the peer was joined just before it.
 func printGetResult(mesh *fetchmesh.Mesh, requestedFeed *fetchmesh.Feed[[]byte], command clientLine) {
 	line := clientLine{Event: "get_result", GetID: command.GetID, Source: command.Source, Feed: command.Feed, IsJoined: mesh.Stats().IsJoined}
+	line.CalledAt = convertToMilliseconds(time.Now())
 	if value, err := fetchmesh.Get(context.Background(), mesh, requestedFeed, command.Version); err != nil {
 		line.Status, line.Error = "failed", err.Error()
 	} else {

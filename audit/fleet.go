@@ -132,13 +132,29 @@ func (f *fleet) startProcess(p *process) error {
 	return nil
 }
 
+// maxQueuedLineCount exceeds the output of a client in a minute.
+const maxQueuedLineCount = 1 << 15
+
+// queueLines reads the complete lines of output while their receiver waits for a mutex.
+// A client dates a line when it prints it, so a full pipe would make its events seem late.
+func queueLines(output io.Reader) <-chan []byte {
+	lines := make(chan []byte, maxQueuedLineCount)
+	go func() {
+		defer close(lines)
+		for reader := bufio.NewReader(output); ; {
+			text, err := reader.ReadBytes('\n')
+			if err != nil {
+				return
+			}
+			lines <- text
+		}
+	}()
+	return lines
+}
+
 // readOutput records every complete line of p, and an exit that the audit did not cause.
 func (f *fleet) readOutput(p *process, output io.Reader) {
-	for reader := bufio.NewReader(output); ; {
-		text, err := reader.ReadBytes('\n')
-		if err != nil {
-			break
-		}
+	for text := range queueLines(output) {
 		var line clientLine
 		if err := json.Unmarshal(text, &line); err != nil {
 			f.fail(fmt.Errorf("client %d printed %q: %w", p.number, text, err))
