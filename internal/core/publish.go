@@ -179,8 +179,8 @@ func (p *Peer) acceptAnnouncement(f *feed, announced *Record, n notice, origin O
 
 // handleStored tells the fetcher that its version is on the holders. In the literal order it then announces.
 func (p *Peer) handleStored(m *routed, r *wire.Reader) {
-	version := r.GetUvarint()
-	p.confirmStoredItem(m.feed, version)
+	version, digest := r.GetUvarint(), r.GetUint64()
+	p.confirmStoredContent(m.feed, version, digest)
 	if r.HasFailed || (p.feeds.getPublic(m.feed) == nil && !p.isOwnItem(m.feed)) {
 		return
 	}

@@ -410,6 +410,7 @@ func (p *Peer) reportSaved(f *feed) {
 	if v := h.history.Get(h.published); v != nil && countHolders(v, replicas) >= min(HolderCount, 1+len(replicas)) {
 		w := wire.Writer{}
 		w.PutUvarint(v.Record.Version)
+		w.PutUint64(h.published.GetDigest())
 		p.sendToPeer(h.publisher, wire.MsgStored, f.id, w.Bytes, nil)
 		h.publisher = address{}
 	}

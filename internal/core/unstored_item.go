@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -47,8 +48,20 @@ func (u *unstoredItems) removeItems(isRemoved func(item *unstoredItem) bool) {
 	})
 }
 
+// confirmStoredItem covers every content of version, so the confirmation must be of the last one that this peer has bought.
 func (p *Peer) confirmStoredItem(id FeedID, version uint64) {
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool { return item.feed == id && item.record.Version == version })
+}
+
+// confirmStoredContent keeps the other contents of version, which this peer may have bought while the holders wrote the one with digest.
+func (p *Peer) confirmStoredContent(id FeedID, version, digest uint64) {
+	isFound := false
+	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
+		// A content can return, with another in between.
+		isFirst := !isFound && item.feed == id && item.record.Version == version && store.GetID(item.record).GetDigest() == digest
+		isFound = isFound || isFirst
+		return isFirst
+	})
 }
 
 // holdUnstoredItems makes this peer a holder of the versions whose confirmation is overdue.
