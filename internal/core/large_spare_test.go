@@ -1,11 +1,12 @@
 package core
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -25,16 +26,49 @@ func measureSavesOnSpares(t *testing.T, seed uint64) (savedCount, versionCount i
 
 func TestLargestContentIsSavedOnSparesOverSlowUplinks(t *testing.T) {
 	t.Parallel()
-	var savedCounts []int
 	for seed := uint64(0); seed < 16; seed += 2 {
-		savedCount, versionCount := measureSavesOnSpares(t, seed)
-		if savedCounts = append(savedCounts, savedCount); 3*savedCount < 2*versionCount {
+		if savedCount, versionCount := measureSavesOnSpares(t, seed); 3*savedCount < 2*versionCount {
 			t.Errorf("seed %d: %d of %d versions were saved, expected at least two thirds", seed, savedCount, versionCount)
 		}
 	}
+}
+
+// About one seed in 14 has an unsaved version.
+func TestEveryVersionOfTheLargestContentIsSavedOnSparesOverSlowUplinks(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "durable-10", "versions were saved", func(t *testing.T) {
-		if slices.Min(savedCounts) < 15 {
-			t.Errorf("%v versions were saved, expected 15 for each seed", savedCounts)
+		for seed := range uint64(160) {
+			if savedCount, versionCount := measureSavesOnSpares(t, seed); savedCount < versionCount {
+				t.Fatalf("seed %d: %d of %d versions were saved, expected all", seed, savedCount, versionCount)
+			}
 		}
 	})
+}
+
+// A queue of background messages that never empties stands for an uplink that the updates fill.
+func TestUnsavedLargeVersionGoesAheadOfTheBackgroundUntilItIsSaved(t *testing.T) {
+	t.Parallel()
+	n, descriptor := newTestNetwork(t, HolderCount+1), newTestDescriptor("eth")
+	n.contentBytes, descriptor.Contract.Period = 100_000, 10*time.Minute
+	id := descriptor.ComputeID("test")
+	closest := n.listClosestTabs(id)
+	root := closest[0]
+	root.peer.faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
+	root.subscribe(descriptor, SubscribeOptions{})
+	n.run(savedReportWindow + 3*time.Second)
+	if root.values[id].Record == nil || len(n.listSaved()) > 0 {
+		t.Fatalf("the root shows %+v and has %d saved versions, expected an unsaved value", root.values[id], len(n.listSaved()))
+	}
+	root.peer.faults.RewriteRecord = nil
+	for range 600 {
+		root.runAction(func(p *Peer) {
+			for p.transport.GetUsage().TransferCount < 4 {
+				p.transport.Send(&p.links.getByPeer(closest[HolderCount].peer.id).Link, transport.Message{Type: wire.MsgCopy, Body: make([]byte, 250_000)}, transport.ClassBackground)
+			}
+		})
+		n.run(100 * time.Millisecond)
+	}
+	if len(n.listSaved()) == 0 {
+		t.Error("the version is not saved")
+	}
 }

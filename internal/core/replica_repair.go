@@ -94,7 +94,8 @@ func (p *Peer) sendMissing(f *feed, r *replica, isSpare bool) {
 	for len(r.missing) > 0 {
 		last, class := len(r.missing)-1, transport.ClassBackground
 		v := h.history.Get(r.missing[last])
-		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && p.now-v.StoredAt < savedReportWindow
+		// A version is new for as long as reportSaved can report it, because the updates may starve the background queue.
+		isNew := v != nil && !v.IsSaved && !v.IsRestored && isSlowToCopy(v) && v.StoredAt > max(f.root.startedAt-savedReportWindow, p.now-retentionSlack)
 		isUrgent := isNew && !r.link.isVolatile && !r.hasFailedWrite && (!isSpare || p.lacksHolder(f)) && !p.transport.HasTransfer(&r.link.Link, 0)
 		switch {
 		case isUrgent && !p.isOverdue(v):
