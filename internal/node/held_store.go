@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"go.etcd.io/bbolt"
 
@@ -21,14 +23,18 @@ const heldDatabaseName = "held-1.db"
 
 // heldStore implements core.Storage in the state directory.
 type heldStore struct {
-	database *database
-	bucket   []byte
+	// database is nil while the file in directory is damaged, and could not be rebuilt.
+	database  *database
+	directory string
+	bucket    []byte
+	// rebuild is rebuildHeldDatabase, except in tests.
+	rebuild func(directory string, defaultBucket []byte) (*database, error)
 	// batches has room for the one write that the core keeps in progress.
 	batches chan *held.Batch
 }
 
 func newHeldStore(namespace string) *heldStore {
-	return &heldStore{bucket: []byte(namespace), batches: make(chan *held.Batch, 1)}
+	return &heldStore{bucket: []byte(namespace), rebuild: rebuildHeldDatabase, batches: make(chan *held.Batch, 1)}
 }
 
 // restoreHeld opens n.heldStore, if the node has one, and passes its entries to the peer. It runs before the node starts.
@@ -47,63 +53,137 @@ func (n *Node) restoreHeld() error {
 
 // open returns the stored entries. The caller holds the lock of directory, and must call close unless open fails.
 func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.Entry, err error) {
+	s.directory = directory
+	if err := removeTemporaryFiles(directory); err != nil {
+		logger.Warn("a temporary file of an earlier run remains", "error", err)
+	}
 	s.database, err = openOrCreateDatabase(directory, heldDatabaseName, func(*bbolt.Tx) error { return nil })
 	if errors.Is(err, boltfile.ErrDamaged) {
 		logger.Error("held versions on damaged pages are dropped", "file", heldDatabaseName, "error", err)
-		s.database, err = rebuildHeldDatabase(directory, s.bucket)
+		if s.database, err = s.rebuild(directory, s.bucket); err != nil {
+			// The disk may have no room for a second copy.
+			logger.Error("this peer serves its held versions, and stores no new ones until a rebuild succeeds", "error", err)
+			return s.readDamagedEntries()
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
+	var misplaced []misplacedEntry
 	err = s.database.View(func(transaction *bbolt.Tx) error {
-		bucket := transaction.Bucket(s.bucket)
-		if bucket == nil {
-			return nil
-		}
-		return bucket.ForEach(func(key, value []byte) error {
-			entry := held.Entry{Value: bytes.Clone(value)}
-			copy(entry.Key[:], key)
-			entries = append(entries, entry)
-			return nil
+		return transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
+			return bucket.ForEach(func(key, value []byte) error {
+				if entry, isOwn := s.copyOwnEntry(bucketName, key, value); isOwn {
+					if entries = append(entries, entry); !bytes.Equal(bucketName, s.bucket) {
+						misplaced = append(misplaced, misplacedEntry{bytes.Clone(bucketName), entry})
+					}
+				}
+				return nil
+			})
 		})
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read %s: %w", heldDatabaseName, err), s.close())
 	}
+	if len(misplaced) > 0 {
+		logger.Error("held versions are moved from a bucket with a damaged name", "file", heldDatabaseName, "entry_count", len(misplaced), "error", s.moveEntries(misplaced))
+	}
 	return entries, nil
 }
 
-// rebuildHeldDatabase replaces the damaged file by one with the entries that can still be read. The core checks each entry's checksum.
-// An entry whose bucket is unknown goes to defaultBucket, where the core drops it if it is of another namespace.
-func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, error) {
-	path := filepath.Join(directory, heldDatabaseName)
-	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
-		err := inspectDatabase(path, func(bucketName, key, value []byte) {
-			if putErr != nil || len(bucketName) > bbolt.MaxKeySize || len(key) > bbolt.MaxKeySize {
-				return
+// copyOwnEntry reports whether the entry is in the store's bucket, or is a version of its namespace. No checksum covers a bucket's name.
+func (s *heldStore) copyOwnEntry(bucketName, key, value []byte) (entry held.Entry, isOwn bool) {
+	entry.Value = value
+	if copy(entry.Key[:], key); !bytes.Equal(bucketName, s.bucket) && !entry.IsOfNamespace(string(s.bucket)) {
+		return held.Entry{}, false
+	}
+	entry.Value = bytes.Clone(value)
+	return entry, true
+}
+
+// misplacedEntry is a version in another bucket than that of its namespace.
+type misplacedEntry struct {
+	bucketName []byte
+	held.Entry
+}
+
+// moveEntries puts entries in the store's bucket, where the core's deletes reach them.
+func (s *heldStore) moveEntries(entries []misplacedEntry) error {
+	return s.database.Update(func(transaction *bbolt.Tx) error {
+		bucket, err := transaction.CreateBucketIfNotExists(s.bucket)
+		for index := 0; err == nil && index < len(entries); index++ {
+			entry := &entries[index]
+			if err = transaction.Bucket(entry.bucketName).Delete(entry.Key[:]); err == nil && bucket.Get(entry.Key[:]) == nil {
+				err = bucket.Put(entry.Key[:], entry.Value)
 			}
-			if bucketName == nil {
-				bucketName = defaultBucket
+		}
+		return err
+	})
+}
+
+// removeTemporaryFiles removes what a process left in directory that ended during createDatabase.
+func removeTemporaryFiles(directory string) error {
+	files, err := os.ReadDir(directory)
+	for _, file := range files {
+		name, suffix, _ := strings.Cut(file.Name(), ".new")
+		if _, parseErr := strconv.ParseUint(suffix, 10, 64); parseErr == nil && (name == heldDatabaseName || name == databaseName) {
+			err = errors.Join(err, os.Remove(filepath.Join(directory, file.Name())))
+		}
+	}
+	return err
+}
+
+// salvageHeldEntries passes the entries that can still be read to visit. The core checks each entry's checksum.
+// An entry whose bucket is unknown gets defaultBucket, where the core drops it if it is of another namespace.
+func salvageHeldEntries(directory string, defaultBucket []byte, visit boltfile.Visitor) error {
+	err := inspectDatabase(filepath.Join(directory, heldDatabaseName), func(bucketName, key, value []byte) {
+		if bucketName == nil {
+			bucketName = defaultBucket
+		}
+		if len(bucketName) <= bbolt.MaxKeySize && len(key) <= bbolt.MaxKeySize {
+			visit(bucketName, key, value)
+		}
+	})
+	if errors.Is(err, boltfile.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// readDamagedEntries returns the entries that a rebuild would keep.
+func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
+	isRead := map[held.Key]bool{}
+	err = salvageHeldEntries(s.directory, s.bucket, func(bucketName, key, value []byte) {
+		if entry, isOwn := s.copyOwnEntry(bucketName, key, value); isOwn && !isRead[entry.Key] {
+			entries, isRead[entry.Key] = append(entries, entry), true
+		}
+	})
+	return entries, err
+}
+
+// rebuildHeldDatabase replaces the damaged file by one with the entries that can still be read.
+func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, error) {
+	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
+		err := salvageHeldEntries(directory, defaultBucket, func(bucketName, key, value []byte) {
+			if putErr != nil {
+				return
 			}
 			var bucket *bbolt.Bucket
 			if bucket, putErr = transaction.CreateBucketIfNotExists(bucketName); putErr == nil && bucket.Get(key) == nil {
 				putErr = bucket.Put(key, value)
 			}
 		})
-		if errors.Is(err, boltfile.ErrDamaged) {
-			err = nil
-		}
 		return errors.Join(err, putErr)
 	}
 	if err := createDatabase(directory, heldDatabaseName, copyEntries, os.Rename); err != nil {
 		return nil, fmt.Errorf("rebuild the damaged %s: %w", heldDatabaseName, err)
 	}
-	return openInspectedDatabase(path)
+	return openInspectedDatabase(filepath.Join(directory, heldDatabaseName))
 }
 
 // close does nothing for a nil store.
 func (s *heldStore) close() error {
-	if s == nil {
+	if s == nil || s.database == nil {
 		return nil
 	}
 	return s.database.Close()
@@ -113,7 +193,12 @@ func (s *heldStore) close() error {
 func (s *heldStore) WriteHeld(batch *held.Batch) { s.batches <- batch }
 
 // apply returns when batch is synchronized to the disk.
-func (s *heldStore) apply(batch *held.Batch) error {
+func (s *heldStore) apply(batch *held.Batch) (err error) {
+	if s.database == nil {
+		if s.database, err = s.rebuild(s.directory, s.bucket); err != nil {
+			return err
+		}
+	}
 	return s.database.Update(func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(s.bucket)
 		for index := 0; err == nil && index < len(batch.Deletes); index++ {

@@ -70,6 +70,16 @@ func decodeEntry(entry Entry) (decoded decodedEntry, isIntact bool) {
 		bytes.Equal(checksum, computeChecksum(entry.Key, entry.Value, held))
 }
 
+// IsOfNamespace reports whether e is an intact version of a feed of namespace.
+func (e Entry) IsOfNamespace(namespace string) bool {
+	decoded, isIntact := decodeEntry(e)
+	if !isIntact {
+		return false
+	}
+	descriptor := record.DecodeDescriptor(decoded.descriptor)
+	return descriptor != nil && descriptor.ComputeID(namespace) == decoded.feed
+}
+
 // Restore holds the entries that earlier runs wrote, in any order and in any number of calls, and deletes the damaged ones.
 // openHistory returns the history of a feed from its id and encoded descriptor, or nil to delete the entry.
 //
