@@ -5,8 +5,8 @@ Seed 521 with `--provider-date`, all four at once beside the test suite: timers 
 | scenario | check | finding |
 | --- | --- | --- |
 | `restart` | `lost_storage` | **Fixed.** A restored copy of a signed feed showed its old value 1 s after the start. The mesh's record was current, but had another epoch and had not yet replaced it, and a signed value did not wait for that. A copy now waits for any record. Test: `TestRestoredCopyOfASignedFeedWaitsForTheMeshsRecord`. |
-| `unreliable` | `saved` | One of 20,437 had two `held` reports by its deadline, and a third 1.2 s after it, during the rolling restart. Not traced. |
-| all but `split` | `retrieval` | 17 calls were late or failed. In `churn` the median was 7 s, the wait after a change of holders (K12). |
+| `unreliable` | `saved` | **Fixed in the audit.** One of 20,437 had two `held` reports by its deadline, because the audit had [blocked the third holder's output](late-held-event-and-late-gets.md). |
+| all but `split` | `retrieval` | **Fixed in the audit.** It [timed 17 calls](late-held-event-and-late-gets.md) from before they were made. In `churn` the median was 7 s, the wait after a change of holders (K12). |
 | all but `churn` | `restore` | The wait for the mesh that the fix of K5 added. |
 | `churn` | `retry_after`, `outage_backoff` | K18. |
 | `split` | `version_rule` | After the provider's stall, a version is the time of a request that was sent up to 10 s before the publication which it returned. |
@@ -19,4 +19,4 @@ Only the first row has a test.
 ## The independent record
 
 The tester of the last fixes (a model) ran its own load and checker at the same commit. Content, order, leases, `saved` and `Get` held. Two stopped feeds had 28 and 27 requests for one version, in bursts after restarts that mostly had empty or old disks.
-That was not traced or repeated. An earlier run had 5 of 5,004 calls of `Get` take 11 to 19 s after all peers restarted (K11), and its fault script flagged 28 replaced contents from `Get`, probably unsaved values of the direct fallback.
+That was not traced or repeated. An earlier run had 5 of 5,004 calls of `Get` take 11 to 19 s after all peers restarted (K11), and its fault script flagged 28 replaced contents from `Get`, whose replacements were [unsaved values of the direct fallback](replacement-lost-to-a-late-confirmation.md#the-direct-fallback).

@@ -18,5 +18,16 @@ Giving it to every spare lost 1 of 20 versions in a healthy mesh, and taking a r
 | and volatile replicas do not (chosen) | 115 | 12 |
 | and they get no new version from repair | 112 | 11 |
 
-**Test.** `TestLargestContentIsSavedOnSparesOverSlowUplinks` requires two thirds, and its assertion of all is expected to fail. The test network saves every version with a failing disk, also without the fix. No unsaved version is reported saved.
-On real processes, one run each, 12 of 15 were saved with a failing disk (4 without the flag in the acknowledgement), and 11 with volatile peers. The tester's script requires 14.
+**A second cause.** A copy lost its priority when the version was 25 s old, although the root reports a save for about a minute. It now keeps it for 75 s.
+
+| the core's test network | unsaved before | after |
+| --- | --- | --- |
+| as above, 24 seeds | 7 of 360 | 4 of 360; 13 of 1,440 in 96 seeds |
+| eight healthy peers, 262 KB every 12 s | 2 of 480 | 0 of 1,280 |
+
+Queries during congestion changed nothing. At most 4 s between queries left 7 of 1,440, but the root would never see a stalled replica, so we dropped that.
+In the seeds that we examined, most of the rest had a volatile root, which sends three copies for storage beside its updates.
+
+**Tests.** `TestUnsavedLargeVersionGoesAheadOfTheBackgroundUntilItIsSaved`, and `TestLargestContentIsSavedOnSparesOverSlowUplinks`, which requires two thirds. `TestEveryVersionOfTheLargestContentIsSavedOnSparesOverSlowUplinks` is expected to fail.
+The test network saves every version with a failing disk, also without the fix. No unsaved version is reported saved.
+On real processes, one run each after the first fix, 12 of 15 were saved with a failing disk (4 without the flag in the acknowledgement), and 11 with volatile peers. The tester's script requires 14.
