@@ -60,13 +60,13 @@ func (d *driver) findSubscription(id core.FeedID) *subscription {
 // Subscribe takes the arguments source document, parameters and restored record, which may be empty.
 //
 //go:wasmexport subscribe
-func Subscribe(nowMs float64, handle uint32, restoredEpoch float64) {
-	if err := beginCall(nowMs).addSubscription(handle, uint64(restoredEpoch)); err != nil {
+func Subscribe(nowMs float64, handle uint32, restoredEpoch, restoredAgeMs float64) {
+	if err := beginCall(nowMs).addSubscription(handle, uint64(restoredEpoch), time.Duration(restoredAgeMs)*time.Millisecond); err != nil {
 		hostFailSubscription(handle, err.Error())
 	}
 }
 
-func (d *driver) addSubscription(handle uint32, restoredEpoch uint64) error {
+func (d *driver) addSubscription(handle uint32, restoredEpoch uint64, restoredAge time.Duration) error {
 	feed, err := parseFeedArguments()
 	if err != nil || deferUntilVerifiable(feed) {
 		return err
@@ -76,7 +76,7 @@ func (d *driver) addSubscription(handle uint32, restoredEpoch uint64) error {
 		return errors.New(`two different sources have the key "` + feed.Source.Key + `"`)
 	}
 	options := feed.BuildSubscribeOptions(arguments[2])
-	options.RestoredEpoch = restoredEpoch
+	options.RestoredEpoch, options.RestoredAge = restoredEpoch, restoredAge
 	d.subscriptions = append(d.subscriptions, s)
 	if _, err = d.peer.Subscribe(d.now, feed.Descriptor, options); err != nil {
 		d.subscriptions = d.subscriptions[:len(d.subscriptions)-1]

@@ -51,6 +51,8 @@ export class FeedDisplay<T> {
   readonly restored: Promise<void>;
   /** The last entry shown. `value` lacks it if its content is not stored or no longer decodes. */
   private lastEntry: StoredEntry | undefined;
+  /** The Unix millisecond at which `lastEntry` was stored, if it is known. */
+  private storedAt: number | undefined;
   /** The candidates whose leases apply to `value`. */
   private confirmations: Partial<Record<Transport, Candidate<T>>> = {};
   private readonly pending = new Map<Transport, Candidate<T>>();
@@ -81,9 +83,10 @@ export class FeedDisplay<T> {
   }
 
   /** Returns what a new subscription of the core starts from. */
-  startCoreOrder(): { restored: Uint8Array | undefined; restoredEpoch: number } {
+  startCoreOrder(): { restored: Uint8Array | undefined; restoredEpoch: number; restoredAgeMs: number } {
     this.coreEpoch = this.lastEntry?.epoch ?? 0;
-    return { restored: this.lastEntry?.record, restoredEpoch: this.coreEpoch };
+    const restoredAgeMs = this.storedAt === undefined ? 0 : Math.max(Date.now() - this.storedAt, 1);
+    return { restored: this.lastEntry?.record, restoredEpoch: this.coreEpoch, restoredAgeMs };
   }
 
   /** Reports whether the core knows the last entry, so that each of its records is later. */
@@ -118,7 +121,9 @@ export class FeedDisplay<T> {
   }
 
   private async restore(): Promise<void> {
-    this.lastEntry = await this.storage.restore();
+    const row: (StoredEntry & { storedAt?: number }) | undefined = await this.storage.restore();
+    this.lastEntry = row;
+    this.storedAt = row?.storedAt;
     this.confirmedBy = Deadline.after(0);
     const content = this.lastEntry?.content;
     if (!this.lastEntry || !content) return;
@@ -248,6 +253,7 @@ export class FeedDisplay<T> {
     this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };
+    this.storedAt = Date.now();
     this.deliveredAt = candidate.polled ? undefined : performance.now();
     this.value = buildValue(entry, data, candidate.origin);
     this.confirmations = { [candidate.transport]: candidate };

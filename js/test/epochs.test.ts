@@ -185,3 +185,13 @@ test('a reload shows the newest content of two tabs whose epochs differ', async 
   await remaining.display(11, 111);
   expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('stale unconfirmed e1 v11 111');
 });
+
+// The core must not replace the stored value by the result of a request that may have overlapped its own.
+test('a reload tells the core how long ago the value was stored', async () => {
+  await storePeerValue(prices, 500, 100);
+  await advance(3000);
+  await watchFeed(openMesh(), prices);
+  const [subscription] = getWorker().findMessages('subscribe');
+  expect(subscription?.restoredAgeMs).toBeGreaterThanOrEqual(3000);
+  expect(subscription?.restoredAgeMs).toBeLessThan(4000);
+});

@@ -42,8 +42,8 @@ const EMPTY_STATS: CoreStats = {
 const COUNTERS = ['displayCount', 'sharedDisplayCount', 'sentBytes', 'receivedBytes'] as const;
 
 export interface EngineSubscriber extends RequestOwner {
-  /** Called for each Worker that takes the subscription. Returns the record below which the core must display nothing, and its epoch. */
-  startSubscription(): { restored: Uint8Array | undefined; restoredEpoch: number };
+  /** Called for each Worker that takes the subscription. Returns the record below which the core must display nothing, its epoch, and its age in storage or zero. */
+  startSubscription(): { restored: Uint8Array | undefined; restoredEpoch: number; restoredAgeMs: number };
   /** Returns the key under which the Worker stores each record before it delivers it, if it should. */
   getStorageKey(): string | undefined;
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void;

@@ -72,7 +72,7 @@ export type PageMessage =
   | LinkReport
   | RequestReport
   | { type: 'start'; wasmUrl: string; options: EngineOptions }
-  | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; workerBaseUrl?: string }
+  | { type: 'subscribe'; handle: number; document: string; parameters: string; restored: Uint8Array | undefined; restoredEpoch?: number; restoredAgeMs?: number; workerBaseUrl?: string }
   | { type: 'set_storage_key'; handle: number; storageKey: string | undefined }
   | { type: 'unsubscribe'; handle: number }
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }

@@ -28,7 +28,7 @@ export interface WasmCalls {
   handleTrackerTimeout: [];
   handleWriteResult: [isSuccess: boolean];
   restoreHeld: [];
-  subscribe: [handle: number, restoredEpoch: number];
+  subscribe: [handle: number, restoredEpoch: number, restoredAgeMs: number];
   unsubscribe: [handle: number];
   get: [handle: number, version: bigint];
   countRedirect: [request: number];

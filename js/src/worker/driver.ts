@@ -83,7 +83,7 @@ export class Driver {
     switch (message.type) {
       case 'subscribe':
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
-        return peer.call('subscribe', [message.handle, message.restoredEpoch ?? 0], message.document, message.parameters, message.restored ?? '');
+        return peer.call('subscribe', [message.handle, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0], message.document, message.parameters, message.restored ?? '');
       case 'set_storage_key':
         return this.outbox.setStorageKey(message.handle, message.storageKey);
       case 'unsubscribe':
