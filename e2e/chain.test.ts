@@ -6,7 +6,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { startAnvil } from './harness/anvil.ts';
 import { assertBill } from './harness/bill.ts';
 import { launchChromium } from './harness/browser.ts';
-import { SLOT_MS, startChain, WATCHED_ADDRESS, type Chain } from './harness/chain.ts';
+import { SLOT_MS, startChain, WATCHED_ADDRESS, type Chain, type ChainRequest } from './harness/chain.ts';
 import { assertMonotonicVersions, FRESHNESS_BOUND_MS, waitForAgreement } from './harness/checks.ts';
 import { startTracker } from './harness/commands.ts';
 import { Deployment } from './harness/deployment.ts';
@@ -87,7 +87,9 @@ test('tabs and native peers follow a chain with late blocks, a skipped slot and 
   context.diagnostic(`blocks by second: ${chain.blocks.map(({ number, visibleAt }) => `${formatTime(visibleAt)}:${number}`).join(' ')}`);
 
   for (const [key, method] of Object.entries(METHODS)) {
-    const requests = chain.requests.filter((request) => request.path === '/mesh' && request.method === method);
+    // The eth_call with which a peer checks the chain for `chain/block` reads no balance.
+    const isChainCheck = (request: ChainRequest): boolean => request.method === 'eth_call' && !request.parameters.includes(WATCHED_ADDRESS.slice(2));
+    const requests = chain.requests.filter((request) => request.path === '/mesh' && request.method === method && !isChainCheck(request));
     context.diagnostic(`answers for ${key} by second: ${requests.map(({ time, blockNumber }) => `${formatTime(time)}:${blockNumber}`).join(' ')}`);
     await context.test(`no peer shows a wrong value of ${key}, or an outdated one as live`, async (subtest) => {
       for (const [name, peers, watched] of [['mesh', members, chain], ['direct mode', [pollingTab], chain], ['other chain', [otherTab], otherChain]] as const) {

@@ -21,8 +21,9 @@ type request struct {
 	// items is set for a batch, and checkedIndexes has those of its items that the page is checking.
 	items          []*provider.Feed
 	checkedIndexes []int
-	// afterCheck is set while the request checks the node's chain. It sends the feed's own request.
-	afterCheck func()
+	// chainCheck is set while the request checks the node's chain. sendNext sends the next check, or else the feed's own request.
+	chainCheck *provider.Request
+	sendNext   func()
 }
 
 // Preconnect implements core.Host.
@@ -41,12 +42,16 @@ func (d *driver) Fetch(fetch core.FetchRequest) {
 	r := &request{feed: s.feed, items: s.feed.ResolveItems(fetch)}
 	if d.requests[fetch.ID] = r; len(r.items) > 0 {
 		sendRequest(uint32(fetch.ID), s.handle, provider.BuildBatchRequest(r.items, fetch))
-	} else if check, isNeeded := s.feed.BuildChainRequest(); isNeeded {
-		r.afterCheck = func() { sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch)) }
-		sendRequest(uint32(fetch.ID), s.handle, check)
-	} else {
-		sendRequest(uint32(fetch.ID), s.handle, s.feed.BuildRequest(fetch))
+		return
 	}
+	r.sendNext = func() {
+		next, isCheck := r.feed.BuildChainRequest()
+		if r.chainCheck = &next; !isCheck {
+			r.chainCheck, next = nil, r.feed.BuildRequest(fetch)
+		}
+		sendRequest(uint32(fetch.ID), s.handle, next)
+	}
+	r.sendNext()
 }
 
 func sendRequest(id, handle uint32, built provider.Request) {
@@ -95,7 +100,7 @@ func HandleResponse(nowMs float64, id, status uint32) {
 	if r := d.requests[core.RequestID(id)]; r != nil && len(r.items) > 0 {
 		d.handleBatchResponse(id, r, response)
 		return
-	} else if r != nil && r.afterCheck != nil {
+	} else if r != nil && r.chainCheck != nil {
 		d.handleChainResponse(id, r, response)
 		return
 	}
@@ -107,16 +112,15 @@ func HandleResponse(nowMs float64, id, status uint32) {
 
 // handleChainResponse is HandleResponse for a check of the chain.
 func (d *driver) handleChainResponse(id uint32, r *request, response provider.Response) {
-	if result, err := r.feed.ParseChainResponse(response); err != nil {
+	if result, err := r.feed.ParseChainResponse(*r.chainCheck, response); err != nil {
 		d.finishRequest(id, result, err.Error())
 		return
 	}
-	if !d.peer.AdmitExtraRequest(d.now, core.RequestID(id)) {
+	if r.chainCheck = nil; !d.peer.AdmitExtraRequest(d.now, core.RequestID(id)) {
 		d.finishRequest(id, core.FetchResult{Outcome: core.OutcomeFailed}, "the check of chainId has used the last request of maxRequestsPerMinute")
 		return
 	}
-	r.afterCheck()
-	r.afterCheck = nil
+	r.sendNext()
 }
 
 // CountRedirect enters the hop of a redirect in the feed's ledger. A browser hides the number of hops.
@@ -183,6 +187,9 @@ func FailRequest(nowMs float64, id uint32, isOversized bool) {
 }
 
 func (d *driver) finishRequest(id uint32, result core.FetchResult, message string) {
+	if r := d.requests[core.RequestID(id)]; r != nil && r.chainCheck != nil {
+		r.feed.HandleChainFailure(*r.chainCheck, result.Outcome)
+	}
 	delete(d.requests, core.RequestID(id))
 	hostFinishFetch(id, message)
 	d.peer.HandleFetchResult(d.now, core.RequestID(id), result)

@@ -30,6 +30,8 @@ export interface ChainRequest {
   time: number;
   path: string;
   method: string;
+  /** The parameters in JSON. */
+  parameters: string;
   blockNumber: number;
 }
 
@@ -74,7 +76,7 @@ export async function startChain(scope: Scope, anvil: Anvil, options: ChainOptio
       const { id, method, params } = (await json(request)) as { id: number; method: string; params: unknown[] };
       const time = Date.now();
       const blockNumber = getHead(time).number - (options.isAnswerBehind() ? 1 : 0);
-      requests.push({ time, path: new URL(request.url ?? '', url).pathname, method, blockNumber });
+      requests.push({ time, path: new URL(request.url ?? '', url).pathname, method, parameters: JSON.stringify(params), blockNumber });
       const result = await anvil.call(method, ...params.map((parameter) => (parameter === 'latest' ? `0x${blockNumber.toString(16)}` : parameter)));
       response.writeHead(200, headers).end(JSON.stringify({ jsonrpc: '2.0', id, result }));
     };

@@ -128,7 +128,7 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		c.PaidRequestCount++
 		result, err := probe.Request(ctx, core.FetchRequest{}, nil)
 		if errors.Is(err, node.ErrRateLimited) {
-			c.add(LevelWarn, "observation ended after the check of chainId, which passed: maxRequestsPerMinute allows no request for a block")
+			c.add(LevelWarn, "observation ended after the check of chainId: maxRequestsPerMinute allows no request for a block")
 			break
 		}
 		if err != nil {

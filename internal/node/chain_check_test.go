@@ -26,8 +26,8 @@ func TestCheckOfTheChainIsCountedAndCapped(t *testing.T) {
 		var count atomic.Uint64
 		url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			var call struct{ Method string }
-			if count.Add(1); json.NewDecoder(request.Body).Decode(&call) == nil && call.Method == "eth_chainId" {
-				fmt.Fprint(writer, `{"result":"0x7a69"}`)
+			if count.Add(1); json.NewDecoder(request.Body).Decode(&call) == nil && call.Method == "eth_call" {
+				fmt.Fprintf(writer, `{"result":"0x%064x%064x%064x%064x"}`, 0x10, 0x6b49d200, 31337, 1)
 			} else {
 				fmt.Fprintf(writer, `{"result":{"number":"0x10","timestamp":"0x6b49d200","hash":"0x%064x","parentHash":"0x%064x"}}`, 2, 1)
 			}

@@ -89,8 +89,12 @@ func (f Feed) Request(ctx context.Context, fetch core.FetchRequest, handleHeartb
 		result, err := f.requestBatch(ctx, fetch)
 		return result.FetchResult, err
 	}
-	if check, isNeeded := f.BuildChainRequest(); isNeeded {
-		if result, err := f.sendRequest(ctx, check, nil, f.ParseChainResponse); err != nil {
+	for check, isNeeded := f.BuildChainRequest(); isNeeded; check, isNeeded = f.BuildChainRequest() {
+		parse := func(response provider.Response) (core.FetchResult, error) {
+			return f.ParseChainResponse(check, response)
+		}
+		if result, err := f.sendRequest(ctx, check, nil, parse); err != nil {
+			f.HandleChainFailure(check, result.Outcome)
 			return result, err
 		}
 		if f.AdmitExtraRequest != nil && !f.AdmitExtraRequest() {

@@ -49,6 +49,17 @@ type parsingCases struct {
 			IsAccepted                                bool
 		}
 	}
+	ChainCallBody string
+	ChainCalls    []struct {
+		Name    string
+		Fetches []struct {
+			Responses []struct {
+				Method, Body                       string
+				Status, ChainID, Number, Timestamp int
+			}
+			IsAccepted bool
+		}
+	}
 	SourcePairs []struct {
 		Name       string
 		IsSameFeed bool

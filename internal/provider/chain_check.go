@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 const (
@@ -19,10 +20,27 @@ const (
 	maxDoublingCount = 2
 )
 
-// chainCheck is what a peer knows about the chain of its node, for the query "block". A block does not name its chain,
-// so eth_chainId precedes the first request, and the next ones after a block that cannot be of the same chain as the last.
+// callSupport is what the checks have shown about the node's eth_call.
+type callSupport int
+
+const (
+	callUnknown callSupport = iota
+	// callFailed makes the next check an eth_chainId, which tells an outage from a proxy that fails this method alone.
+	callFailed
+	// callRetried follows callFailed once eth_chainId has passed. Another failure is a refusal.
+	callRetried
+	callRefused
+	callSupported
+)
+
+const chainIDRequestBody = `{"jsonrpc":"2.0","id":1,"method":"eth_chainId","params":[]}`
+
+// chainCheck is what a peer knows about the chain of its node, for the query "block". A block does not name its chain, so a check
+// precedes the first request, and the next one after a block that cannot be of the same chain as the last. The check is an eth_call
+// whose one response has the chain id and a block's position, because a URL can lead to several nodes. Without it, it is eth_chainId.
 type chainCheck struct {
 	mutex       sync.Mutex
+	call        callSupport
 	isConfirmed bool
 	// isDenied is set from a check that was denied until the next response, which shows whether that applied to the method alone.
 	isDenied                         bool
@@ -33,7 +51,22 @@ type chainCheck struct {
 
 type blockPosition struct{ number, timestamp uint64 }
 
-func computeDistance(a, b uint64) float64 { return float64(max(a, b) - min(a, b)) }
+// isTooFar reports whether the two blocks cannot be of one chain, in which a higher number has no earlier timestamp.
+func (c *chainCheck) isTooFar(lower, higher blockPosition) bool {
+	if lower.number > higher.number {
+		lower, higher = higher, lower
+	}
+	// Timestamps count whole seconds.
+	seconds := float64(max(higher.timestamp, lower.timestamp)-lower.timestamp) + 1
+	return float64(higher.number-lower.number) > maxBlockNumberSlack+c.maxBlocksPerSecond*seconds
+}
+
+// resetCallSupport makes the next check an eth_call. The caller holds the mutex.
+func (c *chainCheck) resetCallSupport() {
+	if c.call != callSupported {
+		c.call = callUnknown
+	}
+}
 
 // revokeConfirmation takes in a sign of another chain. The caller holds the mutex.
 func (c *chainCheck) revokeConfirmation() {
@@ -41,6 +74,7 @@ func (c *chainCheck) revokeConfirmation() {
 		c.doublingCount = min(c.doublingCount+1, maxDoublingCount)
 	}
 	c.isConfirmed, c.last, c.pendingRoundCount = false, nil, minRoundCount<<c.doublingCount
+	c.resetCallSupport()
 }
 
 // handleFailure takes in that a response was a failure.
@@ -49,13 +83,25 @@ func (c *chainCheck) handleFailure() {
 	defer c.mutex.Unlock()
 	if c.isDenied {
 		c.isConfirmed, c.isDenied = false, false
+		c.resetCallSupport()
 	}
 }
 
-func (c *chainCheck) isCheckDue() bool {
+// getDueCheck returns whether a check is due, and whether it is an eth_call.
+func (c *chainCheck) getDueCheck() (isDue, isCall bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.isConfirmed
+	return !c.isConfirmed, c.call != callFailed && c.call != callRefused
+}
+
+// refuseCall makes the next check an eth_chainId and returns true, unless an eth_call has passed before.
+func (c *chainCheck) refuseCall() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.call != callSupported {
+		c.call = callRefused
+	}
+	return c.call == callRefused
 }
 
 // acceptBlock fails, and calls for a new check, if the block may not be of the chain that was confirmed.
@@ -63,8 +109,7 @@ func (c *chainCheck) acceptBlock(number, timestamp uint64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isDenied = false
-	// Timestamps count whole seconds.
-	if last := c.last; last != nil && computeDistance(number, last.number) > maxBlockNumberSlack+c.maxBlocksPerSecond*(computeDistance(timestamp, last.timestamp)+1) {
+	if last := c.last; last != nil && c.isTooFar(*last, blockPosition{number, timestamp}) {
 		c.revokeConfirmation()
 		return errors.New("block " + strconv.FormatUint(number, 10) + " is too far from block " + strconv.FormatUint(last.number, 10) + ", so the next request checks chainId")
 	}
@@ -79,18 +124,77 @@ func (c *chainCheck) acceptBlock(number, timestamp uint64) error {
 	return nil
 }
 
-// BuildChainRequest returns the request that must succeed, by ParseChainResponse, before that of BuildRequest is sent, and false if none is needed.
+// BuildChainRequest returns the next request that must succeed, by ParseChainResponse, before that of BuildRequest is sent, and false if none is needed.
 func (f *Feed) BuildChainRequest() (Request, bool) {
-	if format := f.getEthereumFormat(); format == nil || format.query != queryBlock || !format.chain.isCheckDue() {
+	format := f.getEthereumFormat()
+	if format == nil || format.query != queryBlock {
+		return Request{}, false
+	}
+	isDue, isCall := format.chain.getDueCheck()
+	if !isDue {
 		return Request{}, false
 	}
 	request := f.BuildRequest(core.FetchRequest{})
-	request.Body = []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_chainId","params":[]}`)
+	if request.Body = []byte(chainIDRequestBody); isCall {
+		request.Body = []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_call","params":[` + new(callBatch).encodeTransaction() + `,"latest"]}`)
+	}
 	return request, true
 }
 
-// ParseChainResponse takes in the response to BuildChainRequest. With an error, the result is that of the whole fetch.
-func (f *Feed) ParseChainResponse(response Response) (core.FetchResult, error) {
+// ParseChainResponse takes in the response to a request of BuildChainRequest. With an error, the result is that of the whole fetch.
+func (f *Feed) ParseChainResponse(request Request, response Response) (core.FetchResult, error) {
+	if string(request.Body) == chainIDRequestBody {
+		return f.parseChainID(response)
+	}
+	return f.parseChainCall(response)
+}
+
+// HandleChainFailure takes in that a request of BuildChainRequest has failed with outcome, with or without a response.
+func (f *Feed) HandleChainFailure(request Request, outcome core.Outcome) {
+	c := f.getEthereumFormat().chain
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case string(request.Body) == chainIDRequestBody:
+		c.resetCallSupport()
+	case outcome != core.OutcomeFailed:
+	case c.call == callUnknown:
+		c.call = callFailed
+	case c.call == callRetried:
+		c.call = callRefused
+	}
+}
+
+func (f *Feed) parseChainCall(response Response) (core.FetchResult, error) {
+	format := f.getEthereumFormat()
+	document, _ := parseResponseJSON(response.Body) // ParseBatchResponse reports invalid JSON.
+	failure, isSuccess := document.find("error"), response.Status/100 == 2
+	encoded, _ := wire.DecodeHex(document.findText("result"))
+	output, isValid := new(callBatch).decodeOutput(encoded)
+	c := format.chain
+	if !isSuccess || !failure.isAbsent() || !isValid {
+		// Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
+		isRefused := isUnsupportedMethod(failure) || slices.Contains([]int{400, 403, 405}, response.Status) || isSuccess && !document.find("result").isAbsent() ||
+			isSuccess && !failure.isAbsent() && failure.findText("code") != "-32603" && classifyRPCError(failure) != core.OutcomeThrottled
+		if isRefused && c.refuseCall() {
+			return core.FetchResult{}, nil
+		} else if result, err := ParseBatchResponse([]*Feed{f}, response); err != nil {
+			return result.FetchResult, err
+		}
+		return core.FetchResult{Outcome: core.OutcomeFailed}, errors.New("eth_call result is malformed")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if output.chainID != format.chainID {
+		c.revokeConfirmation()
+		return core.FetchResult{Outcome: core.OutcomeRejected}, format.buildChainError(output.chainID)
+	}
+	c.confirm(f.Source, false)
+	c.call, c.last, c.pendingRoundCount = callSupported, &blockPosition{output.blockNumber, output.timestamp}, 0
+	return core.FetchResult{}, nil
+}
+
+func (f *Feed) parseChainID(response Response) (core.FetchResult, error) {
 	format := f.getEthereumFormat()
 	document, _ := parseResponseJSON(response.Body) // ParseResponse reports invalid JSON.
 	failure := document.find("error")
@@ -108,8 +212,17 @@ func (f *Feed) ParseChainResponse(response Response) (core.FetchResult, error) {
 		c.revokeConfirmation()
 		return core.FetchResult{Outcome: core.OutcomeRejected}, format.buildChainError(chainID)
 	}
-	c.isConfirmed, c.isDenied, c.maxBlocksPerSecond = true, isDenied, float64(max(f.Source.Contract.MaxVersionsPerSecond, maxBlocksPerSecond))
+	if c.call == callFailed {
+		c.call = callRetried
+	} else if c.call == callRefused {
+		c.confirm(f.Source, isDenied)
+	}
 	return core.FetchResult{}, nil
+}
+
+// confirm admits requests for blocks. The caller holds the mutex.
+func (c *chainCheck) confirm(source *Source, isDenied bool) {
+	c.isConfirmed, c.isDenied, c.maxBlocksPerSecond = true, isDenied, float64(max(source.Contract.MaxVersionsPerSecond, maxBlocksPerSecond))
 }
 
 // isUnsupportedMethod reports whether failure has a code of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer, or a message that says so.

@@ -7,6 +7,7 @@ import type { WorkerMessage } from '../src/engine/messages.ts';
 import type { Feed } from '../src/index.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import { Driver } from '../src/worker/driver.ts';
+import { encodeChainState } from './chain-state.ts';
 import { declareFeed, PARSING_CASES } from './parsing-cases.ts';
 
 const messages: WorkerMessage[] = [];
@@ -34,7 +35,7 @@ interface Reply {
 
 type Outcome = { content: string; version?: bigint; publishedAt?: number } | { failure: string };
 
-async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = {} }: Reply, chainId = '0x1'): Promise<[unknown, Outcome]> {
+async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = {} }: Reply, chainId = 1): Promise<[unknown, Outcome]> {
   const { document, parameters, isVersioned } = getDefinition(feed);
   const handle = nextHandle++;
   messages.length = 0;
@@ -43,8 +44,8 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
     await waitForTask();
     expect(findMessage('subscription_failed')).toBeUndefined();
     const first = await vi.waitUntil(() => findMessage('fetch'), { timeout: 20_000, interval: 2 });
-    if (first.httpRequest.body?.includes('eth_chainId')) {
-      driver.handleMessage({ type: 'response', request: first.request, status: 200, headers: '', body: new TextEncoder().encode(JSON.stringify({ result: chainId })) });
+    if (first.httpRequest.body === PARSING_CASES.chainCallBody && document.includes('"query":"block"')) {
+      driver.handleMessage({ type: 'response', request: first.request, status: 200, headers: '', body: new TextEncoder().encode(JSON.stringify({ result: encodeChainState(0, 0, chainId) })) });
       await waitForTask();
     }
     const { request, httpRequest } = findMessage('fetch') ?? first;
@@ -63,7 +64,7 @@ async function runInModule(feed: Feed<unknown>, { body, status = 200, headers = 
 
 test('clients-12: the module requests no block from a node of another chain', { timeout: 30_000 }, async () => {
   const feed = declareFeed({ kind: 'ethereum', key: 'other-chain', scope: 'private' });
-  expect(await runInModule(feed, { body: '' }, '0x7a69')).toMatchObject([{ body: expect.stringContaining('eth_chainId') }, { failure: 'provider_rejected' }]);
+  expect(await runInModule(feed, { body: '' }, 31337)).toMatchObject([{ body: PARSING_CASES.chainCallBody }, { failure: 'provider_rejected' }]);
 });
 
 test('the Worker sends a request relative to the page, and aborts it on unsubscribe', { timeout: 30_000 }, async () => {

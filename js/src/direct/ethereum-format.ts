@@ -45,6 +45,19 @@ function isUnsupportedMethod(body: Uint8Array): boolean {
   }
 }
 
+/** Reports whether a response without valid output refuses the `eth_call` that checks the chain. */
+function isCallRefused(body: Uint8Array, { ok, status }: Response): boolean {
+  if (isUnsupportedMethod(body) || status === 400 || DENIED_STATUSES.includes(status)) return true;
+  try {
+    const document = parseTree(new TextDecoder().decode(body));
+    const failure = findNode(document, ['error']);
+    // Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
+    return ok && (!!findNode(document, ['result']) || (!!failure && findNode(failure, ['code'])?.text !== '-32603' && classifyRpcError(failure) !== 'throttled'));
+  } catch {
+    return false; // The caller reports invalid JSON.
+  }
+}
+
 function classifyRpcError(failure: JsonNode): FailureKind {
   const [code = '', ...texts] = ['code', 'message', 'data'].map((key) => findNode(failure, [key])?.text ?? '');
   // Nodes have no common code for a revert.
@@ -127,6 +140,10 @@ export class EthereumFormat implements DirectFormat {
 
   getChainRequest(chain: ChainCheck): ChainRequest | undefined {
     if (chain.isConfirmed) return undefined;
+    if (chain.isCallDue) {
+      const request = this.buildRpcRequest('eth_call', [{ data: `0x${encodeCreationCode([])}` }, 'latest']);
+      return { request, isCall: true, confirmChain: (body, response) => this.confirmChainByCall(chain, body, response) };
+    }
     const confirmChain = (body: Uint8Array, { ok, status }: Response): boolean => {
       // A node or a proxy that does not offer the method cannot be checked.
       const isUnsupported = isUnsupportedMethod(body);
@@ -141,7 +158,7 @@ export class EthereumFormat implements DirectFormat {
       chain.confirm(isDenied);
       return true;
     };
-    return { request: this.buildRpcRequest('eth_chainId', []), confirmChain };
+    return { request: this.buildRpcRequest('eth_chainId', []), isCall: false, confirmChain };
   }
 
   buildRequest(): HttpRequest {
@@ -150,6 +167,22 @@ export class EthereumFormat implements DirectFormat {
 
   parseResponse(body: Uint8Array, headers: Headers): Reading {
     return this.batch ? this.parseCallResponse([this], body, headers)(0) : { ...parseBlock(parseRpcResult(this.options, body)), ...readCacheHeaders(headers) };
+  }
+
+  private confirmChainByCall(chain: ChainCheck, body: Uint8Array, response: Response): boolean {
+    let output: BatchOutput;
+    try {
+      if (!response.ok) return isCallRefused(body, response) && chain.refuseCall();
+      const encoded = parseRpcResult(this.options, body).text.toLowerCase();
+      output = decodeOutput(/^0x[0-9a-f]*$/.test(encoded) ? encoded.slice(2) : '', [], true);
+    } catch (error) {
+      if (isCallRefused(body, response) && chain.refuseCall()) return true;
+      throw error;
+    }
+    if (output.chainId !== this.options.chainId) chain.revokeConfirmation();
+    this.checkChainId(output.chainId);
+    chain.confirmPosition(output.blockNumber, output.timestamp);
+    return true;
   }
 
   private checkChainId(chainId: number): void {

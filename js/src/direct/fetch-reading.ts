@@ -1,7 +1,7 @@
 import { Deadline } from '../deadline.ts';
 import { toError, withTimeout } from '../errors.ts';
 import { readBody, type ProviderClient } from '../provider-client.ts';
-import type { FeedDefinition, Reading } from '../sources/feed-definition.ts';
+import type { ChainRequest, FeedDefinition, Reading } from '../sources/feed-definition.ts';
 import type { Entry } from '../value-store.ts';
 import type { BatchReadings } from './batch-versions.ts';
 import { ProviderError } from './provider-error.ts';
@@ -53,18 +53,18 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
   const abort = (): void => controller.abort(signal.reason);
   let timer: ReturnType<typeof setTimeout> | undefined;
   let response: Response | undefined;
+  let check: ChainRequest | undefined;
   signal.addEventListener('abort', abort);
   try {
     if (first.format.prepare) await withTimeout('loading the verifier', PREPARE_TIMEOUT_MS, first.format.prepare());
     signal.throwIfAborted();
     timer = setTimeout(() => controller.abort(new Error(`request timed out after ${REQUEST_TIMEOUT_MS} ms`)), REQUEST_TIMEOUT_MS);
-    const check = chain && first.format.getChainRequest?.(chain);
-    if (check) {
+    while ((check = chain && first.format.getChainRequest?.(chain))) {
       response = await client.send(first, check.request, controller.signal);
       let checkBody = new Uint8Array();
       for await (checkBody of readBody(response, false));
       if (!check.confirmChain(checkBody, response)) throw classifyStatus(response, checkBody);
-      response = undefined;
+      response = check = undefined;
       controller.signal.throwIfAborted();
       takeToken?.();
     }
@@ -92,6 +92,7 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
     if (response) chain?.handleFailure();
     // A JSON-RPC throttle has the status 200.
     const { message, kind, isDivisible } = toProviderError(error);
+    if (check && !signal.aborted) chain?.handleCheckFailure(check.isCall, kind);
     const failure = new ProviderError(message, kind, response ? parseRetryAfter(response.headers) : 0, isDivisible);
     for (const feed of feeds) client.retryDelays.add(feed, failure);
     throw failure;

@@ -62,6 +62,8 @@ export interface Reading {
 /** The request for a node's chain id. */
 export interface ChainRequest {
   request: HttpRequest;
+  /** Set for an `eth_call`. */
+  isCall: boolean;
   /** Returns false for an HTTP error that says nothing about the method. Throws for another chain, or for an error inside a successful response. */
   confirmChain(body: Uint8Array, response: Response): boolean;
 }
@@ -70,7 +72,7 @@ export interface ChainRequest {
 export interface DirectFormat {
   /** Loads what the other methods need. Only an oracle has it. */
   prepare?(): Promise<void>;
-  /** Returns the request that must succeed before that of `buildRequest`, if one is due. It applies only to a format without `batch`, which is the query `block`. */
+  /** Returns the next request that must succeed before that of `buildRequest`, if one is due. It applies only to a format without `batch`, which is the query `block`. */
   getChainRequest?(chain: ChainCheck): ChainRequest | undefined;
   buildRequest(): HttpRequest;
   parseResponse(body: Uint8Array, headers: Headers, signers?: string): Reading;
