@@ -24,6 +24,35 @@ function moveUserInfo(request: UncachedRequest): UncachedRequest {
   return { ...request, url, headers: [...request.headers, ['Authorization', `Basic ${credentials}`]] };
 }
 
+/** Reports whether the browser's HTTP cache may reuse `response`, if it came from the network or that cache. CORS exposes all three headers. */
+function isReusable({ url, headers }: Response): boolean {
+  const directives = headers.get('Cache-Control') ?? '';
+  if (!url || /no-store/i.test(directives)) return false;
+  // A revalidation by `Last-Modified` tells neither users nor the changes of one second apart.
+  if (headers.has('Last-Modified')) return true;
+  if (/no-cache(?!=)/i.test(directives)) return false;
+  if (/(max-age|stale-while-revalidate)="?0*[1-9]/i.test(directives)) return true;
+  // Any date can lie ahead by the provider's clock. `0` and `-1` mean that the response has expired.
+  return !/max-age=/i.test(directives) && /\d:\d/.test(headers.get('Expires') ?? '');
+}
+
+/** Calls the application's `fetch` with the cache mode `no-store`. Rejects if it has not read that mode and the cache may have answered. */
+async function sendThroughOption(send: NonNullable<UncachedRequest['fetch']>, url: string, init: RequestInit): Promise<Response> {
+  let cache: RequestCache | undefined;
+  const response = await send(url, {
+    ...init,
+    get cache() {
+      return (cache ??= 'no-store');
+    },
+    set cache(mode) {
+      cache = mode;
+    },
+  });
+  if (['no-store', 'reload'].includes(cache ?? '') || !isReusable(response)) return response;
+  response.body?.cancel().catch(() => undefined);
+  throw new Error("the source's fetch must pass on init.cache, because the browser's HTTP cache can answer with an outdated or another user's response");
+}
+
 /**
  * Sends requests that the browser's HTTP cache cannot answer.
  * The cache mode `no-store` makes Chromium skip its preflight cache too, so a GET with a preflight uses a
@@ -66,6 +95,8 @@ export class UncachedFetcher {
     const sendWith = (init: RequestInit): Promise<Response> => (request.fetch ?? fetch)(url, { method, headers, body, signal, ...init });
     // Browsers do not cache the response to a POST.
     if (method === 'POST') return sendWith({ cache: 'default' });
+    // That function may replace the headers, and so drop `Cache-Control`.
+    if (request.fetch) return sendThroughOption(request.fetch, url, { method, headers, body, signal });
     const hasPreflight = !url.startsWith('/') && headers.some(([name]) => !SAFELISTED_HEADER.test(name));
     // An open stream would hold the cache's lock on its URL.
     if (request.isStream || !hasPreflight) return sendWith({ cache: 'no-store' });

@@ -1,8 +1,10 @@
-import { expect, test, vi } from 'vitest';
+import { afterEach, expect, test, vi } from 'vitest';
 import { UncachedFetcher, type UncachedRequest } from '../src/http-cache.ts';
 
 const KEY_HEADER: UncachedRequest['headers'] = [['x-api-key', 'demo']];
 const CACHEABLE = { 'Cache-Control': 'public, max-age=60' };
+
+afterEach(() => void vi.unstubAllGlobals());
 
 /** Sends one request per element of `responses`, and returns how each call of `fetch` avoided the cache. */
 async function listBypasses(request: Partial<UncachedRequest>, responses: Record<string, string>[], isHeaderAllowed = true): Promise<string[]> {
@@ -15,7 +17,8 @@ async function listBypasses(request: Partial<UncachedRequest>, responses: Record
       return hasHeader && !isHeaderAllowed ? Promise.reject(new TypeError('Failed to fetch')) : Promise.resolve(new Response('1', { headers }));
     };
     const defaults = { method: 'GET', url: 'https://api.test/price', headers: KEY_HEADER, body: undefined, isStream: false, isPrivate: false };
-    await fetcher.send({ ...defaults, ...request, fetch }, new AbortController().signal);
+    vi.stubGlobal('fetch', fetch);
+    await fetcher.send({ ...defaults, ...request }, new AbortController().signal);
   }
   return bypasses;
 }
@@ -61,4 +64,52 @@ test.for(['https://user:SECRET@api.test/SECRET', '/prices?key=SECRET'])('an erro
   const fetch = (sentUrl: string): Promise<Response> => Promise.reject(new TypeError(`cannot fetch ${sentUrl} now`));
   const sending = new UncachedFetcher().send({ method: 'GET', url, headers: [], body: undefined, isStream: false, isPrivate: false, fetch }, new AbortController().signal);
   await expect(sending).rejects.toThrow('cannot fetch (URL) now');
+});
+
+type FetchOption = NonNullable<UncachedRequest['fetch']>;
+
+/** Returns the body that Bob gets, or its error, after Alice has sent two requests through a cache that keeps every response with `headers`. */
+async function sendAsSecondUser(buildInit: (init: RequestInit, user: string) => RequestInit, headers: Record<string, string>): Promise<string> {
+  const fetcher = new UncachedFetcher();
+  let cachedUser: string | undefined;
+  const sendAs = (user: string): Promise<string> => {
+    const fetch: FetchOption = (url, init) => {
+      const { cache, headers: requestHeaders } = buildInit(init, user);
+      const isBypassed = cache === 'no-store' || new Headers(requestHeaders).has('Cache-Control');
+      return Promise.resolve(Object.defineProperty(new Response(isBypassed ? user : (cachedUser ??= user), { headers }), 'url', { value: url }));
+    };
+    const request = { method: 'GET', url: 'https://api.test/account', headers: KEY_HEADER, body: undefined, isStream: false, isPrivate: false, fetch };
+    return fetcher.send(request, new AbortController().signal).then((response) => response.text(), String);
+  };
+  for (const user of ['alice', 'alice']) await sendAs(user);
+  return sendAs('bob');
+}
+
+const passSignal = ({ signal }: RequestInit): RequestInit => ({ signal });
+
+test.for<Record<string, string>>([
+  { 'Cache-Control': 'private, max-age=30' },
+  { 'Cache-Control': 'max-age=0, stale-while-revalidate=9' },
+  { 'Cache-Control': 'no-cache', 'Last-Modified': 'Sat, 09 Jan 2027 12:00:00 GMT' },
+  { Expires: 'Sat, 09 Jan 2027 12:00:00 GMT' },
+])('web-8: a fetch option that drops init.cache gets no response with %j', async (headers) => {
+  expect(await sendAsSecondUser(passSignal, headers)).toContain('must pass on init.cache');
+  expect(await sendAsSecondUser((init) => Object.assign(init, { cache: 'default' }), headers)).toContain('must pass on init.cache');
+});
+
+test('web-8: a fetch option that replaces the headers still bypasses the cache', async () => {
+  expect(await sendAsSecondUser((init, user) => ({ ...init, headers: { Authorization: user } }), CACHEABLE)).toBe('bob');
+});
+
+test.for<Record<string, string>>([{}, { 'Cache-Control': 'no-cache, max-age=5' }, { 'Cache-Control': 'max-age=0, s-maxage=5' }, { 'Cache-Control': 'no-store', 'Last-Modified': 'x' }, { Expires: '0' }])(
+  'web-8: a fetch option that drops init.cache keeps working with %j, which no cache reuses',
+  async (headers) => {
+    const fetch: FetchOption = (url) => Promise.resolve(Object.defineProperty(new Response('1', { headers }), 'url', { value: url }));
+    const request = { method: 'GET', url: '/account', headers: [], body: undefined, isStream: false, isPrivate: true, fetch };
+    expect(await (await new UncachedFetcher().send(request, new AbortController().signal)).text()).toBe('1');
+  },
+);
+
+test.fails('web-8: a fetch option that reads init.cache and then overrides it gets no cached response', async () => {
+  expect(await sendAsSecondUser((init) => ({ ...init, cache: 'default' }), CACHEABLE)).not.toBe('alice');
 });
