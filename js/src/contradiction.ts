@@ -51,6 +51,8 @@ export class Contradiction {
     const growth = hasStopped ? 0 : Number(current.version - first.version);
     if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / Math.max(elapsedMs - unchangedMs, 1))) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
+    // A replica that is stuck from its first response looks like a numbering that has restarted and rests. Only the latter advances again.
+    if (!this.contract.isUnversioned && current.version < shown.version && !isShownFromPeer && !this.mayHaveOtherOwner) return false;
     // Without versions, only its publish times show that a replica advances.
     const quietMs = this.contract.isUnversioned ? unchangedMs : elapsedMs;
     return isRepeated && !(hasLostTime && !isShownFromPeer) && quietMs >= QUIET_TIME_MS && (maxInterval === 0 || maxInterval > quietMs);

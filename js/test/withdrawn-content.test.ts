@@ -86,7 +86,7 @@ test('after a reload, an earlier publication that Age dates before the stored on
   expect(states.at(-1)).toMatch(/^stale \w+ v\d+ 2$/);
 });
 
-async function expectFloorAgainstStuckReplica(scope: 'public' | 'private'): Promise<void> {
+async function expectFloorAgainstStuckReplica(scope: 'public' | 'private', firstVersion = 139): Promise<void> {
   let version = 158;
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version, price: version }));
   const feed = declarePrices({ fetch, scope, response: { version: 'version', content: 'price' }, timing: TIMING });
@@ -94,7 +94,7 @@ async function expectFloorAgainstStuckReplica(scope: 'public' | 'private'): Prom
   await watchFeed(mesh, feed);
   await advance(10_000);
   mesh.close();
-  version = 139;
+  version = firstVersion;
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   for (; version < 145; version++) await advance(1000);
   await advance(180_000);
@@ -102,6 +102,23 @@ async function expectFloorAgainstStuckReplica(scope: 'public' | 'private'): Prom
 }
 
 test('after a reload, a replica that advances and then sticks does not lower the version', () => expectFloorAgainstStuckReplica('public'));
+
+test('lag-11: nor does one that is stuck from its first response', () => expectFloorAgainstStuckReplica('public', 145));
+
+test('after a reload, a numbering that has restarted and rested is followed once it advances', async () => {
+  let version = 100_000;
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version, price: version }));
+  const feed = declarePrices({ fetch, response: { version: 'version', content: 'price' }, timing: TIMING });
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  mesh.close();
+  version = 90_000;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  await advance(180_000);
+  version++;
+  await advance(5000);
+  expect(states.at(-1)).toMatch(/^live .*90001$/);
+});
 
 // The test of web-9 has the same inputs from another user, and needs the lower version.
 test.fails('lag-11: nor does it in a private feed whose user is unknown', () => expectFloorAgainstStuckReplica('private'));
