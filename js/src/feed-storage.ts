@@ -67,7 +67,7 @@ export class FeedStorage {
     const { store } = this;
     let reading: Promise<{ entry: StoredEntry | undefined } | undefined> | undefined;
     for (let waitedMs = 0, failureCount = 0; !this.isClosed; ) {
-      reading ??= Promise.all(this.readKeys.map((keys) => store.read(...keys))).then(
+      reading ??= Promise.all(this.readKeys.map((keys) => store.read(...keys, this.isPrivate))).then(
         (entries) => ({ entry: entries.reduce((a, b) => (!a || (b && isBefore(a, b)) ? b : a)) }),
         (error: unknown) => (store.reportError(error), isStorageDenied(error) ? { entry: undefined } : undefined),
       );

@@ -52,6 +52,8 @@ export class ValueStore {
    * The oldest write is first.
    */
   private readonly lastKeys = new Map<string, { key: IDBValidKey; writtenAt: number }>();
+  /** Resolves when the connection's `cleanEntries` has started its last transaction, or has failed. */
+  private cleaning: Promise<void> | undefined;
   private hasReportedError = false;
   private readonly onError: (error: Error) => void;
 
@@ -62,9 +64,11 @@ export class ValueStore {
   /**
    * Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. Rejects if that is unknown.
    * It moves the row of `format1Feed`, which no later feed id may inherit, and which that release would show again after a rollback.
+   * With `isPrivate` it waits until the rows have their hashed keys, because that move would bring a deleted row back.
    */
-  async read(feed: string, format1Feed?: string): Promise<StoredEntry | undefined> {
-    const [rows, format1Rows] = await this.run((database) => {
+  async read(feed: string, format1Feed?: string, isPrivate = false): Promise<StoredEntry | undefined> {
+    const [rows, format1Rows] = await this.run(async (database) => {
+      if (isPrivate) await this.cleaning;
       const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
       // An array sorts after every string, so the range covers all versions of the feed.
       const readRows = (key: string): Promise<Row[]> => waitForRequest(store.getAll(IDBKeyRange.bound([key], [key, []])) as IDBRequest<Row[]>);
@@ -75,8 +79,8 @@ export class ValueStore {
     if (format1Feed !== undefined && format1Row) {
       const isLater = !highest || (highest.version < format1Row.version && (highest.epoch === 0 || highest.storedAt < format1Row.storedAt));
       const inherited = isLater ? { ...format1Row, epoch: highest?.epoch ?? 0 } : undefined;
-      // A private feed's row has nothing to show, and must not be copied under a key that names its parameters.
-      if (format1Row.content) await this.replaceRows(format1Feed, feed, inherited);
+      // A private feed's row must not be copied under a key that names its parameters.
+      if (!isPlainPrivateKey(feed)) await this.replaceRows(format1Feed, feed, inherited);
       if (inherited) return inherited;
     }
     if (!highest) return undefined;
@@ -160,7 +164,7 @@ export class ValueStore {
     const database = await waitForRequest(request);
     database.onversionchange = database.onclose = () => this.close();
     this.isOpen = true;
-    cleanEntries(database).catch(() => undefined); // The next tab tries again.
+    this.cleaning = cleanEntries(database).catch(() => undefined); // The next tab tries again.
     return database;
   }
 }

@@ -141,6 +141,19 @@ test.for(['storageId', 'format1Id'] as const)('the parameters of a private feed 
   expect(await dumpStorage()).not.toMatch(/alice|bob/);
 });
 
+test('a private row of release 0.1.0 is the floor of the first endpoint only', async () => {
+  const declareAccount = (url: string): typeof prices => declarePrices({ scope: 'private', trust: undefined, url, pollIntervalMs: 1000 });
+  const entry = { epoch: 0, version: 20n, revision: 0n, content: undefined, publishedAt: undefined, record: undefined };
+  await new ValueStore(() => undefined).write(`"test"${getDefinition(declareAccount('/first')).format1Id}`, entry);
+  server.version = 19;
+  for (const [url, expected] of [['/first', ['loading']], ['/second', ['loading', 'live v19 100']], ['/first', ['loading']]] as const) {
+    localStorage.clear();
+    const mesh = openMesh();
+    expect(await watchFeed(mesh, declareAccount(url))).toEqual(expected);
+    mesh.close();
+  }
+});
+
 test.for([{}, { version: 'version' }])('the publish time of one user does not keep the next one loading (%j)', async (layout) => {
   const feed = declarePrices({ scope: 'private', trust: undefined, pollIntervalMs: 1000, response: { ...layout, content: 'price', publishedAt: { header: 'Updated-At' } } });
   Object.assign(server, { version: 50, headers: { 'Updated-At': String(Date.now() - 86_400_000) } });
