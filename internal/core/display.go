@@ -35,6 +35,7 @@ type display struct {
 	catchUpUntil Time
 	floor        *floor
 	forks        *displayedForks
+	restoredLag  *restoredLag
 }
 
 // floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
@@ -47,6 +48,8 @@ type floor struct {
 	// isSigned means that the record has a valid signature of the provider, so that its position is certain.
 	isSigned bool
 	history  record.History
+	// firstHigher is the first response since the restore with a higher version.
+	firstHigher versionSample
 }
 
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
@@ -81,6 +84,7 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 		return
 	}
 	previousStatus := f.status
+	p.compareWithRestored(f)
 	status, changeAt := p.evaluateLease(f)
 	isLive, isShown := status == StatusLive, false
 	if f.catchUpUntil != 0 && (p.mayMissResults(f) || (f.isRestoredFromCopy() && p.isOutdated(f))) {
@@ -250,7 +254,7 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 		return false
 	case f.record.Version > f.displayed.Version:
 		// A higher version with an earlier time is left over from a numbering that the provider has withdrawn.
-		return contract.IsUnversioned || !p.isPublishedBeforeDisplayed(f)
+		return contract.IsUnversioned || !p.isPublishedBeforeDisplayed(f) || p.continuesRestoredNumbering(f)
 	case f.record.Compare(f.displayed) > 0 && (contract.IsUnversioned || f.record.Version == f.displayed.Version || f.record.IsPublishedAfter(f.displayed)):
 		// A higher epoch alone lowers no version, because the restored record may be from another round.
 		return true
@@ -270,7 +274,7 @@ func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
 	if f.proof == nil {
 		return StatusUnconfirmed, 0
 	}
-	leaseAt := p.getLeaseTime(f)
+	leaseAt := f.limitRestoredLease(p.getLeaseTime(f))
 	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {
 		// A relay could attach a new notice to an old record.
 		c, limit, isKnown := p.findClock(f.clock), Time(0), false

@@ -1,0 +1,79 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// A new round has not seen a restored value, so only the display can compare the provider's responses with it.
+
+const (
+	// lagDoubtTime is how long the restored version has no lease after the responses have been behind it for FreshnessBound.
+	lagDoubtTime = time.Minute
+	// maxRateFactor is how many times faster than measured a numbering may have advanced since the restore.
+	maxRateFactor = 2
+)
+
+// restoredLag shows that the provider answers from a lagging replica: a request at checkedAt has returned less than what existed at restoredAt.
+type restoredLag struct {
+	restored              *Record
+	restoredAt, checkedAt Time
+}
+
+// versionSample is a version and the time of the request that returned it.
+type versionSample struct {
+	version   uint64
+	checkedAt Time
+}
+
+// compareWithRestored notes what f.record shows about the provider while the restored value is displayed.
+func (p *Peer) compareWithRestored(f *feed) {
+	s := f.floor
+	if s == nil || f.record == nil || f.notice.checkedAt <= s.restoredAt {
+		return
+	}
+	isBehind := f.record.Version < f.displayed.Version
+	if f.descriptor.Contract.IsUnversioned {
+		isBehind = p.isPublishedBeforeDisplayed(f)
+	}
+	if isBehind && f.notice.checkedAt-s.restoredAt >= FreshnessBound {
+		f.restoredLag = &restoredLag{f.displayed, s.restoredAt, f.notice.checkedAt}
+	}
+	if f.record.Version > f.displayed.Version && (s.firstHigher.checkedAt == 0 || f.record.Version < s.firstHigher.version) {
+		s.firstHigher = versionSample{f.record.Version, f.notice.checkedAt}
+	}
+}
+
+// limitRestoredLease returns leaseAt, or an earlier time if f.record is the restored content and a lagging replica has only just reached it.
+func (f *feed) limitRestoredLease(leaseAt Time) Time {
+	lag := f.restoredLag
+	if lag == nil || f.proof.AsOf != 0 || f.notice.checkedAt-lag.checkedAt >= lagDoubtTime {
+		return leaseAt
+	}
+	if isUnversioned := f.descriptor.Contract.IsUnversioned; (isUnversioned && f.proof.Hash != lag.restored.Hash) || (!isUnversioned && f.proof.Version != lag.restored.Version) {
+		return leaseAt
+	}
+	return min(leaseAt, f.notice.checkedAt-(lag.checkedAt-lag.restoredAt))
+}
+
+// continuesRestoredNumbering reports whether the higher versions have advanced at a rate that leads to them from the restored one, whose publish time
+// must then be wrong. As in record.History, an earlier epoch rules that out: a replica may still have its numbering.
+func (p *Peer) continuesRestoredNumbering(f *feed) bool {
+	first := f.floor.firstHigher
+	if f.epoch != 0 || f.displayed.Epoch != 0 || f.floor.isSigned || first.checkedAt == 0 || f.record.Version <= first.version || f.notice.checkedAt <= first.checkedAt {
+		return false
+	}
+	rate := float64(f.record.Version-first.version) / (f.notice.checkedAt - first.checkedAt).Seconds()
+	// The restored publish time is at most WallClockTolerance ahead, or isDisplayedInFuture would have decided.
+	seconds := float64(p.getWallClock()-f.displayed.PublishedAt)/1000 + record.WallClockTolerance.Seconds() - (p.now - first.checkedAt).Seconds()
+	return float64(first.version-f.displayed.Version) <= maxRateFactor*rate*max(seconds, FreshnessBound.Seconds())
+}
+
+// GetLatestRecord returns the latest record of a feed, which a restored value can keep from being displayed, or nil.
+func (p *Peer) GetLatestRecord(id FeedID) *Record {
+	if f := p.feeds.get(id); f != nil {
+		return f.record
+	}
+	return nil
+}
