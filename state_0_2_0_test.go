@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
@@ -23,7 +24,8 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 	mesh := startMesh(t, Options{StateDirectory: directory, MaxRequestsPerMinute: new(0.0)})
 	feeds, subscriptions := map[string]*Feed[[]byte]{}, map[string]*Subscription[[]byte]{}
 	for _, scope := range []string{"public", "private"} {
-		feeds[scope] = parseFeed(t, buildStoredSource(scope), FeedOptions[[]byte]{Fetch: replyWith(func() string { return "" })})
+		// The cap forbids every request. A private feed with Fetch would wait for one.
+		feeds[scope] = parseFeed(t, buildStoredSource(scope), FeedOptions[[]byte]{})
 		subscriptions[scope] = subscribeFeed(t, mesh, feeds[scope])
 	}
 	var calls sync.WaitGroup
@@ -39,6 +41,36 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 		meshtest.WaitUntil(t, "the stored "+scope+" value shows", func() bool { return subscription.State().HasValue })
 		if state := subscription.State(); state.Version != 5 || state.Status == StatusLive {
 			t.Errorf("%s: got %+v, expected the stored version 5, not live", scope, state)
+		}
+	}
+}
+
+// web-4.
+func TestPrivateValueOfRelease020WaitsForTheSubscribersOwnResponse(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{`{"v":5}`, `{"v":6,"user":"bob"}`} {
+		directory := t.TempDir()
+		if err := os.CopyFS(directory, os.DirFS("testdata/state-0.2.0")); err != nil {
+			t.Fatal(err)
+		}
+		var isCurrent atomic.Bool
+		var requestCount atomic.Int64
+		feed := parseFeed(t, buildStoredSource("private"), FeedOptions[[]byte]{Fetch: replyWith(func() string {
+			if requestCount.Add(1); isCurrent.Load() {
+				return body
+			}
+			return `{"v":4}`
+		})})
+		subscription := subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
+		meshtest.WaitUntil(t, "a lower version has been refused", func() bool {
+			if state := subscription.State(); state.HasValue {
+				t.Fatalf("got %s before a response has confirmed or passed the stored version", state.Data)
+			}
+			return requestCount.Load() >= 2
+		})
+		isCurrent.Store(true)
+		if state := waitForStatus(t, subscription, StatusLive); string(state.Data) != body || state.Epoch != 0 {
+			t.Errorf("got %s in epoch %d, expected %s in epoch 0", state.Data, state.Epoch, body)
 		}
 	}
 }

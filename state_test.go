@@ -37,15 +37,28 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 			}
 		}
 		for index, subscription := range subscriptions {
+			// The Fetch of a private feed may be another user's, so its stored value is only the floor.
+			isHidden := strings.Contains(string(documents[index]), `"private"`)
 			meshtest.WaitUntil(t, "the lagging provider has answered", func() bool {
 				state := subscription.State()
-				if state.HasValue && (state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale) {
+				if state.HasValue && (isHidden || state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale) {
 					t.Fatalf("source %d: got %+v, expected the stored version 1079, stale", index, state)
 				}
-				return state.HasValue && requestCounts[index].Load() >= 2
+				return state.HasValue != isHidden && requestCounts[index].Load() >= 3
 			})
 		}
 		mesh.Close()
+	}
+	mesh := startMesh(t, Options{StateDirectory: directory, MaxRequestsPerMinute: new(0.0)})
+	for index, document := range documents {
+		if !strings.Contains(string(document), `"private"`) {
+			continue
+		}
+		subscription := subscribeFeed(t, mesh, parseFeed(t, string(document), FeedOptions[[]byte]{}))
+		meshtest.WaitUntil(t, "the stored value shows to a feed without credentials", func() bool { return subscription.State().HasValue })
+		if state := subscription.State(); state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale {
+			t.Errorf("source %d: got %+v, expected the stored version 1079, stale", index, state)
+		}
 	}
 }
 

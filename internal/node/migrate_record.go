@@ -25,7 +25,13 @@ func moveFormat1Record(transaction *bbolt.Tx, feed, format1ID core.FeedID) error
 	// A release that listed successors left the record in place, where it can precede a new epoch.
 	mayPrecedeEpoch := getEntry(transaction, successorsBucket, format1ID) != nil && getEntry(transaction, epochsBucket, feed) != nil
 	if movedErr == nil && (ownErr != nil || (moved.Version > own.Version && !mayPrecedeEpoch && !precedesEpoch(transaction, feed, moved, own))) {
-		if err := errors.Join(putEntry(transaction, recordsBucket, feed, encoded), deleteEntry(transaction, savedBucket, feed), putChecksum(transaction, feed)); err != nil {
+		// Without times, it can be from before or after the epoch. It is then a floor that does not show until a response confirms it.
+		isUndated := ownErr == nil && (moved.PublishedAt == 0 || own.PublishedAt == 0) && (moved.AsOf == 0 || own.AsOf == 0)
+		err := deleteEntry(transaction, ownersBucket, feed)
+		if isUndated && getEntry(transaction, epochsBucket, feed) != nil {
+			err = putEntry(transaction, ownersBucket, feed, unconfirmedOwnerTag)
+		}
+		if err = errors.Join(err, putEntry(transaction, recordsBucket, feed, encoded), deleteEntry(transaction, savedBucket, feed), putChecksum(transaction, feed)); err != nil {
 			return err
 		}
 	}

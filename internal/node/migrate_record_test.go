@@ -7,7 +7,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 const testFeedID, otherFeedID, testFormat1ID core.FeedID = 1, 2, 3
@@ -121,12 +120,19 @@ func TestRecordOfARollbackThatPrecedesAnEpochIsNotMoved(t *testing.T) {
 	}
 }
 
-// TestRecordOfARollbackToRelease010RaisesTheFloor has entries of the same form, and needs the opposite answer.
-func TestRecordOfARollbackWithoutTimesThatPrecedesAnEpochIsNotMoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "durable-9", "expected version 625", func(t *testing.T) {
+// durable-9. TestRecordOfARollbackToRelease010RaisesTheFloor has entries of the same form, and needs the higher version as its floor.
+func TestRecordOfARollbackWithoutTimesThatMayPrecedeAnEpochIsHidden(t *testing.T) {
+	for _, epoch := range []uint64{0, 1} {
 		f := migrationFixture{t, t.TempDir()}
 		f.putEntry(recordsBucket, testFormat1ID, encodeVersion(1110))
-		f.saveVersion(625, 1)
-		f.requireVersion(testFeedID, 625)
-	})
+		f.saveVersion(625, epoch)
+		for _, o := range []*owner{nil, {isAnonymous: true}} {
+			stored := f.requireVersion(testFeedID, 1110)
+			floor := separateForeignValue(o, &stored)
+			state := State{Record: &core.Record{}, Origin: core.OriginStorage, Status: core.StatusUnconfirmed}
+			if floor.hideRestored(&state, false); (state.Record == nil) != (epoch > 0) || stored.record == nil {
+				t.Errorf("epoch %d, owner %+v: got the shown record %v and the floor %q", epoch, o, state.Record, stored.record)
+			}
+		}
+	}
 }

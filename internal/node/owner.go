@@ -20,11 +20,17 @@ var ownersBucket = []byte("owners")
 // publicOwnerTag marks a public feed's record, because a source has the same feed ids in both scopes.
 var publicOwnerTag = []byte{0}
 
+// unconfirmedOwnerTag marks a record that may be from a numbering that the provider has withdrawn.
+var unconfirmedOwnerTag = []byte{1}
+
 // An owner tag is a hash of the credentials and the record, followed for a feed with Fetch by processID and the function's index.
 const credentialsHashBytes = 16
 
 // hiddenValueTimeout is longer than a replica usually lags.
 const hiddenValueTimeout = 20 * time.Second
+
+// maxCatchUpTime is how soon the responses must reach a hidden value of an earlier release to count as a lagging replica's.
+const maxCatchUpTime = 10 * time.Minute
 
 var processID = rand.Text()
 
@@ -45,13 +51,15 @@ type owner struct {
 	credentials []byte
 	// fetchID stands for the credentials that Fetch may add.
 	fetchID []byte
+	// isAnonymous is set if the requests have nothing that can identify a user beyond the feed's id.
+	isAnonymous bool
 }
 
 func selectOwner(id core.FeedID, feed *Feed) *owner {
 	if !feed.Source.IsPrivate {
 		return nil
 	}
-	o := &owner{credentials: feed.Source.AppendCredentials(nil)}
+	o := &owner{credentials: feed.Source.AppendCredentials(nil), isAnonymous: feed.Fetch == nil && !feed.Source.MayHaveCredentials()}
 	if feed.Fetch == nil {
 		return o
 	}
@@ -83,13 +91,21 @@ type foreignFloor struct {
 	isPassed       bool
 	// isRestoredHidden is set while the core has a restored value of an unknown owner, which no response has confirmed.
 	isRestoredHidden bool
+	// lastChecked is the core's latest record when limitHiddenValue last ran.
+	lastChecked *core.Record
 }
 
-// separateForeignValue removes the record from stored if it is another owner's, or of the other scope. One without a tag belongs to the first that asks.
+// separateForeignValue removes the record from stored if it is another owner's, or of the other scope.
 func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 	tag := computeOwnerTag(o, stored.record)
-	if stored.ownerTag == nil || bytes.Equal(stored.ownerTag, tag) {
+	switch {
+	case stored.record == nil || bytes.Equal(stored.ownerTag, tag):
 		return foreignFloor{}
+	case stored.ownerTag == nil:
+		// An earlier release has written it, and named no owner.
+		return foreignFloor{isRestoredHidden: o != nil && !o.isAnonymous}
+	case bytes.Equal(stored.ownerTag, unconfirmedOwnerTag):
+		return foreignFloor{isRestoredHidden: true}
 	}
 	// The Fetch of another process, or the release that ran during a rollback, may or may not have had the same credentials.
 	if o != nil {
@@ -119,7 +135,7 @@ func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, ti
 		n.call(func(now core.Time) {
 			if n.watches[id] != w || !w.foreignFloor.isRestoredHidden {
 				return
-			} else if w.fetchErr != nil || w.pending != nil {
+			} else if w.fetchErr != nil || w.pending != nil || (stored.ownerTag == nil && w.foreignFloor.checkCatchUp(n.peer.GetLatestRecord(id), stored)) {
 				n.limitHiddenValue(id, w, stored, timeout)
 				return
 			}
@@ -130,6 +146,22 @@ func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, ti
 			_, w.storeErr = n.peer.Subscribe(now, w.feed.Descriptor, options)
 		})
 	})
+}
+
+// checkCatchUp reports whether the responses, of which latest is the last, can be a lagging replica's that reaches stored within maxCatchUpTime.
+// It is called once in each hiddenValueTimeout.
+func (f *foreignFloor) checkCatchUp(latest *core.Record, stored storedValue) bool {
+	previous := f.lastChecked
+	f.lastChecked = latest
+	target, err := record.Decode(stored.record)
+	if previous == nil || latest == nil || err != nil {
+		return err == nil
+	}
+	progress, distance := float64(latest.PublishedAt-previous.PublishedAt), float64(target.PublishedAt-latest.PublishedAt)
+	if latest.PublishedAt == 0 || target.PublishedAt == 0 {
+		progress, distance = float64(latest.Version)-float64(previous.Version), float64(target.Version)-float64(latest.Version)
+	}
+	return progress > 0 && distance/progress <= float64(maxCatchUpTime/hiddenValueTimeout)
 }
 
 // hideRestored removes a restored value of an unknown owner from state, until the provider has returned the same.

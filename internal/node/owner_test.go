@@ -12,6 +12,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
@@ -57,11 +58,50 @@ func TestHiddenValueThatTheProviderContradictsIsLeftInANewEpoch(t *testing.T) {
 	}
 }
 
+// web-4.
 func TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials(t *testing.T) {
-	knownbug.ExpectFailure(t, "web-4", "the record of an unknown owner is shown", func(t *testing.T) {
+	for members, expected := range map[string]bool{
+		`"url":"http://api.test/alice"`:                           false,
+		`"url":"http://api.test","headers":{"Authorization":"b"}`: true,
+		`"url":"http://api.test/{k}","secrets":{"k":"bob"}`:       true,
+		`"url":"http://bob@api.test"`:                             true,
+		`"url":"http://api.test/bob","endpointGroup":"accounts"`:  true,
+	} {
+		source, err := provider.ParseSource([]byte(`{"key":"k","scope":"private",` + members + `}`))
+		requireSuccess(t, err)
+		feed, err := source.NewFeed(nil)
+		requireSuccess(t, err)
 		stored := storedValue{record: []byte("record")}
-		if floor := separateForeignValue(&owner{credentials: []byte("bob")}, &stored); !floor.isRestoredHidden && stored.record != nil {
-			t.Error("the record of an unknown owner is shown")
+		if floor := separateForeignValue(selectOwner(1, &Feed{Feed: feed}), &stored); floor.isRestoredHidden != expected || stored.record == nil {
+			t.Errorf("%s: got %+v and the record %q, expected the record with isRestoredHidden %t", members, floor, stored.record, expected)
+		}
+	}
+}
+
+func TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt(t *testing.T) {
+	stored := storedValue{record: (&core.Record{Version: 1079, PublishedAt: 900_000}).Encode()}
+	for _, test := range []struct {
+		previous, latest core.Record
+		expected         bool
+	}{
+		{core.Record{Version: 1022}, core.Record{Version: 1042}, true},
+		{core.Record{Version: 1042}, core.Record{Version: 1042}, false},
+		{core.Record{Version: 7}, core.Record{Version: 27}, false},
+		{core.Record{Version: 7, PublishedAt: 800_000}, core.Record{Version: 8, PublishedAt: 820_000}, true},
+		{core.Record{Version: 1022, PublishedAt: 1000}, core.Record{Version: 1042, PublishedAt: 21_000}, false},
+	} {
+		var floor foreignFloor
+		if !floor.checkCatchUp(nil, stored) || !floor.checkCatchUp(&test.previous, stored) || floor.checkCatchUp(&test.latest, stored) != test.expected {
+			t.Errorf("from %+v to %+v: expected %t after two checks that pass", test.previous, test.latest, test.expected)
+		}
+	}
+}
+
+func TestValueOfTheOtherScopeIsTheFloor(t *testing.T) {
+	knownbug.ExpectFailure(t, "durable-5", "is no floor", func(t *testing.T) {
+		stored := storedValue{record: (&core.Record{Version: 7, HasContent: true, Content: []byte("1")}).Encode(), ownerTag: publicOwnerTag}
+		if separateForeignValue(&owner{}, &stored); stored.record == nil {
+			t.Error("the public record is no floor of the private feed, so a lower version starts an epoch")
 		}
 	})
 }

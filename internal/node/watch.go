@@ -208,7 +208,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
 			w.credentialsID, w.owner = n.selectCredentialsID(&feed), selectOwner(id, &feed)
 			w.foreignFloor = separateForeignValue(w.owner, &restored)
-			if w.owner == nil {
+			if w.owner == nil && !w.foreignFloor.isRestoredHidden {
 				w.stored = decodeStoredValue(restored)
 			}
 			n.watches[id] = w
@@ -219,7 +219,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				delete(n.watches, id)
 				return
 			}
-			if w.foreignFloor.isRestoredHidden {
+			if w.foreignFloor.isRestoredHidden && w.owner != nil {
 				n.limitHiddenValue(id, w, restored, hiddenValueTimeout)
 			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {

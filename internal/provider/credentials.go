@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // HasSameCredentials reports whether s and other agree in what can identify a user and is no part of a feed's id.
@@ -23,4 +24,9 @@ func (s *Source) AppendCredentials(text []byte) []byte {
 		text = strconv.AppendQuote(strconv.AppendQuote(append(text, 's'), name), s.secrets[name])
 	}
 	return text
+}
+
+// MayHaveCredentials reports whether s has something that can identify a user and is no part of a feed's id.
+func (s *Source) MayHaveCredentials() bool {
+	return len(s.headers) > 0 || len(s.secrets) > 0 || s.hasEndpointGroup || strings.Contains(getAuthority(s.url[0]), "@")
 }

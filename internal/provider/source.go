@@ -47,6 +47,8 @@ type Source struct {
 	secrets   map[string]string
 	format    format
 	batch     batchRules
+
+	hasEndpointGroup bool
 }
 
 // GetSchemeName returns the scheme of a source of the kind "oracle", and otherwise "".
