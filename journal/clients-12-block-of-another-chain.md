@@ -15,7 +15,7 @@ the ledger (see field-11). Feed ids and content are unchanged.
 
 **Cost.** One request and one round trip per peer that ever fetches the feed. Five members stay for about 4 minutes each, so by arithmetic a large mesh pays 0.25 more per 12 s block.
 
-**Limits.** See also hooks-6 and hooks-9. A node that answers that it has no `eth_chainId` is not checked. A URL that changes, while a peer runs, to a chain of nearly the same height is noticed only by peers that start later.
+**Limits.** See hooks-6, and hooks-9, whose `eth_call` now precedes `eth_chainId`. A URL that changes, while a peer runs, to a chain of nearly the same height is noticed only by peers that start later.
 
 **Rejected options and wrong guesses.** Asking once per peer was first thought to double the cost, on the wrong guess that every block has a new fetcher.
 A JSON-RPC batch needs no second round trip, but providers bill both calls while the ledger sees one, and a proxy such as that of our own browser tests drops the connection on a batch.

@@ -10,5 +10,7 @@
 
 **Test.** `TestRecordOfARollbackThatPrecedesAnEpochIsNotMoved`.
 
-**What remains, and why.** 0.1.0 writes no time. For a source with neither time, the two entries are the same whether 0.1.0 ran before the epoch or after it.
-In the second case the higher version is the floor (`TestRecordOfARollbackToRelease010RaisesTheFloor`), so it is moved in both. `TestRecordOfARollbackWithoutTimesThatPrecedesAnEpochIsNotMoved` is expected to fail.
+**Without times.** 0.1.0 writes no time. For a source with neither time, the two entries are the same whether 0.1.0 ran before the epoch or after it, and in the second case the higher version is the floor.
+So it is moved, but marked, and shows only once a response confirms it. Cost: that feed is `loading` until it has a current record. Test: `TestRecordOfARollbackWithoutTimesThatMayPrecedeAnEpochIsHidden`.
+
+A move also deletes the owner tag of the record that it replaces, which would have made the moved one another user's, and so no floor.

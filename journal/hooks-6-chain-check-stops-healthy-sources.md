@@ -10,7 +10,8 @@
 
 **Tests.** `chainChecks` and `chainSequences` in `testdata/parsing-cases.json`, and `TestCapThatAllowsOnlyTheCheckOfTheChainIsNoFailure`.
 
-**Cost.** A key that gets 403 costs two requests per retry. A passing 403 for the check alone leaves the node unchecked.
+**Cost.** A key that gets 403 costs three requests per retry (see hooks-9). A passing 403 for both checks leaves the node unchecked.
 
 **Not fixed.** The check and the first block are two requests. With a cap under 2 the first `fetchDirect` of a mesh rejects, and with one under 3 a peer's first block can take a minute.
 The alternatives exceed a hard cap, use the request that is reserved for `fetchDirect`, or show an unchecked block.
+`hooks-6` in `js/test/chain-check.test.ts` is expected to fail.

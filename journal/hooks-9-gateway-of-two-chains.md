@@ -6,13 +6,18 @@
 
 **Cause.** After a refused block, one passed check admitted any block, although another node may have answered the check.
 
-**Fix.** After a block that is too far, or a check that names another chain, three checks in a row must pass, each followed by a block that fits the previous one.
-A series that fails doubles that count, up to 12.
+**Fix.** The check is a deployless `eth_call` whose one response has the chain id, a block number and a timestamp. Every block must fit that position or the last accepted block, and a higher number
+no longer fits an earlier timestamp. This also checks a node that denies `eth_chainId`. Once such a call has passed, a peer never falls back.
 
-**Test.** `chainSequences` in `testdata/parsing-cases.json`, in Go and TypeScript.
+A node that refuses the call gets `eth_chainId`. After a sign of another chain, three such checks in a row must pass, and a series that fails doubles that count, up to 12. A call that fails without a refusal,
+as a 403 without CORS headers does, is followed by `eth_chainId` in the next fetch and, if that passes, by one more call. An outage thus neither doubles the requests nor leaves the weaker check.
 
-**Cost.** A chain that is reset, or a URL that is corrected, has two more failed fetches per peer, with their backoff. A gateway of two chains is mostly stale.
+**Test.** `chainCalls` and `chainSequences` in `testdata/parsing-cases.json`, in Go and TypeScript, and `js/test/chain-check.test.ts`. The tester's gateway, extended to answer `eth_call`, showed no block of the other chain in 5 trials.
 
-**Still open.** If every check of a series reaches the right node and every block the wrong one, the responses are those of a healthy node. By arithmetic that has a probability of about 1/30
-when half of the requests begin to reach the other chain (1 of the script's 5 trials showed it, against all before), and of 1/4 for a peer that starts while the gateway is mixed, because its first block needs one check. Only a check whose one response has both the chain id and the block number
-closes this, such as the `eth_call` of `calls([])`. That has not been tried; it needs a method that a proxy for `block` may not offer.
+**Cost.** A node without `eth_call` costs each peer two checks, and four with two failed fetches if it gives no readable refusal. A key that gets 403 costs three requests per retry. A gateway of two chains is mostly stale.
+A chain whose `NUMBER` is not its block number, and that has no ArbSys, would have its blocks refused; we know none that runs the call.
+
+**Failed attempt.** The series of `eth_chainId` checks alone passed a wrong block in 1 of 5 trials.
+
+**What remains, and why.** A block names no chain, and the EVM cannot read the latest block's hash. If a mixed gateway refuses `eth_call`, or a node refuses both methods, the responses can be those of a healthy node.
+So can those of a second chain of nearly the same height, which look like reorgs. Only a second request for every block would tell them apart, which doubles the bill. Two tests in `js/test/chain-check.test.ts` are expected to fail.

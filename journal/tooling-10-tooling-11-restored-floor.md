@@ -10,4 +10,4 @@
 
 **Tests.** `TestEpochOfAnotherRoundDoesNotLowerARestoredVersion`, `TestWithdrawnNumberingDoesNotReplaceARestoredVersion`.
 
-**Cost.** Without publish times, a peer that was stopped while the numbering restarted is stale for 5 s or more, and until the old number is reached if that is under 10 minutes away. After the provider has set its clock back, a restarted peer is stale until the times have passed the restored one.
+**Cost.** Without publish times, a peer that was stopped while the numbering restarted is stale for 5 s or more, and until the old number is reached if that is under 10 minutes away. After the provider has set its clock back, a restarted peer is stale until the times have passed the restored one, unless the rule of lag-10 applies.

@@ -8,7 +8,12 @@
 
 **Fix of web-7.** Every record has a tag, and every subscription compares it. Test: `TestStoredValueStaysInItsScope`.
 
-**web-4 is open.** The released formats name no owner, so Bob on Alice's directory and Alice behind a lagging or failing provider give the same file and the same responses.
-We hid an untagged record from a feed with headers, secrets or `Fetch` until a response confirmed it. That failed the tests on the files of both releases: Alice no longer got her stored value while the provider failed,
-and behind a lagging replica her version fell from 1079 to 1042 after 20 s. What a release stored has to open whole, so we undid it. The first value that this release stores ends the case.
-`TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials` is expected to fail.
+**Fix of web-4.** The released formats name no owner. If a private feed has headers, secrets, user information, an `endpointGroup` or `Fetch`, such a record is its version floor, and shows only once the feed's own response
+has confirmed it. Any other private feed has its user in its id, and shows it at once. The floor is left, in a new epoch, after 40 s of responses that will not reach it within 10 minutes.
+Tests: `TestPrivateValueOfRelease020WaitsForTheSubscribersOwnResponse` on the files of 002b095, `TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials`, `TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt`.
+In the tester's script Bob is `loading` and then live with his own value, after 40 s.
+
+**Cost.** Bob on Alice's directory, and Alice behind a failing provider or a stuck replica, have the same file and the same responses. So in the first run after the upgrade Alice has no value while the provider fails,
+and follows a stuck replica after 40 s. A source that changes from private to public in the same step as the upgrade still shows its stored value, because nothing marks that record as private.
+
+**Failed attempt.** Hiding the record for a fixed 20 s let Alice's version fall from 1079 to 1042 behind any lagging replica. It was undone at first, also because the tests of the released files used `Fetch` and expected the value.

@@ -6,6 +6,13 @@
 
 **Cause.** The cache is bypassed through `init.cache` and `init.headers`, which the manual did not mention.
 
-**Fix.** The manual requires all of `init`. The library cannot see what the application's function sends, and a query parameter against the cache would change signed URLs and miss the provider's CDN.
+**Fix.** `init.cache` is an accessor, so the library sees whether the function has read it. If not, a response to a GET is an error if its `Cache-Control`, `Expires` or `Last-Modified` lets a cache reuse it; CORS exposes all three.
+A source with `fetch` always gets the mode `no-store`, because a function that spread `init` and replaced `headers` dropped the `Cache-Control` header of the other bypass.
 
-**Test.** `js/test/http-cache.test.ts` checks what `init` has. The tester's script passes all of `init` in its control.
+**Test.** `web-8` in `js/test/http-cache.test.ts`. In the tester's script the function that passes only `signal` now gets the error, and its control is live.
+
+**Cost.** Such a function fails with a cacheable provider until it passes on `init`, also if it sets `no-store` itself. With `fetch`, Chromium repeats the preflight of every GET.
+
+**Rejected options.** Requiring all of `init` in the manual fixed no program. A query parameter against the cache would change signed URLs and miss the provider's CDN.
+
+**What remains.** A function that reads `init.cache` and then sends another mode, or builds a new `Response`, looks like one that is correct. A test of the first is expected to fail.
