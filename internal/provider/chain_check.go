@@ -174,7 +174,7 @@ func (f *Feed) parseChainCall(response Response) (core.FetchResult, error) {
 	c := format.chain
 	if !isSuccess || !failure.isAbsent() || !isValid {
 		// Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
-		isRefused := isUnsupportedMethod(failure) || slices.Contains([]int{400, 403, 405}, response.Status) || isSuccess && !document.find("result").isAbsent() ||
+		isRefused := isUnsupportedMethod(failure, response.Status) || slices.Contains([]int{400, 403, 405}, response.Status) || isSuccess && !document.find("result").isAbsent() ||
 			isSuccess && !failure.isAbsent() && failure.findText("code") != "-32603" && classifyRPCError(failure) != core.OutcomeThrottled
 		if isRefused && c.refuseCall() {
 			return core.FetchResult{}, nil
@@ -199,7 +199,7 @@ func (f *Feed) parseChainID(response Response) (core.FetchResult, error) {
 	document, _ := parseResponseJSON(response.Body) // ParseResponse reports invalid JSON.
 	failure := document.find("error")
 	// A node or a proxy that does not offer the method cannot be checked. It may deny the method with the same status as a key.
-	isUnsupported := isUnsupportedMethod(failure)
+	isUnsupported := isUnsupportedMethod(failure, response.Status)
 	isDenied := !isUnsupported && (response.Status == 403 || response.Status == 405)
 	isChecked := !isUnsupported && !isDenied
 	if isChecked && (response.Status/100 != 2 || !failure.isAbsent() || document.find("result").isAbsent()) {
@@ -212,9 +212,10 @@ func (f *Feed) parseChainID(response Response) (core.FetchResult, error) {
 		c.revokeConfirmation()
 		return core.FetchResult{Outcome: core.OutcomeRejected}, format.buildChainError(chainID)
 	}
-	if c.call == callFailed {
+	switch c.call {
+	case callFailed:
 		c.call = callRetried
-	} else if c.call == callRefused {
+	case callRefused:
 		c.confirm(f.Source, isDenied)
 	}
 	return core.FetchResult{}, nil
@@ -226,13 +227,16 @@ func (c *chainCheck) confirm(source *Source, isDenied bool) {
 }
 
 // isUnsupportedMethod reports whether failure has a code of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer, or a message that says so.
-func isUnsupportedMethod(failure *node) bool {
+// The message of a throttle or of an internal error can have the same words.
+func isUnsupportedMethod(failure *node, status int) bool {
 	code, message := failure.findText("code"), strings.ToLower(failure.findText("message"))
 	containsAny := func(words ...string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { return strings.Contains(message, word) })
 	}
-	isDescribed := containsAny("method", "eth_chainid") && containsAny("allow", "support", "whitelist", "permit", "found", "exist")
-	return code == "-32601" || code == "-32004" || isDescribed && classifyRPCError(failure) != core.OutcomeThrottled
+	isDescribed := containsAny("method", "eth_chainid") && containsAny("allow", "support", "whitelist", "permit", "found", "exist") &&
+		containsAny("not ", "n't", "only", "unsupported", "disallowed", "whitelist")
+	isTransient := status >= 500 || slices.Contains([]int{408, 418, 425, 429}, status) || code == "-32603" || classifyRPCError(failure) == core.OutcomeThrottled
+	return code == "-32601" || code == "-32004" || isDescribed && !isTransient
 }
 
 func (f *ethereumFormat) buildChainError(chainID uint64) error {

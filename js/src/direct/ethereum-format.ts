@@ -32,14 +32,17 @@ const urlsWithoutOverrides = new Set<string>();
 /** The statuses with which a proxy denies a method, but also a key. */
 const DENIED_STATUSES = [403, 405];
 const UNSUPPORTED_WORDS = /allow|support|whitelist|permit|found|exist/i;
+const NEGATION_WORDS = /not |n't|only|unsupported|disallowed|whitelist/i;
 
 /** Reports whether `body` is the error of JSON-RPC 2.0 or EIP-1474 for a method that the node does not offer, or one whose message says so. */
-function isUnsupportedMethod(body: Uint8Array): boolean {
+function isUnsupportedMethod(body: Uint8Array, status: number): boolean {
   try {
     const document = parseTree(new TextDecoder().decode(body));
     const [code = '', message = ''] = ['code', 'message'].map((key) => findNode(document, ['error', key])?.text);
-    const isDescribed = /method|eth_chainid/i.test(message) && UNSUPPORTED_WORDS.test(message) && classifyRpcError(findNode(document, ['error']) as JsonNode) !== 'throttled';
-    return ['-32601', '-32004'].includes(code) || isDescribed;
+    const isDescribed = /method|eth_chainid/i.test(message) && UNSUPPORTED_WORDS.test(message) && NEGATION_WORDS.test(message);
+    // The message of a throttle or of an internal error can have the same words.
+    const isTransient = status >= 500 || [408, 418, 425, 429].includes(status) || code === '-32603';
+    return ['-32601', '-32004'].includes(code) || (isDescribed && !isTransient && classifyRpcError(findNode(document, ['error']) as JsonNode) !== 'throttled');
   } catch {
     return false; // The caller reports invalid JSON.
   }
@@ -47,7 +50,7 @@ function isUnsupportedMethod(body: Uint8Array): boolean {
 
 /** Reports whether a response without valid output refuses the `eth_call` that checks the chain. */
 function isCallRefused(body: Uint8Array, { ok, status }: Response): boolean {
-  if (isUnsupportedMethod(body) || status === 400 || DENIED_STATUSES.includes(status)) return true;
+  if (isUnsupportedMethod(body, status) || status === 400 || DENIED_STATUSES.includes(status)) return true;
   try {
     const document = parseTree(new TextDecoder().decode(body));
     const failure = findNode(document, ['error']);
@@ -146,7 +149,7 @@ export class EthereumFormat implements DirectFormat {
     }
     const confirmChain = (body: Uint8Array, { ok, status }: Response): boolean => {
       // A node or a proxy that does not offer the method cannot be checked.
-      const isUnsupported = isUnsupportedMethod(body);
+      const isUnsupported = isUnsupportedMethod(body, status);
       const isDenied = !isUnsupported && DENIED_STATUSES.includes(status);
       if (!isUnsupported && !isDenied) {
         if (!ok) return false;
