@@ -7,6 +7,7 @@ package boltfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,8 +17,11 @@ import (
 	"os"
 )
 
-// ErrDamaged is in the chain of every error of Inspect.
-var ErrDamaged = errors.New("the file is damaged")
+// Every error of Inspect has one of these in its chain. A read can fail although the file is intact, so ErrUnreadable takes precedence.
+var (
+	ErrDamaged    = errors.New("the file is damaged")
+	ErrUnreadable = errors.New("a read of the file failed")
+)
 
 const (
 	magic         = 0xED0CDAED
@@ -57,8 +61,8 @@ type inspector struct {
 	isClaimed map[uint64]bool
 	// hasLostPages is set if damage has cut a subtree off the root.
 	hasLostPages bool
-	// err is the first damage found.
-	err error
+	// err is the first damage found, and readErr the first read that failed.
+	err, readErr error
 }
 
 // keyRange has the keys from min up to, but excluding, max. A nil bound is open.
@@ -81,7 +85,18 @@ func Inspect(file io.ReaderAt, fileBytes int64, visit Visitor) error {
 	if i.hasLostPages && visit != nil {
 		i.visitUnreachableLeaves()
 	}
-	return i.err
+	return cmp.Or(i.readErr, i.err)
+}
+
+// readAt reports whether it has filled buffer.
+func (i *inspector) readAt(buffer []byte, offset int64) bool {
+	_, err := i.file.ReadAt(buffer, offset)
+	if errors.Is(err, io.EOF) {
+		i.reportDamage("it ends before offset %d", offset+int64(len(buffer)))
+	} else if err != nil && i.readErr == nil {
+		i.readErr = fmt.Errorf("%w at offset %d: %w", ErrUnreadable, offset, err)
+	}
+	return err == nil
 }
 
 func (i *inspector) reportDamage(format string, arguments ...any) {
@@ -107,11 +122,11 @@ func (i *inspector) readLatestMeta() bool {
 
 func (i *inspector) readMeta(offset int64) (m meta, isIntact bool) {
 	data := make([]byte, metaBytes)
-	_, err := i.file.ReadAt(data, offset+pageHeaderBytes)
+	isRead := i.readAt(data, offset+pageHeaderBytes)
 	checksum := fnv.New64a()
 	checksum.Write(data[:56])
 	m = meta{int64(order.Uint32(data[8:])), order.Uint64(data[16:]), order.Uint64(data[32:]), order.Uint64(data[40:]), order.Uint64(data[48:])}
-	isIntact = err == nil && order.Uint32(data) == magic && order.Uint32(data[4:]) == formatVersion &&
+	isIntact = isRead && order.Uint32(data) == magic && order.Uint32(data[4:]) == formatVersion &&
 		order.Uint64(data[56:]) == checksum.Sum64() && m.pageBytes >= minPageBytes && m.pageBytes <= maxPageBytes
 	if !isIntact {
 		i.reportDamage("the meta page at offset %d is invalid", offset)
@@ -140,24 +155,38 @@ func (i *inspector) readPage(id uint64) []byte {
 		i.reportDamage("page %d has an invalid header", id)
 		return nil
 	}
+	page := make([]byte, int64(overflowCount+1)*i.pageBytes)
+	if !i.readAtPage(page, id) {
+		return nil
+	}
+	// A damaged count would claim intact pages, which the salvage then skips. bbolt allocates at most one page more than it fills.
+	if usedCount := countUsedPages(page, i.pageBytes); usedCount < overflowCount {
+		i.reportDamage("page %d has %d overflow pages, expected at most %d", id, overflowCount, usedCount)
+		overflowCount = usedCount - 1
+	}
 	for index := range overflowCount {
 		if !i.claimPage(id + 1 + index) {
 			return nil
 		}
 	}
-	page := make([]byte, int64(overflowCount+1)*i.pageBytes)
-	if !i.readAtPage(page, id) {
-		return nil
-	}
 	return page
 }
 
-func (i *inspector) readAtPage(buffer []byte, id uint64) bool {
-	_, err := i.file.ReadAt(buffer, int64(id)*i.pageBytes)
-	if err != nil {
-		i.reportDamage("read page %d: %w", id, err)
+// countUsedPages returns the number of pages that the elements of an intact branch or leaf fill, and the size of any other page.
+func countUsedPages(page []byte, pageBytes int64) uint64 {
+	elements, _, isIntact := decodeElements(page, keyRange{})
+	usedBytes := len(page)
+	if isIntact {
+		usedBytes = pageHeaderBytes
+		for _, e := range elements {
+			usedBytes += elementBytes + len(e.key) + len(e.value)
+		}
 	}
-	return err == nil
+	return uint64((int64(usedBytes) + pageBytes - 1) / pageBytes)
+}
+
+func (i *inspector) readAtPage(buffer []byte, id uint64) bool {
+	return i.readAt(buffer, int64(id)*i.pageBytes)
 }
 
 // element is an entry of a leaf page, or a reference to the page child in a branch page.
@@ -262,5 +291,6 @@ func (i *inspector) checkFreelist() {
 	}
 	if claimedCount := uint64(len(i.isClaimed)) + 2; claimedCount != i.pageCount {
 		i.reportDamage("%d of %d pages are in use or free", claimedCount, i.pageCount)
+		i.hasLostPages = true
 	}
 }

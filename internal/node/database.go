@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -17,6 +18,8 @@ import (
 // database is a bbolt file whose damage gives an error with boltfile.ErrDamaged, and never a panic.
 type database struct {
 	bolt *bbolt.DB
+	// file is bolt's own, which has the lock.
+	file *os.File
 	// damage is set by a transaction that panicked. bbolt may then hold its locks, and is not called again.
 	damage atomic.Pointer[error]
 	// beforeCommit, which may be nil, ends each transaction of Update.
@@ -30,12 +33,19 @@ func openInspectedDatabase(path string) (*database, error) {
 	if err := inspectDatabase(path, nil); err != nil {
 		return nil, err
 	}
-	bolt, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+	var file *os.File
+	bolt, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(name, flag, mode)
+		return file, err
+	}})
 	if err != nil {
 		return nil, err
 	}
-	return &database{bolt: bolt}, nil
+	return &database{bolt: bolt, file: file}, nil
 }
+
+// wrapInspectedFile is replaced by tests of read errors.
+var wrapInspectedFile = func(file *os.File) io.ReaderAt { return file }
 
 // inspectDatabase calls boltfile.Inspect while no other process can write the file.
 func inspectDatabase(path string, visit boltfile.Visitor) error {
@@ -58,7 +68,7 @@ func inspectDatabase(path string, visit boltfile.Visitor) error {
 	if !info.Mode().IsRegular() {
 		return errors.New("it is not a regular file")
 	}
-	return boltfile.Inspect(file, info.Size(), visit)
+	return boltfile.Inspect(wrapInspectedFile(file), info.Size(), visit)
 }
 
 // View is bbolt.DB.View.
@@ -74,10 +84,10 @@ func (d *database) Update(write func(*bbolt.Tx) error) error {
 	})
 }
 
-// Close is bbolt.DB.Close.
+// Close is bbolt.DB.Close. A damaged database is unlocked, and stays mapped.
 func (d *database) Close() error {
 	if damage := d.damage.Load(); damage != nil {
-		return *damage
+		return errors.Join(*damage, unlockFile(d.file), d.file.Close())
 	}
 	return d.bolt.Close()
 }

@@ -23,9 +23,10 @@ const heldDatabaseName = "held-1.db"
 
 // heldStore implements core.Storage in the state directory.
 type heldStore struct {
-	// database is nil while the file in directory is damaged, and could not be rebuilt.
+	// database is nil while the file in directory is unreadable, or is damaged and could not be rebuilt.
 	database  *database
 	directory string
+	logger    *slog.Logger
 	bucket    []byte
 	// rebuild is rebuildHeldDatabase, except in tests.
 	rebuild func(directory string, defaultBucket []byte) (*database, error)
@@ -53,20 +54,16 @@ func (n *Node) restoreHeld() error {
 
 // open returns the stored entries. The caller holds the lock of directory, and must call close unless open fails.
 func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.Entry, err error) {
-	s.directory = directory
+	s.directory, s.logger = directory, logger
 	if err := removeTemporaryFiles(directory); err != nil {
 		logger.Warn("a temporary file of an earlier run remains", "error", err)
 	}
-	s.database, err = openOrCreateDatabase(directory, heldDatabaseName, func(*bbolt.Tx) error { return nil })
-	if errors.Is(err, boltfile.ErrDamaged) {
-		logger.Error("held versions on damaged pages are dropped", "file", heldDatabaseName, "error", err)
-		if s.database, err = s.rebuild(directory, s.bucket); err != nil {
-			// The disk may have no room for a second copy.
-			logger.Error("this peer serves its held versions, and stores no new ones until a rebuild succeeds", "error", err)
-			return s.readDamagedEntries()
-		}
-	}
-	if err != nil {
+	s.database, err = s.openFile()
+	if errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, boltfile.ErrUnreadable) {
+		// The disk may have no room for a rebuild, and an unreadable page may be intact.
+		logger.Error("this peer serves the held versions that it can read, and stores no new ones while the error lasts", "file", heldDatabaseName, "error", err)
+		return s.readDamagedEntries()
+	} else if err != nil {
 		return nil, err
 	}
 	var misplaced []misplacedEntry
@@ -89,6 +86,20 @@ func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.
 		logger.Error("held versions are moved from a bucket with a damaged name", "file", heldDatabaseName, "entry_count", len(misplaced), "error", s.moveEntries(misplaced))
 	}
 	return entries, nil
+}
+
+// openFile rebuilds the file if it is damaged.
+func (s *heldStore) openFile() (*database, error) {
+	opened, err := openOrCreateDatabase(s.directory, heldDatabaseName, func(*bbolt.Tx) error { return nil })
+	if !errors.Is(err, boltfile.ErrDamaged) {
+		return opened, err
+	}
+	rebuilt, rebuildErr := s.rebuild(s.directory, s.bucket)
+	if rebuildErr != nil {
+		return nil, errors.Join(err, rebuildErr)
+	}
+	s.logger.Error("held versions on damaged pages are dropped", "file", heldDatabaseName, "error", err)
+	return rebuilt, nil
 }
 
 // copyOwnEntry reports whether the entry is in the store's bucket, or is a version of its namespace. No checksum covers a bucket's name.
@@ -150,7 +161,7 @@ func salvageHeldEntries(directory string, defaultBucket []byte, visit boltfile.V
 	return err
 }
 
-// readDamagedEntries returns the entries that a rebuild would keep.
+// readDamagedEntries returns the entries on the pages that are readable and intact.
 func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
 	isRead := map[held.Key]bool{}
 	err = salvageHeldEntries(s.directory, s.bucket, func(bucketName, key, value []byte) {
@@ -158,10 +169,13 @@ func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
 			entries, isRead[entry.Key] = append(entries, entry), true
 		}
 	})
+	if errors.Is(err, boltfile.ErrUnreadable) {
+		err = nil
+	}
 	return entries, err
 }
 
-// rebuildHeldDatabase replaces the damaged file by one with the entries that can still be read.
+// rebuildHeldDatabase replaces the damaged file by one with the entries of its intact pages. It fails if a page is unreadable.
 func rebuildHeldDatabase(directory string, defaultBucket []byte) (*database, error) {
 	copyEntries := func(transaction *bbolt.Tx) (putErr error) {
 		err := salvageHeldEntries(directory, defaultBucket, func(bucketName, key, value []byte) {
@@ -195,7 +209,7 @@ func (s *heldStore) WriteHeld(batch *held.Batch) { s.batches <- batch }
 // apply returns when batch is synchronized to the disk.
 func (s *heldStore) apply(batch *held.Batch) (err error) {
 	if s.database == nil {
-		if s.database, err = s.rebuild(s.directory, s.bucket); err != nil {
+		if s.database, err = s.openFile(); err != nil {
 			return err
 		}
 	}

@@ -3,7 +3,9 @@ package node
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -96,4 +98,101 @@ func TestTemporaryFilesOfAKilledProcessAreRemoved(t *testing.T) {
 			t.Errorf("%s exists: %v, expected %v", name, err == nil, expected)
 		}
 	}
+}
+
+// failingReader fails each read for which isFailing is true.
+type failingReader struct {
+	*os.File
+	isFailing func(offset int64) bool
+}
+
+func (r failingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.isFailing(offset) {
+		return 0, syscall.EIO
+	}
+	return r.File.ReadAt(buffer, offset)
+}
+
+// failReads applies to all inspections until the returned function is called, so its caller must not be a parallel test.
+func failReads(t *testing.T, isFailing func(offset int64) bool) (restore func()) {
+	original := wrapInspectedFile
+	wrapInspectedFile = func(file *os.File) io.ReaderAt { return failingReader{file, isFailing} }
+	restore = func() { wrapInspectedFile = original }
+	t.Cleanup(restore)
+	return restore
+}
+
+// upgrade-5. A damaged meta page starts a rebuild, so the errors also hit that.
+func TestReadErrorsLoseNoHeldVersion(t *testing.T) {
+	directory := t.TempDir()
+	updateHeldStore(t, directory, "test", buildVersionBatch(t, "test", 40))
+	intact, batch := readDatabase(t, directory, heldDatabaseName), buildVersionBatch(t, "test", 41)
+	damaged := bytes.Clone(intact)
+	clear(damaged[:2*os.Getpagesize()])
+	batch.Puts = batch.Puts[:1]
+	for _, data := range [][]byte{intact, damaged} {
+		for firstFailure := range 50 {
+			requireSuccess(t, os.WriteFile(filepath.Join(directory, heldDatabaseName), data, 0o600))
+			readCount := 0
+			restore := failReads(t, func(int64) bool { readCount++; return readCount > firstFailure })
+			s := newHeldStore("test")
+			_, err := s.open(directory, slog.New(slog.DiscardHandler))
+			restore()
+			if err == nil {
+				requireSuccess(t, errors.Join(s.apply(batch), s.close()))
+			}
+			if count := updateHeldStore(t, directory, "test", nil); err != nil || count != 41 {
+				t.Fatalf("errors from read %d on: open gave error %v, and a write left %d versions, expected 41", firstFailure, err, count)
+			}
+		}
+	}
+}
+
+func TestReadErrorOfTheStateDatabaseIsNoDamage(t *testing.T) {
+	directory := t.TempDir()
+	s, err := openStore(directory)
+	requireSuccess(t, err)
+	requireSuccess(t, s.close())
+	failReads(t, func(int64) bool { return true })
+	if _, err := openStore(directory); !errors.Is(err, syscall.EIO) || bytes.Contains([]byte(err.Error()), []byte("delete")) {
+		t.Errorf("error is %v, expected %v without the advice to delete the file", err, syscall.EIO)
+	}
+}
+
+// upgrade-6.
+func TestOneFlippedBitLosesAtMostOneLeafOfHeldVersions(t *testing.T) {
+	const versionCount, maxLeafEntryCount = 60, 11
+	directory, pageBytes := t.TempDir(), os.Getpagesize()
+	updateHeldStore(t, directory, "test", buildVersionBatch(t, "test", versionCount))
+	data, s := readDatabase(t, directory, heldDatabaseName), newHeldStore("test")
+	file, err := os.OpenFile(filepath.Join(directory, heldDatabaseName), os.O_WRONLY, 0)
+	requireSuccess(t, err)
+	defer file.Close()
+	s.directory = directory
+	for offset := 2 * pageBytes; offset < len(data) && binary.NativeEndian.Uint64(data[offset:]) != 0; offset += pageBytes {
+		// The header, two elements, and a root page's bucket.
+		for bit := range 8 * 52 {
+			index := offset + bit/8
+			_, err := file.WriteAt([]byte{data[index] ^ 1<<(bit%8)}, int64(index))
+			requireSuccess(t, err)
+			entries, err := s.readDamagedEntries()
+			if err != nil || len(entries) < versionCount-maxLeafEntryCount*pageBytes/4096 {
+				t.Errorf("bit %d of page %d left %d of %d versions, with error %v", bit, offset/pageBytes, len(entries), versionCount, err)
+			}
+			_, err = file.WriteAt(data[index:index+1], int64(index))
+			requireSuccess(t, err)
+		}
+	}
+}
+
+// upgrade-9.
+func TestCloseUnlocksADatabaseThatWasDamagedWhileOpen(t *testing.T) {
+	directory, s := t.TempDir(), newHeldStore("test")
+	_, err := s.open(directory, slog.New(slog.DiscardHandler))
+	requireSuccess(t, errors.Join(err, s.apply(buildVersionBatch(t, "test", 40))))
+	requireSuccess(t, os.Truncate(filepath.Join(directory, heldDatabaseName), 0))
+	if s.apply(buildVersionBatch(t, "test", 41)) == nil || s.close() == nil {
+		t.Fatal("a write or the close of a truncated file gave no error")
+	}
+	updateHeldStore(t, directory, "test", buildVersionBatch(t, "test", 1))
 }
