@@ -35,6 +35,8 @@ const (
 	claimResign
 	// claimIntent precedes one of a version's last requests. Of two members that send it, the higher ticket waits.
 	claimIntent
+	// claimRestored precedes the ledger of an earlier run.
+	claimRestored
 )
 
 type claim struct {
@@ -87,7 +89,9 @@ func (p *Peer) broadcastClaim(f *feed, c claim) {
 // askHolders sends a registration or a read toward the feed's id, around excluded. Each holder that it reaches replies.
 func (p *Peer) askHolders(f *feed, kind claimKind, excluded PeerID) {
 	e := f.election
-	e.askedAt = p.now
+	if e.askedAt = p.now; kind == claimRegister {
+		p.reportRestoredLedger(f, resumedRequestCount)
+	}
 	w := wire.Writer{Bytes: claim{kind: kind, hasRound: e.hasRound()}.encode()}
 	if kind == claimRead && e.record != nil {
 		// The reader may come from the other side of a split, with requests that the holders have not heard of.
@@ -135,16 +139,29 @@ func (p *Peer) handleClaim(m *routed, r *wire.Reader) {
 	}
 	hasMoved := slices.ContainsFunc(e.shortlist.ListMembers(), func(member election.Member) bool { return member.Peer == sender && member.Address != m.origin })
 	switch c.kind {
+	case claimRestored:
+		if sender == p.id {
+			p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
+		} else if !p.handleLedgerReport(f, m, r) {
+			return
+		}
+		if isFirstHolder {
+			p.relayToMembers(f, m, body, func(PeerID) bool { return true })
+			p.relayToHolders(f, m, body, nil)
+		}
+		return
 	case claimRegister:
 		if !header.isForHolder {
 			return
 		}
+		p.sendRestoredLedger(f, m.origin)
 		isMember := p.register(f, m)
 		if p.sendRound(f, m.origin, roundReply{hasState: isMember, hasTable: isFirstHolder}, false); !isMember {
 			return
 		}
 	case claimRead:
 		p.mergeReaderLedger(f, m, r)
+		p.sendRestoredLedger(f, m.origin)
 		if e.hasRound() || e.shortlist.CountAvailable(p.now) > 0 {
 			p.sendRound(f, m.origin, roundReply{hasState: true, hasTable: true}, c.needsContent)
 		}

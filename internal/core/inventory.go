@@ -92,6 +92,7 @@ func (p *Peer) sendDueInventory(f *feed) {
 		h.confirmedRoot = 0
 	}
 	h.inventoryLink, h.inventoryAt, h.inventoryDelay = next, p.now, min(max(h.inventoryDelay*5/4, holderWatchInterval), inventoryInterval)
+	p.reportRestoredLedger(f, minHeldRequestCount)
 	sent, hasVersion := h.history.BuildInventory(p.now+inventoryCutoff, h.confirmedSequence)
 	if !hasVersion {
 		return

@@ -219,6 +219,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 	if f.isGroup() {
 		p.adoptGroupLedger(f)
 	}
+	p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
 	timing := p.getTiming(f)
 	rankedAttemptAt := e.shortlist.GetAttemptTime(p.id, timing)
 	attemptAt := max(rankedAttemptAt, own.notBefore)

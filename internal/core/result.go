@@ -235,6 +235,7 @@ func (p *Peer) handleResult(m *routed, r *wire.Reader) {
 		if p.applyResult(f, m, received); f.isGroup() {
 			p.reviewGroup(f)
 		}
+		p.storeHeldLedger(f)
 	}
 	if header.isForHolder && current.Compare(e.record) == 0 {
 		if !p.isLiteral() || current.Compare(f.record) <= 0 {

@@ -14,7 +14,7 @@ import (
 )
 
 // The mesh keeps a feed's ledger while one member or holder runs. For the case that none does, each fetcher also writes it
-// to storage, and each watcher writes the count of an overdue version. A later run uses that until the feed has a round with a record.
+// to storage, and each watcher and holder writes the count of an overdue version. A later run obeys that until the feed has a round with a record.
 
 const (
 	// resumedRequestCount is the count of a version from which a restart keeps the due time. Below it a prompt request makes the feed live.
@@ -35,7 +35,22 @@ type storedLedger struct {
 	dueAt        Time
 	// restored is nil unless an earlier run or another tab wrote the entry, and this peer has not taken it over.
 	restored *schedule.Ledger
-	report   countReport
+	// isReported means that restored is from another peer's storage.
+	isReported bool
+	report     countReport
+}
+
+func (s *storedLedger) encode(w *wire.Writer, ledger *schedule.Ledger, stamp Time) {
+	w.PutUint64(s.versionKey)
+	w.PutDuration(max(s.dueAt-stamp, 0))
+	ledger.Encode(w, stamp)
+}
+
+// decode reads what encode wrote at stamp.
+func (s *storedLedger) decode(r *wire.Reader, stamp, now Time) {
+	s.versionKey, s.dueAt, s.restored = r.GetUint64(), stamp+r.GetDuration(), &schedule.Ledger{}
+	s.restored.Decode(r, stamp)
+	s.requestCount = s.restored.CountAnswers(now)
 }
 
 type storedLedgers struct {
@@ -68,9 +83,7 @@ func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedge
 	p.storedLedgers.put(f.id, stored)
 	var w wire.Writer
 	w.PutVarint(p.getWallClock())
-	w.PutUint64(stored.versionKey)
-	w.PutDuration(max(stored.dueAt-p.now, 0))
-	ledger.Encode(&w, p.now)
+	stored.encode(&w, ledger, p.now)
 	key := buildLedgerKey(f.id)
 	p.store.PutEntry(store.Entry{Key: key, Value: slices.Concat(computeLedgerChecksum(key, w.Bytes), w.Bytes)})
 }
@@ -90,16 +103,20 @@ func (p *Peer) storeLedger(f *feed) {
 		p.writeLedger(f, stored.restored, stored)
 		return
 	}
+	p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
 	p.writeLedger(f, &e.ledger, &storedLedger{versionKey: schedule.ComputeVersionKey(&f.descriptor.Contract, e.record), dueAt: e.getDueTime()})
 }
 
 // storeRequestCount follows an update. Any watcher may be the first to fetch after all peers have restarted.
 func (p *Peer) storeRequestCount(f *feed) {
+	contract, count := &f.descriptor.Contract, int(f.notice.requestCount)
+	stored := p.storedLedgers.byFeed[f.id]
+	if stored != nil && stored.restored != nil && !stored.isReported && stored.versionKey == schedule.ComputeVersionKey(contract, f.record) {
+		p.reportLedgerAfterUpdate(f)
+	}
 	if !f.isWatched || !p.canStoreLedger(f) {
 		return
 	}
-	contract, count := &f.descriptor.Contract, int(f.notice.requestCount)
-	stored := p.storedLedgers.byFeed[f.id]
 	if stored == nil && !p.isCountWorthStoring(f, count) {
 		return
 	}
@@ -149,9 +166,8 @@ func (p *Peer) restoreLedger(entry store.Entry) bool {
 	isIntact := bytes.Equal(checksum, computeLedgerChecksum(entry.Key, r.Bytes))
 	// Only the wall clock spans two runs. If it has gone back, no time counts.
 	age := time.Duration(min(max(p.getWallClock()-r.GetVarint(), 0), electionLifetime.Milliseconds())) * time.Millisecond
-	stored := &storedLedger{expiresAt: p.now - age + electionLifetime, versionKey: r.GetUint64(), dueAt: p.now - age + r.GetDuration(), restored: &schedule.Ledger{}}
-	stored.restored.Decode(&r, p.now-age)
-	stored.requestCount = stored.restored.CountAnswers(p.now)
+	stored := &storedLedger{expiresAt: p.now - age + electionLifetime}
+	stored.decode(&r, p.now-age, p.now)
 	if !isIntact || r.HasFailed {
 		stored = &storedLedger{}
 	}
@@ -164,7 +180,9 @@ func (p *Peer) restoreLedger(entry store.Entry) bool {
 func (p *Peer) removeStoredLedger(id FeedID) {
 	if p.storedLedgers.byFeed[id] != nil {
 		delete(p.storedLedgers.byFeed, id)
-		p.store.DeleteEntry(buildLedgerKey(id))
+		if p.options.Storage != nil {
+			p.store.DeleteEntry(buildLedgerKey(id))
+		}
 	}
 }
 
@@ -187,7 +205,10 @@ func (p *Peer) getRestoredLedger(f *feed) *storedLedger {
 	if f.election.record != nil || f.isPrivate || f.isGroup() {
 		return nil
 	}
-	return p.findRestoredLedger(f.id)
+	if stored := p.findRestoredLedger(f.id); stored == nil || !stored.isReported || !f.hasReplaced(stored.versionKey) {
+		return stored
+	}
+	return nil
 }
 
 func (p *Peer) findRestoredLedger(id FeedID) *storedLedger {

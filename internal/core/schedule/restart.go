@@ -1,7 +1,9 @@
 package schedule
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -37,6 +39,45 @@ func EstimateLedger(count int, foundAt, checkedAt wire.Time) (l Ledger) {
 	// The pause that ends the version must not become the mean interval.
 	l.sampleCount = maxIntervalSamples
 	return l
+}
+
+// isEstimated reports whether e is from EstimateLedger, so that another ledger can list its request under a different id and an earlier time.
+func (e *entry) isEstimated() bool { return e.id <= MaxRequestsPerVersion }
+
+// AddRestoredAnswers lists the requests that returned the current version to other, which is from an earlier run, and reports
+// whether it added any. An estimated entry of one ledger stands for any request that only the other has, so a repeated call adds nothing.
+func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool) {
+	const tolerance = time.Second
+	listUnshared := func(own, other *Ledger) []entry {
+		return slices.DeleteFunc(slices.Clone(own.entries[:own.entryCount]), func(e entry) bool {
+			return !e.isAnswerOfCurrentVersion() || now-e.at >= entryLifetime || other.HasRequest(e.id)
+		})
+	}
+	missing, lastAt := listUnshared(other, l), other.GetLastAnswerTime()
+	removeFirst := func(isMatch func(entry) bool) {
+		if index := slices.IndexFunc(missing, isMatch); index >= 0 {
+			missing = slices.Delete(missing, index, index+1)
+		}
+	}
+	slices.SortStableFunc(missing, func(a, b entry) int { return cmp.Compare(b.at, a.at) })
+	for _, e := range listUnshared(l, other) {
+		switch {
+		case e.isEstimated() && (e.at <= lastAt+tolerance || e.at < l.GetLastAnswerTime()):
+			removeFirst(func(entry) bool { return true })
+		case (e.at-lastAt).Abs() <= tolerance && now-l.foundAt >= entryLifetime:
+			// The estimate is of this ledger, some of whose requests have expired since.
+			missing = slices.DeleteFunc(missing, func(e entry) bool { return e.isEstimated() })
+		case e.at <= lastAt+tolerance:
+			removeFirst(func(e entry) bool { return e.isEstimated() })
+		}
+	}
+	for _, e := range missing {
+		if l.window.usedCount > 0 && l.entryCount < maxEntryCount && l.CountAnswers(now) < MaxRequestsPerVersion {
+			e.at, isAdded = min(e.at, now), true
+			l.addEntry(e)
+		}
+	}
+	return isAdded
 }
 
 // HasExcess reports whether recent versions have cost over their income by more than chance explains.
