@@ -208,3 +208,18 @@ func TestMergedDuplicateIsForgivenOnlyAtALimitOfTwo(t *testing.T) {
 		}
 	}
 }
+
+// A member of a group returns after 8 minutes, in which it has heard of no request or update.
+func TestMergeTakesTheIncomeThatPaidForMissedRequests(t *testing.T) {
+	var f punctualFeed
+	f.run(time.Hour, 1)
+	returning := f.ledger
+	f.run(8*time.Minute, 1)
+	ownBalance := returning.getBalance(f.now)
+	returning.Merge(copyThroughWire(t, &f.ledger, f.now, 0), f.now)
+	// The bucket in which it left has only part of the income.
+	minBalance := ownBalance - cost(bucketLength/testPeriod)*requestCost
+	if balance := returning.getBalance(f.now); balance > ownBalance || balance < minBalance {
+		t.Errorf("the balance is %d, expected %d to %d", balance, minBalance, ownBalance)
+	}
+}

@@ -91,7 +91,7 @@ func (w *window) getBucketBalance(index int, initial cost) cost {
 
 // merge raises the spending of the newest n buckets to that of other, for each n, so a request that the
 // two have in different buckets counts once. w keeps its own income, because the least of all peers' incomes would
-// lack every update that one of them has missed. For the time before its start it takes that of other, up to its own balance.
+// lack every update that one of them has missed. For a bucket in which it has counted nothing it takes that of other, up to its own balance.
 func (w *window) merge(other window, now wire.Time, initial cost) {
 	w.advance(now)
 	other.advance(w.newestAt + bucketLength/2)
@@ -106,9 +106,10 @@ func (w *window) merge(other window, now wire.Time, initial cost) {
 	for index := range max(w.usedCount, other.usedCount) {
 		b, ownBalance := &w.buckets[index], w.getBucketBalance(index, initial)
 		ownSum, otherSum = ownSum+b.spending, otherSum+other.buckets[index].spending
+		isMissed := *b == bucket{}
 		b.spending = limitCost(max(ownSum, otherSum) - mergedSum)
 		mergedSum += b.spending
-		if index >= w.usedCount || (index == w.usedCount-1 && other.usedCount > w.usedCount) {
+		if isMissed || (index == w.usedCount-1 && other.usedCount > w.usedCount) {
 			b.income = limitCost(min(b.spending+ownBalance, max(b.income, other.buckets[index].income)))
 		}
 	}
