@@ -149,11 +149,23 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 		}
 	case f.isGroup():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
-		ledger.AddExtraRequests(o.requestID, o.extraCount)
+		if o.extraCount > 0 {
+			ledger.AddGroupExtraRequests(f.listWatchedContracts(), o.requestID, o.extraCount)
+		}
 		if ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
 			ledger.ExpectConfirmation()
 		}
 	default:
 		p.planRequest(f, ledger, previous, current, o)
 	}
+}
+
+// listWatchedContracts requires f to be a group.
+func (f *feed) listWatchedContracts() (contracts []*Contract) {
+	for _, item := range f.getTable().ListItems() {
+		if item.IsWatched() {
+			contracts = append(contracts, &item.Contract)
+		}
+	}
+	return contracts
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestRedirectedFeedKeepsTheAverageCost(t *testing.T) {
@@ -102,10 +101,18 @@ func TestExtraRequestNeedsATokenOfThePeersCap(t *testing.T) {
 // bill-6. The versions are 2 to 12 s apart.
 func TestRedirectedBatchOfAnIrregularFeedKeepsTheAverageCost(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "bill-6", "requests per update in window 0", checkCostOfRedirectedIrregularBatch)
+	checkCostOfRedirectedIrregularBatch(t, 1, 1)
 }
 
-func checkCostOfRedirectedIrregularBatch(t *testing.T) {
+func TestBatchWithSeveralRedirectsPerRequestKeepsTheAverageCost(t *testing.T) {
+	t.Parallel()
+	for _, hopCount := range []int{2, 3} {
+		// Without a longest interval, the mean interval grows with the delay of the requests.
+		checkCostOfRedirectedIrregularBatch(t, hopCount, 0.04)
+	}
+}
+
+func checkCostOfRedirectedIrregularBatch(t *testing.T, hopCount int, minCost float64) {
 	for name, contract := range map[string]Contract{"blind": countedContracts["blind"], "default": {}, "hint": {Timing: record.TimingHint, MinInterval: 2 * time.Second, MaxInterval: 12 * time.Second}} {
 		n := newTestNetwork(t, 3)
 		s := newStoppableSource(n, contract, time.Second)
@@ -123,7 +130,9 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T) {
 		for _, tab := range n.tabs {
 			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
 				for _, q := range tab.peer.fetcher.requests {
-					tab.peer.CountExtraRequest(q.id)
+					for range hopCount {
+						tab.peer.CountExtraRequest(q.id)
+					}
 				}
 				return result, 0
 			}
@@ -134,10 +143,10 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T) {
 			n.requestTimes = nil
 			n.run(10 * time.Minute)
 			publishDueVersions()
-			cost := 2 * float64(len(n.requestTimes)) / float64(version-firstVersion)
+			cost := float64(1+hopCount) * float64(len(n.requestTimes)) / float64(version-firstVersion)
 			// A new feed may exceed the average by the limit of one version.
-			if maxCost := 1.5 + float64(max(1-index, 0)*schedule.MaxRequestsPerVersion)/float64(version-firstVersion); cost > maxCost || cost < 1 {
-				t.Errorf("%s: %.2f requests per update in window %d, expected 1 to %.2f", name, cost, index, maxCost)
+			if maxCost := 1.5 + float64(max(1-index, 0)*schedule.MaxRequestsPerVersion)/float64(version-firstVersion); cost > maxCost || cost < minCost {
+				t.Errorf("%s, %d hops: %.2f requests per update in window %d, expected %v to %.2f", name, hopCount, cost, index, minCost, maxCost)
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func (l *Ledger) AddExtraRequests(id uint32, count int) bool {
 	return true
 }
 
-// PaceExtraRequests is AddExtraRequests for a feed that is not batched. The balance alone would not slow it, because
+// PaceExtraRequests is AddExtraRequests for a request with an answer. The balance alone would not slow it, because
 // a ledger in debt still allows one request per update. So a leaky bucket keeps the extra requests to extraRequestRate.
 func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count int) {
 	if count > 0 && l.AddExtraRequests(id, count) {
@@ -44,3 +44,31 @@ func (l *Ledger) PaceExtraRequests(contract *record.Contract, id uint32, count i
 
 // getExtraRequestEnd returns the time from which the extra requests allow another request.
 func (l *Ledger) getExtraRequestEnd() wire.Time { return cmp.Or(l.extraRequestsPaidAt, -wire.Never) }
+
+// AddGroupExtraRequests is PaceExtraRequests for a group whose watched feeds have contracts. A group in debt makes
+// about 0.7 requests per update, so the balance alone pays for one extra request each, and slows the feeds less.
+func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, count int) {
+	if count > 1 {
+		l.PaceExtraRequests(combineContracts(contracts), id, count)
+	} else {
+		l.AddExtraRequests(id, count)
+	}
+	if e := l.findEntry(id); e != nil && l.window.hasStart(e.at) {
+		// The buckets before the group's start have the surplus of requests without extra ones. This cancels it.
+		l.AddExtraRequests(id, count)
+	}
+}
+
+// combineContracts returns a contract whose longest interval is the mean time between the updates of feeds with contracts, if each comes as late as it may.
+func combineContracts(contracts []*record.Contract) *record.Contract {
+	var rate float64
+	for _, contract := range contracts {
+		if interval := cmp.Or(contract.Period, getLongestInterval(contract)); interval != 0 {
+			rate += 1 / float64(interval)
+		}
+	}
+	if rate == 0 {
+		return &record.Contract{}
+	}
+	return &record.Contract{MaxInterval: time.Duration(1 / rate)}
+}
