@@ -136,6 +136,12 @@ func (p *Plan) ObserveFailure(ledger *Ledger, failure Failure) {
 	}
 }
 
+// DelayRetryOfOutage follows ObserveFailure for a request that has failed as a whole. Two devices have then had
+// the failure, or another feed has, so it is no single lost request. WakeAfterFailure can still end the wait.
+func (p *Plan) DelayRetryOfOutage(failedAt wire.Time) {
+	p.dueAt = max(p.dueAt, failedAt+steadyFailureDelay+clockMargin)
+}
+
 // ObserveRetryAfter allows no request until retryAfter has passed since servedAt. It never shortens a wait.
 func (p *Plan) ObserveRetryAfter(servedAt wire.Time, retryAfter time.Duration) {
 	p.retryAt = max(p.retryAt, servedAt+min(retryAfter, MaxRetryAfter)+clockMargin)

@@ -1,0 +1,34 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// K18. The first failure may be one device's own, so a second device tries at once.
+func TestRequestsAreFiveSecondsApartOnceAFailureIsTheFeeds(t *testing.T) {
+	t.Parallel()
+	for name, failure := range map[string]FetchResult{"error": {Outcome: OutcomeFailed}, "throttle": {Outcome: OutcomeThrottled}, "Retry-After": {Outcome: OutcomeThrottled, RetryAfter: 10 * time.Second}} {
+		for seed := range uint64(6) {
+			n := newSeededTestNetwork(t, seed, 8)
+			requestTimes := map[string][]Time{}
+			for _, feedName := range []string{"a", "b", "c"}[:1+seed%3] {
+				n.subscribeAll(newTestDescriptor(feedName))
+			}
+			n.run(2 * time.Minute)
+			n.respond = func(descriptor *Descriptor) FetchResult {
+				requestTimes[descriptor.Name] = append(requestTimes[descriptor.Name], n.now)
+				return failure
+			}
+			n.run(time.Minute)
+			for feedName, times := range requestTimes {
+				for index, at := range times {
+					if minGap := max(failure.RetryAfter, 5*time.Second); index > 1 && at-times[index-1] < minGap {
+						t.Errorf("%s, seed %d: feed %s was requested at %v, expected gaps of %v after the second", name, seed, feedName, times, minGap)
+						break
+					}
+				}
+			}
+		}
+	}
+}
