@@ -29,26 +29,6 @@ func TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion(t *testing.T) {
 	})
 }
 
-func TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K15", versionLimitFailure, func(t *testing.T) {
-		n := newTestNetwork(t, 40)
-		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
-		n.subscribeAll(s.descriptor)
-		n.run(time.Minute)
-		s.stoppedAt = n.now
-		respond := n.respond
-		n.respond = func(descriptor *Descriptor) FetchResult {
-			for _, tab := range n.listRunning() {
-				tab.isStopped = len(tab.peer.fetcher.requests) > 0
-			}
-			return respond(descriptor)
-		}
-		n.run(2 * time.Minute)
-		s.checkVersionLimit(t)
-	})
-}
-
 func TestFeedThatNeverChangesKeepsTheAverageWithoutAnAllowance(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K17", "requests for one update", func(t *testing.T) {

@@ -4,10 +4,13 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // The longer delay makes the root take the links of live winners for failed.
 func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		n := newSeededTestNetwork(t, seed, 30)
 		descriptor := newTestDescriptor("eth")
@@ -28,7 +31,11 @@ func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testi
 			}
 			return n.buildResponse(descriptor)
 		}
-		n.run(150 * time.Second)
+		// After seven lost requests in a row, the next waits until the first answer has left the window.
+		deadline := n.now + electionLifetime
+		for n.run(150 * time.Second); leaveCount < 8 && n.now < deadline; {
+			n.run(10 * time.Second)
+		}
 		if leaveCount < 8 {
 			t.Errorf("seed %d: %d winners left, expected at least %d", seed, leaveCount, 8)
 		}
@@ -68,18 +75,27 @@ func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) 
 }
 
 func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
-	checkCostOfLostWinners(t, func(tab *testTab) { tab.isStopped = true })
+	t.Parallel()
+	checkCostOfLostWinners(t, 2*time.Minute+electionLifetime, crashTab)
 }
 
+func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCrashInARow(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K15 (cost)", "winners crashed, expected 12", func(t *testing.T) { checkCostOfLostWinners(t, 2*time.Minute, crashTab) })
+}
+
+func crashTab(tab *testTab) { tab.isStopped = true }
+
 func TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes(t *testing.T) {
-	checkCostOfLostWinners(t, func(tab *testTab) {
+	t.Parallel()
+	checkCostOfLostWinners(t, 2*time.Minute+electionLifetime, func(tab *testTab) {
 		tab.call(tab.peer.Close)
 		tab.isStopped = true
 	})
 }
 
-// checkCostOfLostWinners calls stopTab for 12 successive winners, each during its request.
-func checkCostOfLostWinners(t *testing.T, stopTab func(*testTab)) {
+// checkCostOfLostWinners calls stopTab for 12 successive winners, each during its request, and requires the feed to be live after duration.
+func checkCostOfLostWinners(t *testing.T, duration time.Duration, stopTab func(*testTab)) {
 	n := newTestNetwork(t, 80)
 	descriptor := newTestDescriptor("eth")
 	descriptor.Contract.Period = 30 * time.Second
@@ -98,7 +114,7 @@ func checkCostOfLostWinners(t *testing.T, stopTab func(*testTab)) {
 		}
 		return n.buildResponse(descriptor)
 	}
-	n.run(2 * time.Minute)
+	n.run(duration)
 	for version, count := range requestCounts {
 		if count > 8 {
 			t.Errorf("version %d was requested %d times, expected at most 8", version, count)
@@ -108,4 +124,47 @@ func checkCostOfLostWinners(t *testing.T, stopTab func(*testTab)) {
 		t.Errorf("%d winners crashed, expected 12", crashCount)
 	}
 	n.requireLive(slices.DeleteFunc(n.listRunning(), func(tab *testTab) bool { return tab == root }), descriptor)
+}
+
+func TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		n := newSeededTestNetwork(t, seed, 40)
+		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
+		n.subscribeAll(s.descriptor)
+		n.run(time.Minute)
+		s.stoppedAt = n.now
+		respond := n.respond
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			for _, tab := range n.listRunning() {
+				tab.isStopped = len(tab.peer.fetcher.requests) > 0
+			}
+			return respond(descriptor)
+		}
+		n.run(2 * time.Minute)
+		s.checkVersionLimit(t)
+	}
+}
+
+// A result clears the slow marks of the requests that have timed out before it.
+func TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		n, descriptor := newSeededTestNetwork(t, seed, 6), newTestDescriptor("eth")
+		n.subscribeAll(descriptor)
+		n.run(time.Minute)
+		recoveredAt, requestCount := n.now+3*time.Minute, 0
+		for _, tab := range n.tabs {
+			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				if requestCount++; n.now >= recoveredAt {
+					return result, 0
+				} else if requestCount%4 == 0 {
+					return FetchResult{Outcome: OutcomeFailed}, 0
+				}
+				return result, time.Minute
+			}
+		}
+		n.run(5 * time.Minute)
+		n.requireLive(n.tabs, descriptor)
+	}
 }

@@ -292,7 +292,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 	isNearLimit := e.ledger.IsNearVersionLimit(p.now, &f.descriptor.Contract) || (selected != nil && batch.AreNearLimit(selected.items, p.now, selected.share))
 	// A split's side has a lower limit. A version's second request is exempt, because it is expected to find the next one.
 	isNearLimit = isNearLimit || (selected == nil && e.ledger.CountAnswers(p.now) >= max(p.getVersionLimit(f)-1, 2))
-	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected)
+	isNearLimit = isNearLimit || p.isNearRestoredLimit(f, selected) || (selected == nil && e.ledger.IsNearLostRequestLimit(p.now, &f.descriptor.Contract))
 	if !own.isAlone && ((own.intentAt == 0 && isNearLimit) || p.mayFollowUnseenRequests(f, rankedAttemptAt)) {
 		// Members with different lists, as after a split, can each rank first.
 		own.intentAt, own.notBefore = p.now, p.now+intentSteps*timing.Step

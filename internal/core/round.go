@@ -161,11 +161,19 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
-	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f)); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
+	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f)); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
 	}
 	return election.Timing{StartAt: max(startAt, e.blockedUntil), Step: p.getStep()}
+}
+
+// getLostRequestsEnd returns the time from which the requests of f whose fetchers fell silent allow another.
+func (p *Peer) getLostRequestsEnd(f *feed) Time {
+	if f.isGroup() || f.isPrivate {
+		return p.now
+	}
+	return f.election.ledger.GetLostRequestsEnd(p.now, &f.descriptor.Contract)
 }
 
 // countWatchers returns the best known number of f's watchers.
