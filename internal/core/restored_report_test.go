@@ -116,3 +116,38 @@ func TestCountOfAStoppedFeedOutlivesTheLossOfAllDisks(t *testing.T) {
 		})
 	})
 }
+
+func checkCountAfterRestart(t *testing.T, stopAge time.Duration, newSource func(*testNetwork) *stoppableSource) {
+	n, disks := newTestNetwork(t, 0), newTestDisks(4)
+	s := newSource(n)
+	n.restartAll(disks, s.descriptor)
+	n.run(time.Minute)
+	s.stoppedAt = n.now
+	n.run(stopAge)
+	n.restartAll(disks, s.descriptor)
+	n.run(9 * time.Minute)
+	s.checkVersionLimit(t)
+}
+
+// The version's first requests have expired together, and those that replace them are not evenly spaced.
+func TestCountOfAVersionThatIsOverTenMinutesOldOutlivesARestart(t *testing.T) {
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		for _, stopAge := range []time.Duration{700 * time.Second, 1000 * time.Second} {
+			checkCountAfterRestart(t, stopAge, newSource)
+		}
+	})
+}
+
+// No peer stores the count of a batched version before it is overdue.
+func TestCountOfABatchedVersionThatIsNotOverdueOutlivesARestart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "audit-1 (batch)", versionLimitFailure, func(t *testing.T) {
+		for stopAge := 4 * time.Second; stopAge <= 10*time.Second; stopAge += 2 * time.Second {
+			checkCountAfterRestart(t, stopAge, func(n *testNetwork) *stoppableSource {
+				s := newStoppableSource(n, countedContracts["blind"], 4*time.Second)
+				s.makeBatched()
+				return s
+			})
+		}
+	})
+}

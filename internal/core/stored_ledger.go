@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
@@ -32,6 +33,7 @@ type storedLedger struct {
 	// versionKey identifies the ledger's version, which had requestCount requests.
 	versionKey   uint64
 	requestCount int
+	answerTimes  []Time
 	dueAt        Time
 	// restored is nil unless an earlier run or another tab wrote the entry, and this peer has not taken it over.
 	restored *schedule.Ledger
@@ -50,7 +52,7 @@ func (s *storedLedger) encode(w *wire.Writer, ledger *schedule.Ledger, stamp Tim
 func (s *storedLedger) decode(r *wire.Reader, stamp, now Time) {
 	s.versionKey, s.dueAt, s.restored = r.GetUint64(), stamp+r.GetDuration(), &schedule.Ledger{}
 	s.restored.Decode(r, stamp)
-	s.requestCount = s.restored.CountAnswers(now)
+	s.requestCount, s.answerTimes = s.restored.CountAnswers(now), s.restored.ListAnswerTimes()
 }
 
 type storedLedgers struct {
@@ -79,7 +81,7 @@ func computeLedgerChecksum(key store.Key, body []byte) []byte {
 }
 
 func (p *Peer) writeLedger(f *feed, ledger *schedule.Ledger, stored *storedLedger) {
-	stored.expiresAt, stored.requestCount = p.now+electionLifetime, ledger.CountAnswers(p.now)
+	stored.expiresAt, stored.requestCount, stored.answerTimes = p.now+electionLifetime, ledger.CountAnswers(p.now), ledger.ListAnswerTimes()
 	p.storedLedgers.put(f.id, stored)
 	var w wire.Writer
 	w.PutVarint(p.getWallClock())
@@ -121,6 +123,7 @@ func (p *Peer) storeRequestCount(f *feed) {
 		return
 	}
 	key, report := schedule.ComputeVersionKey(contract, f.record), countReport{}
+	earlierTimes := stored.listTimesBefore(f, key)
 	switch {
 	case stored == nil:
 	case stored.versionKey != key:
@@ -131,18 +134,31 @@ func (p *Peer) storeRequestCount(f *feed) {
 	case f.descriptor.IsBatched() && (stored.restored != nil || p.now < stored.report.until):
 		count = p.reportRestoredCount(f, stored)
 		report = stored.report
-	// A count that stays about the same has new requests in place of expired ones. They postpone the due time.
-	case count <= stored.requestCount && (f.notice.dueAt <= stored.dueAt+2*FreshnessBound || count+maxFirstRequestCount < stored.requestCount):
+	case stored.restored != nil && count+maxFirstRequestCount < stored.restored.CountAnswers(p.now):
+		// The mesh lacks the requests of the earlier run.
+		return
+	// A count that does not rise can have new requests in place of expired ones.
+	case count <= stored.requestCount && f.notice.dueAt <= stored.dueAt+2*FreshnessBound && (len(earlierTimes) == 0 || len(earlierTimes) < len(stored.answerTimes)):
 		return
 	}
 	if key == 0 || !p.isCountWorthStoring(f, count) {
 		return
 	}
-	ledger := schedule.EstimateLedger(count, min(f.displayedAt, f.notice.checkedAt), f.notice.checkedAt)
+	ledger := schedule.EstimateLedger(count, min(f.displayedAt, f.notice.checkedAt), f.notice.checkedAt, earlierTimes)
 	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.now) >= count {
 		ledger = e.ledger
 	}
 	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt, report: report})
+}
+
+// listTimesBefore returns the stored requests for the version with versionKey that precede that of f's notice. s may be nil.
+// A long poll's notices are mostly heartbeats, so it has none.
+func (s *storedLedger) listTimesBefore(f *feed, versionKey uint64) []Time {
+	if s == nil || s.versionKey != versionKey || f.descriptor.Contract.Timing == record.TimingLongPoll {
+		return nil
+	}
+	count, _ := slices.BinarySearch(s.answerTimes, f.notice.checkedAt-confirmationSpacing)
+	return s.answerTimes[:count]
 }
 
 // isCountWorthStoring leaves out the counts of a healthy feed, which would take a write of each watcher for most versions.

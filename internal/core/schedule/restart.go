@@ -28,12 +28,18 @@ func IsOverdue(contract *record.Contract, age time.Duration) bool {
 }
 
 // EstimateLedger returns the ledger of a version that was found at foundAt or later, and whose last of count requests was at checkedAt.
-// It spaces them evenly. A backoff makes most of them earlier, so none expires too soon.
-func EstimateLedger(count int, foundAt, checkedAt wire.Time) (l Ledger) {
+// It spaces them evenly, because a backoff makes most of them earlier. After 10 minutes they come in bursts again,
+// so none precedes its counterpart in earlierTimes, which are the ascending times of known requests before the last.
+func EstimateLedger(count int, foundAt, checkedAt wire.Time, earlierTimes []wire.Time) (l Ledger) {
 	gap := min((checkedAt-foundAt)/time.Duration(max(count-1, 1)), costWindow/MaxRequestsPerVersion)
 	answer := Answer{Kind: AnswerNew, UpdateCount: 1}
 	for index := range count {
-		l.Settle(uint32(index+1), checkedAt-gap*time.Duration(count-1-index), answer)
+		laterCount := count - 1 - index
+		at := checkedAt - gap*time.Duration(laterCount)
+		if laterCount > 0 && laterCount <= len(earlierTimes) {
+			at = max(at, earlierTimes[len(earlierTimes)-laterCount])
+		}
+		l.Settle(uint32(index+1), at, answer)
 		answer = Answer{Kind: AnswerSame}
 	}
 	// The pause that ends the version must not become the mean interval.
@@ -89,6 +95,17 @@ func (l *Ledger) HasExcess() bool {
 // GetReplacedTime returns the time by which the current version should have been replaced.
 func (l *Ledger) GetReplacedTime(contract *record.Contract) wire.Time {
 	return l.foundAt + l.getReplacementTime(contract)
+}
+
+// ListAnswerTimes returns the ascending times of the requests that have returned the current version.
+func (l *Ledger) ListAnswerTimes() (times []wire.Time) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isAnswerOfCurrentVersion() {
+			times = append(times, e.at)
+		}
+	}
+	slices.Sort(times)
+	return times
 }
 
 // GetLastAnswerTime returns the time of the last request that has returned the current version.
