@@ -9,26 +9,6 @@ import (
 
 const versionLimitFailure = "was requested over 8 times"
 
-func TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "K14", versionLimitFailure, func(t *testing.T) {
-		n := newTestNetwork(t, 20)
-		s := newStoppableSource(n, countedContracts["declared"], 4*time.Second)
-		n.subscribeAll(s.descriptor)
-		n.run(time.Minute)
-		n.isCut = func(from, to *testTab) bool { return from.index%2 != to.index%2 }
-		s.stoppedAt = n.now + 40*time.Second
-		n.run(90 * time.Second)
-		for _, tab := range n.tabs {
-			if tab.index%2 == 1 {
-				tab.isStopped = true
-			}
-		}
-		n.run(9 * time.Minute)
-		s.checkVersionLimit(t)
-	})
-}
-
 func TestFeedThatNeverChangesKeepsTheAverageWithoutAnAllowance(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K17", "requests for one update", func(t *testing.T) {

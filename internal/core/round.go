@@ -161,7 +161,7 @@ func (p *Peer) getTiming(f *feed) election.Timing {
 		startAt -= p.getLead(f)
 	}
 	// The ledger of a replaced version says nothing about the next request. A member updates it before it pays.
-	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f)); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
+	if allowedAt := max(p.getAllowedTime(f), p.getRestoredAllowedTime(f), p.getLostRequestsEnd(f), p.getLastSplitEnd(f)); allowedAt > p.now && f.record.Compare(e.record) <= 0 {
 		// The share can return at any time. The members must then still be a step apart.
 		e.blockedUntil, startAt = min(allowedAt, p.now+tickInterval), max(startAt, min(allowedAt, p.now+electionLifetime))
 	}

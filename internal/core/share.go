@@ -64,6 +64,7 @@ type shareState struct {
 	joinStatus Status
 	sample     linkSample
 	awaited    []awaitedRouter
+	splits     splitHistory
 }
 
 // getShare returns the fraction of the deployment's request budget that this peer's component may spend.
@@ -410,6 +411,7 @@ func (p *Peer) tickShare() {
 	if p.role == roleRouter && s.account.ReviewTotal(p.now) {
 		p.spreadShare()
 	}
+	s.splits.update(p.now, p.getRecordedShare())
 	p.reviewAwaitedRouters()
 	p.reviewClaim()
 	p.announceShare()

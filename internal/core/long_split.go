@@ -1,0 +1,48 @@
+package core
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// The other side of a split can leave with its ledger. A version that has stopped during the split is therefore charged
+// for that side's requests until the two ledgers have merged. batch.Table.CountUnseenRequests does that for batched feeds.
+
+const (
+	// minLongSplitTime exceeds the time in which a claim returns the share of routers that have crashed.
+	minLongSplitTime = 40 * time.Second
+	// splitDetectionTime is how much later than other peers this one can see a split begin or end.
+	splitDetectionTime = 4 * time.Second
+)
+
+// splitHistory holds the times in which the peer's component had a small share.
+type splitHistory struct {
+	// current is zero unless the share is under batch.SplitShare, and last is zero until one has lasted for minLongSplitTime.
+	current, last schedule.Split
+}
+
+// update is called once per tick. A peer without a share has paused or is isolated, which tells it nothing about the sides.
+func (h *splitHistory) update(now Time, share float64) {
+	switch current := &h.current; {
+	case share == 0 || share >= batch.SplitShare:
+		*current = schedule.Split{}
+	case current.Share == 0:
+		*current = schedule.Split{StartedAt: now - splitDetectionTime, Share: share}
+	default:
+		// The first estimates vary between routers.
+		current.EndedAt, current.Share = now-splitDetectionTime, current.Share+(share-current.Share)/8
+		if now-current.StartedAt >= minLongSplitTime {
+			h.last = *current
+		}
+	}
+}
+
+// getLastSplitEnd returns the time from which the possible requests of the other sides of the last long split allow one for f.
+func (p *Peer) getLastSplitEnd(f *feed) Time {
+	if f.isGroup() || p.share.splits.last.Share == 0 || p.isBuyingAlone(f) {
+		return p.now
+	}
+	return f.election.ledger.GetSplitLimitEnd(&f.descriptor.Contract, p.share.splits.last)
+}
