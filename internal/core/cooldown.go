@@ -46,7 +46,9 @@ func (p *Peer) updateCooldown(q *request, o *observation) {
 	own.until = p.now + max(p.addJitter(delay), o.retryAfter)
 	own.failedAt, own.failureCount = p.now, min(own.failureCount+1, 100)
 	own.status = o.getFailureStatus()
+	o.failure.MayLackSigners = o.hasUnknownSigners
 	if p.mayHaveOutdatedSigners(q.feed) {
+		o.failure.MayLackSigners = true
 		// The failure shows little about the provider, and the member resigns as after a second one.
 		o.failure.IsProven, o.failure.IsProviderWide, own.failureCount = false, false, max(own.failureCount, 2)
 	} else if o.hasUnknownSigners && !p.isBuyingAlone(q.feed) {

@@ -128,7 +128,7 @@ func (p *Peer) planAfterFailure(f *feed, previous *round, o *observation) schedu
 		At: o.servedAt, RetryAfter: failures.LimitRetryAfter(o.retryAfter), IsRejected: o.outcome == OutcomeRejected, IsProviderWide: o.failure.IsProviderWide,
 		Random: float64(o.id%1024) / 1024, Share: p.getElectionShare(f),
 	})
-	if o.retryAfter == 0 {
+	if o.retryAfter == 0 && !o.failure.MayLackSigners {
 		next.DelayRetryOfOutage(o.servedAt)
 	}
 	if !f.isPrivate {

@@ -29,6 +29,8 @@ type Failure struct {
 	IsProven bool
 	// IsProviderWide means that the device has just seen another feed of the provider fail, which took other devices.
 	IsProviderWide bool
+	// MayLackSigners means that the provider may have answered correctly, with signers that the device does not know.
+	MayLackSigners bool
 }
 
 // FailureLog holds the last failure of each device since the feed's last successful request.
@@ -82,13 +84,13 @@ func (l *FailureLog) LimitRetryAfter(retryAfter time.Duration) time.Duration {
 func (f Failure) Encode(w *wire.Writer) {
 	w.PutUint32(f.Device)
 	w.PutByte(f.Kind)
-	w.PutFlags(f.IsProven, f.IsProviderWide)
+	w.PutFlags(f.IsProven, f.IsProviderWide, f.MayLackSigners)
 }
 
 // DecodeFailure reads what Failure.Encode wrote.
 func DecodeFailure(r *wire.Reader) Failure {
 	failure := Failure{Device: r.GetUint32(), Kind: r.GetByte()}
-	r.GetFlags(&failure.IsProven, &failure.IsProviderWide)
+	r.GetFlags(&failure.IsProven, &failure.IsProviderWide, &failure.MayLackSigners)
 	return failure
 }
 
