@@ -14,8 +14,8 @@ import (
 // lastLostRequestDelay precedes the eighth of those requests, so that it is likely to outlast the cause of the crashes.
 const lastLostRequestDelay = 30 * time.Second
 
-// listLostRequests returns the expiries of the current version's answers and of the requests since the last result whose
-// fetchers fell silent. It is empty without such a request. Slow requests and long polls have their own spacing.
+// listLostRequests returns the expiries of the requests up to the current version's last answer, and of those since the
+// last result whose fetchers fell silent. It is empty without the latter. Slow requests and long polls have their own spacing.
 func (l *Ledger) listLostRequests(now wire.Time, contract *record.Contract) (listed expiries) {
 	// Any result clears the slow marks of the requests before it.
 	settledAt := max(l.foundAt, l.removedAt)
@@ -28,8 +28,9 @@ func (l *Ledger) listLostRequests(now wire.Time, contract *record.Contract) (lis
 	if contract.Timing == record.TimingSampled || contract.Timing == record.TimingLongPoll || !slices.ContainsFunc(l.entries[:l.entryCount], isLost) {
 		return listed
 	}
+	answeredAt := l.GetLastAnswerTime()
 	for _, e := range l.entries[:l.entryCount] {
-		if (isLost(e) || e.isAnswerOfCurrentVersion()) && now-e.at < entryLifetime {
+		if (isLost(e) || e.isAnswerOfCurrentVersion() || (e.kind == unsettled && e.at <= answeredAt)) && now-e.at < entryLifetime {
 			listed.add(e.at + entryLifetime)
 		}
 	}
