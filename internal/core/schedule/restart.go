@@ -50,7 +50,7 @@ func EstimateLedger(count int, foundAt, checkedAt wire.Time, earlierTimes []wire
 // isEstimated reports whether e is from EstimateLedger, so that another ledger can list its request under a different id and an earlier time.
 func (e *entry) isEstimated() bool { return e.id <= MaxRequestsPerVersion }
 
-// AddRestoredAnswers lists the requests that returned the current version to other, which is from an earlier run, and reports
+// AddRestoredAnswers lists the requests that may have returned the current version to other, which is from an earlier run, and reports
 // whether it added any. An estimated entry of one ledger stands for any request that only the other has, so a repeated call adds nothing.
 func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool) {
 	const tolerance = time.Second
@@ -81,6 +81,13 @@ func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool)
 		if l.window.usedCount > 0 && l.entryCount < maxEntryCount && l.CountAnswers(now) < MaxRequestsPerVersion {
 			e.at, isAdded = min(e.at, now), true
 			l.addEntry(e)
+		}
+	}
+	// The fetchers of these may have crashed together with every peer that had heard of them.
+	for _, e := range other.entries[:other.entryCount] {
+		if e.kind == unsettled && now-e.at < entryLifetime && e.at > l.removedAt+timeTolerance && l.window.usedCount > 0 && l.entryCount < maxEntryCount && !l.HasRequest(e.id) {
+			isAdded = true
+			l.mergeEntry(e, now)
 		}
 	}
 	return isAdded
