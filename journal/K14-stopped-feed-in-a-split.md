@@ -1,4 +1,4 @@
-# K14: a feed that stops during a split can be fetched over 8 times (open)
+# K14: a feed that stops during a split can be fetched over 8 times (fixed for long splits)
 
 **From** the project's earlier records.
 
@@ -14,6 +14,19 @@
 
 None was kept. The first two fix little, and the third trades up to 4 requests after a rare event for 9 stale minutes after a common one.
 
-**What to try next.** The share's gossip could say whether a claim has followed a merge or a departure. Only the second would be charged, and batched feeds could release their charge after the first.
+**Fix** (`long_split.go`, `schedule/split.go`). Each peer remembers its last split: a share under 0.75 for 40 s, which is longer than a claim after a crash takes. Once an answer has shown a version to be overdue,
+it is charged for as many requests as this side made in that time, and one more, within the other side's limit. The charge is computed for each request and never listed, so it ends when the ledger has met the other side's:
+it then lists more than this side's limit, or two requests that found the version. Requests are assigned to the split by their time, which the first attempt did by their cost.
 
-**Test.** `TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion` is expected to fail.
+| 18 simulated runs each | before | after |
+| --- | --- | --- |
+| a side leaves: requests for the version | 10 to 12 | 6 to 8, and 9 once for a feed without a contract, whose ninth request was the first to show the stop |
+| the split heals: end of the pause | 1 to 19 s, or 9 minutes in 5 runs in which both sides had used their 4 | unchanged |
+| it heals, and only one side had watchers | 1 to 30 s | 9 minutes in 3 runs |
+
+**Cost.** The last row. A long tracker outage after the loss of a quarter of the routers looks like such a split too.
+
+**What remains.** A side that leaves within 40 s, or stops paying because it has no tracker, has made up to its limit. The others have the same inputs as if it had crashed at the start of the split.
+Charging for that would delay by up to 10 minutes every pause that begins near a crash in a small mesh. A tab that opens after the split does not know of it either.
+
+**Tests.** `TestRequestsOfASideThatNeverReturnsCountTowardTheirVersion`, and `TestLedgersThatMergeAfterASplitAreNotChargedForUnseenRequests` for the cost. `TestRequestsOfASideThatLeavesAfterAShortSplitCountTowardTheirVersion` is expected to fail.

@@ -19,6 +19,7 @@ that lacks a majority stops paying. That is before the other side's claim ends, 
 | --- | --- |
 | stop after every loss without a tracker | One crash among twelve tabs would stop all feeds for the rest of any outage. Not built. |
 | stop under three quarters | Leaves K16 whenever the larger side loses the tracker. Not built. |
+| stop under 0.93, unless the outage was established above it | Closes K16 for a larger side, but one crash near the start of an outage stopped meshes of 2 to 12 tabs. Built and undone ([bill-7](bill-7-split-with-one-side-off-the-tracker.md)). |
 | each router acts on its own failures | Most routers of a large mesh never dial the tracker, and one blocked device would stop its leaves. Not built. |
 | gossip the time of the last contact | Every delayed message would move that time forward. Not built. |
 | stop, unless the outage was established while the share was whole | Every router that is lost later had no tracker either. Built first, but one crash could still stop all feeds ([bill-3](bill-3-crash-during-a-tracker-outage.md)). |

@@ -106,7 +106,9 @@ func TestNewcomerAtARestartedTrackerTakesNoSecondShare(t *testing.T) {
 			n.isTrackerDown = false
 			newcomer := n.addTab(Options{})
 			for range 100 {
-				if n.run(100 * time.Millisecond); len(newcomer.peer.table.ListRouters()) == 0 && newcomer.peer.getShare()+n.tabs[0].peer.getShare() > 1 {
+				n.run(100 * time.Millisecond)
+				hasOwnGrant := newcomer.peer.share.account.GetState().Grant != n.tabs[0].peer.share.account.GetState().Grant
+				if hasOwnGrant && newcomer.peer.getShare()+n.tabs[0].peer.getShare() > 1 {
 					t.Fatalf("seed %d: the shares add up to %.2f, expected at most 1", seed, newcomer.peer.getShare()+n.tabs[0].peer.getShare())
 				}
 			}
