@@ -69,3 +69,29 @@ func TestRestoredCopyShowsNoValueUntilItHasCaughtUp(t *testing.T) {
 		})
 	}
 }
+
+// upgrade-2.
+func TestRestoredCopyIsNoFallbackForAnInvalidValue(t *testing.T) {
+	t.Parallel()
+	var price atomic.Int64
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, `{"version":%d,"content":%[1]d}`, price.Load())
+	}))
+	document, trackers := `{`+sampledSource+`,"scope":"public","trust":"trustPeers","url":"`+url+`"}`, []string{meshtest.StartTracker(t)}
+	fetcher := subscribeFeed(t, startMesh(t, Options{Trackers: trackers}), parseFeed(t, document, FeedOptions[int]{}))
+	waitForStatus(t, fetcher, StatusLive)
+	directory, backup, feed := t.TempDir(), t.TempDir(), parseFeed(t, document, FeedOptions[int]{Validate: rejectPositive})
+	mesh := startMesh(t, Options{Trackers: trackers, ReceiveOnly: true, StateDirectory: directory})
+	waitForStatus(t, subscribeFeed(t, mesh, feed), StatusLive)
+	mesh.Close()
+	if err := os.CopyFS(backup, os.DirFS(directory)); err != nil {
+		t.Fatal(err)
+	}
+	price.Store(1)
+	meshtest.WaitUntil(t, "the mesh has the invalid value", func() bool { return fetcher.State().Data == 1 })
+	subscription := subscribeFeed(t, startMesh(t, Options{Trackers: trackers, ReceiveOnly: true, StateDirectory: backup}), feed)
+	waitForStatus(t, subscription, StatusError)
+	if state := subscription.State(); state.HasValue {
+		t.Errorf("got %+v, expected no value from the copy", state)
+	}
+}

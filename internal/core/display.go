@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"crypto/sha256"
+	"math"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
@@ -87,7 +88,7 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	p.compareWithRestored(f)
 	status, changeAt := p.evaluateLease(f)
 	isLive, isShown := status == StatusLive, false
-	if f.catchUpUntil != 0 && (p.mayMissResults(f) || (f.isRestoredFromCopy() && p.isOutdated(f))) {
+	if f.catchUpUntil != 0 && (p.mayMissResults(f) || f.isRestoredFromCopy()) {
 		f.catchUpUntil = p.now + catchUpTimeout
 	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
@@ -132,6 +133,10 @@ func (p *Peer) isOutdated(f *feed) bool {
 		// The due time is only that of this side.
 		return true
 	}
+	if f.isRestoredFromCopy() && f.notice.leaseAt < p.startedAt {
+		// The response may be from a replica that is behind what an earlier run has shown.
+		return true
+	}
 	return f.proof == nil || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
 }
 
@@ -157,7 +162,7 @@ func (p *Peer) releaseRestored(f *feed) bool {
 // advanceDisplay makes f.record the displayed record if it may be, and reports whether it did.
 func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	next, previous := f.record, f.displayed
-	order := next.Compare(previous)
+	order, withdrawalCount := next.Compare(previous), uint64(0)
 	switch {
 	case next == nil:
 		return false
@@ -183,11 +188,23 @@ func (p *Peer) advanceDisplay(f *feed, isLive bool) bool {
 	case f.floor != nil && !p.overrulesFloor(f):
 		return false
 	case next.Version < previous.Version:
-		f.epoch++
+		withdrawalCount = 1
 	}
+	f.epoch += max(withdrawalCount, f.countMissedEpochs())
 	f.noteReplacedFork(next)
 	f.displayed, f.displayedAt, f.servedBefore, f.floor = next, p.now, f.notice.checkedAt+f.notice.checkSpan, nil
 	return true
+}
+
+// countMissedEpochs returns the number of numberings that the mesh has abandoned since a copy's record. The lost run may have counted each of them.
+// The mesh also raises the epoch of an unversioned feed, or one with reorgs, when no version falls.
+func (f *feed) countMissedEpochs() uint64 {
+	contract := &f.descriptor.Contract
+	if !f.isRestoredFromCopy() || contract.IsUnversioned || contract.HasReorgs || f.record.Epoch <= f.displayed.Epoch {
+		return 0
+	}
+	// The bound keeps a forged epoch from overflowing the count.
+	return min(f.record.Epoch-f.displayed.Epoch, math.MaxUint32)
 }
 
 // hasOverlappingRecord reports whether only its request could order f.record, and that began before the displayed record's ended.

@@ -208,7 +208,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
 			w.credentialsID, w.owner = n.selectCredentialsID(&feed), selectOwner(id, &feed)
 			w.foreignFloor = separateForeignValue(w.owner, &restored)
-			if w.owner == nil && !w.foreignFloor.isRestoredHidden {
+			if w.owner == nil && !w.foreignFloor.isRestoredHidden && !restored.isFromCopy {
 				w.stored = decodeStoredValue(restored)
 			}
 			n.watches[id] = w

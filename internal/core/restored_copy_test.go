@@ -1,0 +1,105 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// subscribeFromCopy adds a tab whose state directory is a copy with backup.
+func (s *testSource) subscribeFromCopy(backup Value) *testTab {
+	tab := s.network.addTab(Options{})
+	tab.subscribe(s.descriptor, SubscribeOptions{Restored: backup.Record.Encoded, RestoredEpoch: backup.Epoch, RestoredAge: time.Minute, IsRestoredFromCopy: true})
+	return tab
+}
+
+// runUntilFirstValue returns the first value that tab shows within timeout, which has no Record if there is none.
+func (s *testSource) runUntilFirstValue(tab *testTab, timeout time.Duration) Value {
+	n, id := s.network, s.descriptor.ComputeID("test")
+	for end := n.now + timeout; n.now < end && tab.values[id].Record == nil; {
+		n.run(10 * time.Millisecond)
+	}
+	return tab.values[id]
+}
+
+// upgrade-1. Without publish times, only a numbering that advances can overrule the copy's.
+func TestCopyDoesNotShowAWithdrawnValueWhileTheFeedRests(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 3)
+	s := newTestSource(n, 2*time.Second, "no times")
+	s.descriptor.Contract.Timing = record.TimingSampled
+	id := n.subscribeAll(s.descriptor)
+	n.run(20 * time.Second)
+	backup := n.tabs[0].values[id]
+	s.shift -= 500
+	s.requireRecovery(time.Minute)
+	resting := s.build()
+	n.respond = func(*Descriptor) FetchResult { return resting }
+	tab := s.subscribeFromCopy(backup)
+	first := s.runUntilFirstValue(tab, time.Minute)
+	if n.respond = func(*Descriptor) FetchResult { return s.build() }; first.Record == nil {
+		first = s.runUntilFirstValue(tab, time.Minute)
+	}
+	if first.Record == nil || first.Epoch != 1 || first.Record.Version > s.getVersion() {
+		t.Errorf("the first value is %+v, expected one of the new numbering in epoch 1", first)
+	}
+}
+
+// upgrade-3.
+func TestCopyDoesNotShowTheResponseOfALaggingReplica(t *testing.T) {
+	for _, kind := range []string{"signed", "times"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 3)
+			s := newTestSource(n, 2*time.Second, kind)
+			id := n.subscribeAll(s.descriptor)
+			n.run(20 * time.Second)
+			backup := n.tabs[0].values[id]
+			n.run(30 * time.Second)
+			shownVersion := n.tabs[0].values[id].Record.Version
+			for _, tab := range n.tabs {
+				tab.isStopped, tab.isOnTracker = true, false
+			}
+			n.respond = func(*Descriptor) FetchResult {
+				result := n.buildEarlier(20*time.Second, s.build)
+				result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
+				return result
+			}
+			tab := s.subscribeFromCopy(backup)
+			if first := s.runUntilFirstValue(tab, 2*time.Minute); first.Record == nil || first.Record.Version < shownVersion {
+				t.Errorf("the first value is %+v, expected at least version %d", first.Record, shownVersion)
+			}
+		})
+	}
+}
+
+// requireEpochAfterRestore restores a backup after the provider has withdrawn versions twice, and its numbering has passed the backup's.
+func requireEpochAfterRestore(t *testing.T, kind string) {
+	n := newTestNetwork(t, 3)
+	s := newTestSource(n, 2*time.Second, kind)
+	id := n.subscribeAll(s.descriptor)
+	n.run(20 * time.Second)
+	backup := n.tabs[0].values[id]
+	for range 2 {
+		n.run(time.Minute)
+		s.shift -= 20
+		s.requireRecovery(time.Minute)
+	}
+	shownEpoch := n.tabs[0].values[id].Epoch
+	if first := s.runUntilFirstValue(s.subscribeFromCopy(backup), time.Minute); shownEpoch != 2 || first.Epoch != shownEpoch {
+		t.Errorf("the peer shows epoch %d after epoch %d, expected 2 for both", first.Epoch, shownEpoch)
+	}
+}
+
+// upgrade-4.
+func TestCopyCountsTheEpochsThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	requireEpochAfterRestore(t, "times")
+}
+
+// The provider's signature leaves no room for the mesh's count of epochs.
+func TestCopyOfASignedFeedCountsTheEpochsThatItHasMissed(t *testing.T) {
+	knownbug.ExpectFailure(t, "upgrade-4", "shows epoch 0 after epoch 2", func(t *testing.T) { requireEpochAfterRestore(t, "signed") })
+}
