@@ -20,7 +20,19 @@ With two receive-only tabs first, 5 of 10 seeds were still slow, and with three 
 A receive-only tab without a mesh now says so in an empty answer to the first six offers, if it counted at most 10 members. A tab that has that answer from every other member founds the mesh at once.
 All 20 runs with two or three such tabs then have every link 3 s after the last start (`TestColdStartIsFastIfSeveralFirstTabsAreReceiveOnly`).
 
+The first attempt has three offers, so with more such tabs nobody has every member's answer. We first rejected founding as soon as all three are refused, expecting most tabs to found a mesh where most are receive-only.
+Measured, they do not, because a tab stops refusing once it has a mesh. So that is now the rule (`TestColdStartIsFastIfMoreFirstTabsAreReceiveOnlyThanAnAttemptHasOffers`).
+
+| receive-only tabs first, of 44; simulated, 80 ms, 10 seeds | slow seeds before | after | founders per seed before | after |
+| --- | --- | --- | --- | --- |
+| 4 | 9 | 0 | 1.4 | 2.1 |
+| 7 | 10 | 0 | 2.1 | 2.6 |
+| 9 | 10 | 1 | 2.0 | 2.7 |
+| none first, but 70% of all | 5 | 4 | 1.8 | 1.7 |
+
+A seed is slow if a tab has no link 4 s after the last start. The requests of the first 33 s stayed under one per update in every row.
+
 ## What remains
 
-The first attempt has three offers, so with four such tabs first 3 of 10 seeds are slow, and with five 6. Founding as soon as all three offers are refused would let most tabs found a mesh where most are receive-only, so we did not.
-`TestColdStartIsFastIfMoreFirstTabsAreReceiveOnlyThanAnAttemptHasOffers` is expected to fail. No caller is joined in that time. The calls after a power loss were not examined.
+A receive-only tab refuses only while it counts at most 10 members and holds under six offers, so a start with about ten such tabs first, or with mostly such tabs, can still be slow. `TestColdStartIsFastIfManyFirstTabsAreReceiveOnly` is expected to fail.
+No caller is joined in that time. The calls after a power loss were not examined.

@@ -38,5 +38,13 @@ func TestColdStartIsFastIfSeveralFirstTabsAreReceiveOnly(t *testing.T) {
 
 func TestColdStartIsFastIfMoreFirstTabsAreReceiveOnlyThanAnAttemptHasOffers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K11", "has no link to a mesh", func(t *testing.T) { requireFastColdStart(t, 5) })
+	for count := bootstrap.FirstOfferCount + 1; count <= 5; count++ {
+		requireFastColdStart(t, count)
+	}
+}
+
+// A receive-only tab refuses no offer if it has counted more members than that.
+func TestColdStartIsFastIfManyFirstTabsAreReceiveOnly(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K11", "has no link to a mesh", func(t *testing.T) { requireFastColdStart(t, 2*bootstrap.MaxOfferCount) })
 }

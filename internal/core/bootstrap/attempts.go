@@ -46,14 +46,15 @@ func (a *Attempts) NoteAnswer(isFromLoneRouter bool) {
 // NoteCandidateOffer counts an offer from a tab that is not receive-only.
 func (a *Attempts) NoteCandidateOffer() { a.candidateOfferCount++ }
 
-// NoteReceiveOnly counts the refusal of a receive-only tab without a mesh, and reports whether all other members have sent one.
+// NoteReceiveOnly counts the refusal of a receive-only tab without a mesh, and reports whether every offer that had a recipient is refused.
+// Such tabs stop refusing once they have a mesh, so only the tabs that start within about a second can all found one.
 // Only the offers of one announce go to different members.
 func (a *Attempts) NoteReceiveOnly(memberCount int) bool {
 	if a.count != 1 {
 		return false
 	}
 	a.receiveOnlyCount++
-	return a.receiveOnlyCount == memberCount-1
+	return a.receiveOnlyCount == min(memberCount-1, a.sentOfferCount)
 }
 
 // HasOffered reports whether any attempt had an offer.
