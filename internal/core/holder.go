@@ -30,6 +30,7 @@ type holding struct {
 	inventoryState
 	catchUpState
 	signerCheck
+	ownSaveState
 }
 
 // getLatest returns the last held record, or nil. h may be nil. The record may be restored or copied, so it is no evidence of the feed's current version.
@@ -111,6 +112,7 @@ func (p *Peer) noteDurable(f *feed, records ...*Record) {
 		p.reportSaved(f)
 	} else {
 		p.acknowledgeStored(f, records...)
+		p.reviewOwnSaves(f)
 	}
 }
 
@@ -154,6 +156,7 @@ func (p *Peer) maintainHolding(f *feed) {
 	} else if l := h.inventoryLink; l != nil && l.peer == h.confirmedRoot {
 		p.watchLink(l, watchInterval)
 	}
+	p.reviewOwnSaves(f)
 	p.sendDueInventory(f)
 }
 

@@ -252,7 +252,7 @@ func (p *Peer) handleWant(m *routed, r *wire.Reader) {
 	default:
 		h.confirmedRoot, h.confirmedSequence = m.origin.Peer, max(h.confirmedSequence, sequence)
 	}
-	p.sendCopies(f, m.origin, requested)
+	p.sendCopies(f, m.origin, p.limitCopies(h, m.origin.Peer, requested))
 }
 
 // sendCopies sends the newest of the ascending ids, unless earlier copies are still queued.
@@ -278,6 +278,9 @@ func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 		return
 	}
 	received := p.verifyRecord(f, m.record, m.origin.Peer)
+	if received == nil {
+		p.reportUnverified(f, m)
+	}
 	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.stamp-age) {
 		return
 	}

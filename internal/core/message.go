@@ -82,6 +82,8 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handlePublish(m, r)
 	case wire.MsgStored:
 		p.handleStored(m, r)
+	case wire.MsgUnverified:
+		p.handleUnverified(m)
 	case wire.MsgAnnounce:
 		p.handleAnnounce(m)
 	case wire.MsgResult:

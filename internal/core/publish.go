@@ -82,6 +82,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	received := p.verifyRecord(f, m.record, m.origin.Peer)
 	if received == nil {
 		p.passOnUnverified(f, m, head)
+		p.reportUnverified(f, m)
 		return
 	}
 	defer p.scheduleFeed(f)

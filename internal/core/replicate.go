@@ -334,7 +334,10 @@ func (p *Peer) sendStoreAck(l *link, id FeedID, stored, missing []store.ID) {
 func (p *Peer) handleStoreAck(l *link, r *wire.Reader) {
 	f, stored, missing := p.feeds.getPublic(FeedID(r.GetUint64())), store.ReadIDs(r, maxCopyCount), store.ReadIDs(r, maxCopyCount)
 	var hasFailedWrite bool
-	if r.GetFlags(&hasFailedWrite); r.HasFailed || f == nil || f.root == nil {
+	if r.GetFlags(&hasFailedWrite); r.HasFailed || f == nil {
+		return
+	}
+	if p.countOwnSaveAcks(f, l, stored); f.root == nil {
 		return
 	}
 	h := p.openHolding(f)

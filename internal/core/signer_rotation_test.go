@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // countSavedSince returns the number of versions of the feed with id, after version, that have been reported saved.
@@ -48,17 +46,15 @@ func TestRecordWithRetiredSignersDoesNotKeepItsSenderFromHoldingOtherFeeds(t *te
 }
 
 func TestOracleIsSavedAtItsUsualCostAlthoughItsClosestRoutersLackTheSigners(t *testing.T) {
-	knownbug.ExpectFailure(t, "operations-1", " 0 saved versions", func(t *testing.T) {
-		n := newTestNetwork(t, 4+HolderCount)
-		descriptor := n.serveOracle(0)
-		id, _, watchers := n.startWatchers(descriptor, 4)
-		n.rotateOracle(descriptor, watchers)
-		n.run(20 * time.Second)
-		version := watchers[0].values[id].Record.Version
-		if requestCount, savedCount := n.countRequests(2*time.Minute), n.countSavedSince(id, version); requestCount > 90 || savedCount < 55 {
-			t.Errorf("60 periods had %d requests and %d saved versions, expected at most 90 and at least 55", requestCount, savedCount)
-		}
-	})
+	n := newTestNetwork(t, 4+HolderCount)
+	descriptor := n.serveOracle(0)
+	id, _, watchers := n.startWatchers(descriptor, 4)
+	n.rotateOracle(descriptor, watchers)
+	n.run(20 * time.Second)
+	version := watchers[0].values[id].Record.Version
+	if requestCount, savedCount := n.countRequests(2*time.Minute), n.countSavedSince(id, version); requestCount > 90 || savedCount < 55 {
+		t.Errorf("60 periods had %d requests and %d saved versions, expected at most 90 and at least 55", requestCount, savedCount)
+	}
 }
 
 func TestMajorityWithOutdatedSignersDoesNotKeepABatchedOracleStale(t *testing.T) {

@@ -24,6 +24,8 @@ type unstoredItem struct {
 	descriptor *Descriptor
 	record     *Record
 	sentAt     Time
+	// isUnverified means that the root cannot verify the feed's records.
+	isUnverified bool
 }
 
 // unstoredItems has the versions that this peer has bought, and of which no root has confirmed the storage.
@@ -34,7 +36,7 @@ type unstoredItems struct {
 
 func (p *Peer) awaitStoredItem(view *feed, fetched *Record) {
 	if u := &p.unstoredItems; len(u.items) < maxUnstoredCount && u.size < maxUnstoredBytes {
-		u.items, u.size = append(u.items, unstoredItem{view.id, view.descriptor, fetched, p.now}), u.size+len(fetched.Encoded)
+		u.items, u.size = append(u.items, unstoredItem{feed: view.id, descriptor: view.descriptor, record: fetched, sentAt: p.now}), u.size+len(fetched.Encoded)
 	}
 }
 
@@ -68,7 +70,7 @@ func (p *Peer) confirmStoredContent(id FeedID, version, digest uint64) {
 func (p *Peer) holdUnstoredItems() {
 	p.unstoredItems.removeItems(func(item *unstoredItem) bool {
 		age := p.now - item.sentAt
-		if age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.isCongested()) {
+		if !item.isUnverified && (age < unstoredTimeout+estimateTransferTime(item.record) || (age < maxUnstoredDelay && p.isCongested())) {
 			return false
 		}
 		var descriptor wire.Writer
@@ -77,6 +79,9 @@ func (p *Peer) holdUnstoredItems() {
 			p.openHolding(f)
 			if p.storeRecord(f, item.record, item.sentAt) {
 				f.holding.requestInventory(p.now)
+			}
+			if item.isUnverified {
+				p.startOwnSave(f, item.record)
 			}
 			p.scheduleFeed(f)
 		}

@@ -1,0 +1,125 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// A root that lacks an oracle's new signers can neither hold a version nor count its holders. It tells the fetcher, which then
+// sends the version to its own neighbors until enough of them have acknowledged it. The root still hears from those holders, and passes a Get to them.
+// That is safe without a root's confirmation only because an oracle never replaces the content of a version.
+
+// maxOwnSaveCount bounds the versions of one feed that a fetcher replicates at a time.
+const maxOwnSaveCount = 16
+
+// ownSave is the progress of one such version.
+type ownSave struct {
+	id           store.ID
+	attemptCount int
+	retryAt      Time
+}
+
+// ownSaveState is a holder's state while the root refuses its records.
+type ownSaveState struct {
+	// ownSaves are the versions that this peer replicates as their fetcher.
+	ownSaves []ownSave
+	// unverifiedBy is the last root that could not verify a record of this peer, and unverifiedAt is when it said so.
+	unverifiedBy PeerID
+	unverifiedAt Time
+}
+
+// reportUnverified follows a publication or a copy m, whose record this peer has refused.
+func (p *Peer) reportUnverified(f *feed, m *routed) {
+	if f.descriptor.Proof != nil && (m.mode == routeToKey || m.kind == wire.MsgCopy) && p.prepareVerifier(f) && !p.isCongested() {
+		p.sendToPeer(m.origin, wire.MsgUnverified, f.id, nil, nil)
+	}
+}
+
+func (p *Peer) handleUnverified(m *routed) {
+	if f := p.feeds.getPublic(m.feed); f != nil && f.holding != nil && f.descriptor.Proof != nil {
+		f.holding.unverifiedBy, f.holding.unverifiedAt = m.origin.Peer, p.now
+	}
+	for index := range p.unstoredItems.items {
+		if item := &p.unstoredItems.items[index]; item.feed == m.feed && item.descriptor.Proof != nil {
+			item.isUnverified = true
+		}
+	}
+}
+
+// limitCopies returns one of requested if root has just refused a record, because it requests the same versions after every inventory.
+// That one is random, so that a single refused record cannot hold back the others.
+func (p *Peer) limitCopies(h *holding, root PeerID, requested []store.ID) []store.ID {
+	if len(requested) == 0 || root != h.unverifiedBy || p.now-h.unverifiedAt >= awaitedLifetime {
+		return requested
+	}
+	return requested[p.drawIndex(len(requested)):][:1]
+}
+
+func (p *Peer) startOwnSave(f *feed, fetched *Record) {
+	f.holding.ownSaves = appendBounded(f.holding.ownSaves, ownSave{id: store.GetID(fetched)}, maxOwnSaveCount)
+	p.reviewOwnSaves(f)
+}
+
+func (p *Peer) countOwnSaveAcks(f *feed, from *link, stored []store.ID) {
+	if f.holding == nil || len(f.holding.ownSaves) == 0 {
+		return
+	}
+	for _, id := range stored {
+		if v := f.holding.history.GetAnyRevision(id); v != nil && id.Covers(store.GetID(v.Record)) && !slices.Contains(v.Holders, from.peer) {
+			v.Holders = appendBounded(v.Holders, from.peer, replicaCount+maxSpareCount)
+		}
+	}
+	p.reviewOwnSaves(f)
+}
+
+// reviewOwnSaves reports the versions that have become saved, and sends the due copies of the others.
+func (p *Peer) reviewOwnSaves(f *feed) {
+	h := f.holding
+	if len(h.ownSaves) == 0 {
+		return
+	}
+	links, pending := p.listReplicaCandidates(f, maxReplicaCandidates, false), h.ownSaves[:0]
+	for _, save := range h.ownSaves {
+		v := h.history.Get(save.id)
+		if v == nil || v.IsSaved || f.root != nil || p.now-v.StoredAt >= savedReportWindow {
+			continue
+		}
+		var holders []PeerID
+		var others []*link
+		if v.IsDurable() && !p.isVolatile {
+			holders = append(holders, p.id)
+		}
+		for _, l := range links {
+			if slices.Contains(v.Holders, l.peer) {
+				holders = append(holders, l.peer)
+			} else {
+				others = append(others, l)
+			}
+		}
+		if v.IsSaved = len(holders) >= HolderCount; v.IsSaved {
+			p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Holders: [HolderCount]PeerID(holders)})
+			continue
+		}
+		if p.now >= save.retryAt && !p.isCongested() {
+			for _, l := range selectRoundRobin(h.sortByAcknowledgement(others), save.attemptCount, replicaCount) {
+				p.sendStore(f, &replica{link: l}, v, transport.ClassControl)
+			}
+			save.attemptCount, save.retryAt = save.attemptCount+1, p.now+saveTimeout
+		}
+		pending = append(pending, save)
+	}
+	h.ownSaves = pending
+}
+
+// sortByAcknowledgement puts the links first that have acknowledged one of the last versions, and so have the signers.
+func (h *holding) sortByAcknowledgement(links []*link) []*link {
+	versions := h.history.Versions()
+	hasAcknowledged := func(l *link) bool {
+		return slices.ContainsFunc(versions[max(len(versions)-maxOwnSaveCount, 0):], func(v store.Version) bool { return slices.Contains(v.Holders, l.peer) })
+	}
+	slices.SortStableFunc(links, func(a, b *link) int { return compareBools(hasAcknowledged(b), hasAcknowledged(a)) })
+	return links
+}
