@@ -244,7 +244,11 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 			e.noteEarliness(getEarliestNext(contract, known, e.minDelay)-publishedAt, o)
 		}
 		e.observeLateness(contract, interval)
-		e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
+		if hasHint(contract, known) && fetched.AsOf == 0 {
+			e.observeHintDelay(contract, known, fetched)
+		} else {
+			e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
+		}
 	} else if contract.Timing != record.TimingSampled && fetched.AsOf == 0 {
 		e.noteEarliness(e.publishedAfter[0]+getMinInterval(contract, e.maxDelay)-o.ReceivedAt, o)
 		slotCount = e.observeUntimedHit(contract, fetched.Version-known.Version, o)
@@ -291,6 +295,15 @@ func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf t
 		}
 	}
 	e.minDelay, e.maxDelay = minDelay, maxDelay
+}
+
+// observeHintDelay narrows the window of a hinted feed: the jitter that its publish times show cannot also follow them.
+// Whole seconds may come from rounding, and a version after a skipped one had another hint.
+func (e *Evidence) observeHintDelay(contract *record.Contract, known, fetched *record.Record) {
+	delay := toDuration(fetched.PublishedAt - known.NextAt)
+	if delay%resolution != 0 && delay <= contract.Jitter && delay < cmp.Or(contract.MinInterval, toDuration(known.NextAt-known.PublishedAt)) {
+		e.minDelay = max(e.minDelay, delay)
+	}
 }
 
 // extendByClock converts the provider's times.
@@ -356,13 +369,19 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 	if fetched.PublishedAt != 0 {
 		interval = getEarliestNext(contract, fetched, e.maxDelay) - toDuration(fetched.PublishedAt)
 	}
+	// The calendar gives the time of PublishedAt itself, to which the whole interval applies.
+	nextDueAt := e.getNextDueTime(contract, interval)
+	if hasPhase && hasHint(contract, fetched) {
+		// A miss can be up to a window after PublishedAt, which must not delay the hint.
+		interval = max(interval-e.getWindow(), getMinInterval(contract, e.maxDelay))
+	}
 	earliest := after + interval - e.getAdvance()
 	switch {
 	case !isCovered:
 		// One lease cannot cover the possible publish times. Where it can, an answer from within them is not relied on.
 		earliest = max(earliest, confirmedAt)
 	case !o.IsShared && hasPhase:
-		earliest = max(secondAfter+interval-e.getAdvance(), min(max(earliest, confirmedAt), e.getNextDueTime(contract, interval)))
+		earliest = max(secondAfter+interval-e.getAdvance(), min(max(earliest, confirmedAt), nextDueAt))
 		earliest = e.limitByDate(earliest-interval, mayLag, fetched, o) + interval
 	case e.publishedBefore-after > maxCoveredWindow && !o.IsShared:
 		earliest = max(earliest, confirmedAt)
@@ -373,7 +392,7 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		isSlotMissing := !hasPhase && mayLag && !IsUnbounded(e.locatedAt, o.ReceivedAt)
 		if !isSlotMissing && confirmedAt <= min(e.publishedBefore, e.limitFoundTime(before)+interval) && (!hasPhase || e.hasAdvanced || e.calendarAt != 0) {
 			if e.calendarAt != 0 {
-				confirmedAt = min(confirmedAt, e.getNextDueTime(contract, interval))
+				confirmedAt = min(confirmedAt, nextDueAt)
 				confirmedAt = e.limitByDate(confirmedAt-interval, mayLag, fetched, o) + interval
 			}
 			earliest = max(earliest, confirmedAt)
@@ -384,7 +403,7 @@ func (e *Evidence) extendByRequest(contract *record.Contract, fetched *record.Re
 		earliest = max(earliest, min(earliest+contract.Jitter/4, e.CheckedAt+contract.Jitter/4-maxCoveredWindow, before+interval+e.maxDelay-e.roundTrip-resolution))
 	}
 	if isCovered && e.isCalendarBinding(o) {
-		earliest = min(earliest, e.getNextDueTime(contract, interval))
+		earliest = min(earliest, nextDueAt)
 	}
 	e.LeaseAt = max(e.LeaseAt, earliest)
 }

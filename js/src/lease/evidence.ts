@@ -226,7 +226,8 @@ export class Evidence {
       const publishedAt = fetched.publishedAt + this.lateness.duration;
       if (publishedAt < getEarliestNext(contract, known, this.maxDelay)) this.noteEarliness(getEarliestNext(contract, known, this.minDelay) - publishedAt, receivedAt);
       this.lateness.observe(contract, interval, this.minDelay, this.maxDelay);
-      this.observeDelay(interval, fetched.publishedAt - known.asOf);
+      if (hasHint(contract, known) && !fetched.asOf) this.observeHintDelay(known, fetched);
+      else this.observeDelay(interval, fetched.publishedAt - known.asOf);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
       this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.maxDelay) - receivedAt, receivedAt);
       // Retries make a hit much later than the earliest one, and probes only a little earlier.
@@ -303,6 +304,13 @@ export class Evidence {
     [this.minDelay, this.maxDelay] = timing === 'declared' && 2 * jitter < period && this.earliness === 0 && low <= high ? [low, high] : [0, jitter];
   }
 
+  /** Narrows the window of a hinted feed: the jitter that its publish times show cannot also follow them. Whole seconds may come from rounding, and a version after a skipped one had another hint. */
+  private observeHintDelay(known: Sample, fetched: Sample): void {
+    const { jitter, minInterval } = this.contract;
+    const delay = fetched.publishedAt - known.nextAt;
+    if (delay % RESOLUTION !== 0 && delay <= jitter && delay < (minInterval || known.nextAt - known.publishedAt)) this.minDelay = Math.max(this.minDelay, delay);
+  }
+
   /** Converts the provider's times. */
   private extendByClock(known: Sample | undefined, fetched: Sample, observation: Observation): void {
     const { contract, clock } = this;
@@ -353,11 +361,14 @@ export class Evidence {
     const after = this.limitMiss(needsTwo ? secondAfter : Math.min(this.publishedAfter[0], limit), mayLag, hasPhase, fetched, observation);
     const confirmedAt = needsTwo ? Math.min(this.confirmedAt, this.checkedAt) : this.checkedAt;
     this.confirmedAt = Math.max(this.confirmedAt, this.checkedAt);
-    const interval = (fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : getMinInterval(contract, this.maxDelay)) - this.getAdvance();
+    const minInterval = getMinInterval(contract, this.maxDelay);
+    const publishInterval = fetched.publishedAt ? getEarliestNext(contract, fetched, this.maxDelay) - fetched.publishedAt : minInterval;
+    // A miss can be up to a window after `publishedAt`, which must not delay the hint.
+    const interval = (hasPhase && hasHint(contract, fetched) ? Math.max(publishInterval - window, minInterval) : publishInterval) - this.getAdvance();
     let earliest = after + interval;
     if (isCovered && hasPhase) {
       // From when the next version is due, a lagging replica can lack it. Without a calendar, the earliest hit is taken for a late one.
-      const nextDueAt = (this.calendarAt || this.publishedBefore - window) + interval + (contract.timing === 'declared' ? window : 0);
+      const nextDueAt = (this.calendarAt || this.publishedBefore - window) + publishInterval - this.getAdvance() + (contract.timing === 'declared' ? window : 0);
       earliest = Math.max(secondAfter + interval, Math.min(Math.max(earliest, confirmedAt), nextDueAt));
       const maxEarliest = this.isCalendarBinding(hasLag) ? nextDueAt : Infinity;
       this.isInDoubt = confirmedAt > Math.min(earliest, maxEarliest);
