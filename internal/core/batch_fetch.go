@@ -175,7 +175,7 @@ func (p *Peer) completeBatch(q *request, result *FetchResult) {
 			outcomes = append(outcomes, p.failItem(group, culprit, result, answer))
 		}
 	case result.Outcome == OutcomeContent && len(result.Items) == len(q.batch.items):
-		result.isOutdated = hasOlderVersions(q.batch, result)
+		result.isOutdated = e.group.table.ObserveVersions(q.batch.listReadings(result), p.now)
 		outage := e.group.table.FindOutage()
 		for index, item := range q.batch.items {
 			outcome := p.observeItem(q, index, result, &o, answer)

@@ -168,7 +168,7 @@ type FetchResult struct {
 	IsDelayed bool
 	// ValidationTime is how long the application has taken to check the content since it arrived.
 	ValidationTime time.Duration
-	// isOutdated is hasOlderVersions of the batch that the result is or belongs to.
+	// isOutdated is the result of batch.Table.ObserveVersions for the batch that the result is or belongs to.
 	isOutdated bool
 
 	// Items answers FetchRequest.Items, in the same order, with an Outcome of OutcomeContent for the request.

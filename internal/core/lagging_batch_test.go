@@ -11,11 +11,6 @@ func TestOlderItemsOfABatchRefuteItsUnchangedOnes(t *testing.T) {
 	t.Parallel()
 	const feedCount, lag = 4, 6 * time.Second
 	n := newBatchNetwork(t, 1)
-	buildDescriptor := func(name string) *Descriptor {
-		descriptor := &Descriptor{Source: "prices", Name: name, Contract: sampledContract}
-		descriptor.Batch.Limit = 100
-		return descriptor
-	}
 	// The feed "quiet" changes once, at changedAt. The others change every second, and the replica lags from then on.
 	changedAt := n.now + 30*time.Second
 	n.respondToItem = func(parameter string) FetchResult {
@@ -28,10 +23,10 @@ func TestOlderItemsOfABatchRefuteItsUnchangedOnes(t *testing.T) {
 		}
 		return FetchResult{Version: version, Content: fmt.Append(nil, version)}
 	}
-	tab, options := n.tabs[0], SubscribeOptions{IsPrivate: true, ResolveItem: buildDescriptor}
-	id := tab.subscribe(buildDescriptor("quiet"), options)
+	tab, options := n.tabs[0], SubscribeOptions{IsPrivate: true, ResolveItem: buildSampledItem}
+	id := tab.subscribe(buildSampledItem("quiet"), options)
 	for index := range feedCount {
-		tab.subscribe(buildDescriptor(strconv.Itoa(index)), options)
+		tab.subscribe(buildSampledItem(strconv.Itoa(index)), options)
 	}
 	if n.run(changedAt - n.now); tab.values[id].Status != StatusLive {
 		t.Fatalf("the status is %v before the replica lags, expected live", tab.values[id].Status)
@@ -39,4 +34,105 @@ func TestOlderItemsOfABatchRefuteItsUnchangedOnes(t *testing.T) {
 	if n.run(FreshnessBound); tab.values[id].Status == StatusLive {
 		t.Error("the feed is live 5 s after the last current response")
 	}
+}
+
+// replicaBatch is a sampled batch of quiet items, whose responses have versions.
+type replicaBatch struct {
+	*batchNetwork
+	versions  []uint64
+	ids       []FeedID
+	isPrivate bool
+}
+
+func buildSampledItem(name string) *Descriptor {
+	descriptor := &Descriptor{Source: "prices", Name: name, Contract: sampledContract}
+	descriptor.Batch.Limit = 100
+	return descriptor
+}
+
+// runWithStuckReplica calls run with 8 live items, for a private batch and for public ones. The responses then lack the last update of items 1 and 2.
+func runWithStuckReplica(t *testing.T, run func(t *testing.T, b *replicaBatch)) {
+	t.Parallel()
+	for _, tabCount := range []int{0, 1, 3, 8} {
+		t.Run(fmt.Sprintf("%d public tabs", tabCount), func(t *testing.T) {
+			t.Parallel()
+			b := &replicaBatch{batchNetwork: newBatchNetwork(t, max(tabCount, 1)), isPrivate: tabCount == 0}
+			b.respondToItem = func(parameter string) FetchResult {
+				index, _ := strconv.Atoi(parameter)
+				return FetchResult{Version: b.versions[index], Content: fmt.Append(nil, b.versions[index])}
+			}
+			for range 8 {
+				b.addItem()
+			}
+			b.run(25 * time.Second)
+			b.versions[1], b.versions[2] = 101, 101
+			b.run(8 * time.Second)
+			b.requireLiveness(3, true, time.Second)
+			b.versions[1], b.versions[2] = 100, 100
+			b.run(FreshnessBound)
+			run(t, b)
+		})
+	}
+}
+
+func (b *replicaBatch) addItem() {
+	var id FeedID
+	b.versions = append(b.versions, 100)
+	for _, tab := range b.tabs {
+		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), SubscribeOptions{IsPrivate: b.isPrivate, ResolveItem: buildSampledItem})
+	}
+	b.ids = append(b.ids, id)
+}
+
+// requireLiveness runs for duration, and fails if the item at index is not as isLive says in some tab.
+func (b *replicaBatch) requireLiveness(index int, isLive bool, duration time.Duration) {
+	b.t.Helper()
+	for startedAt := b.now; b.now < startedAt+duration; b.run(250 * time.Millisecond) {
+		for _, tab := range b.tabs {
+			if value, hasValue := tab.values[b.ids[index]]; (hasValue && value.Status == StatusLive) != isLive {
+				b.t.Fatalf("item %d is %v in tab %d after %v, expected live to be %v", index, value.Status, tab.index, b.now-startedAt, isLive)
+			}
+		}
+	}
+}
+
+func TestStuckReplicaIsNotLiveWhileItsOlderItemsBackOff(t *testing.T) {
+	runWithStuckReplica(t, func(t *testing.T, b *replicaBatch) {
+		const duration = 12 * time.Minute
+		previousCount := b.parameterCounts["3"]
+		b.requireLiveness(3, false, duration)
+		if count, limit := b.parameterCounts["3"]-previousCount, int(duration/sampledContract.Period)*3/2; count > limit {
+			t.Errorf("%d requests named item 3, expected at most %d", count, limit)
+		}
+		// The primary answers again, and one item has changed there.
+		b.versions[1], b.versions[2], b.versions[4] = 101, 101, 101
+		b.run(10 * time.Second)
+		b.requireLiveness(3, true, time.Minute)
+	})
+}
+
+func TestQuietBatchIsLiveOnceItsOlderItemsReturn(t *testing.T) {
+	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+		b.versions[1], b.versions[2] = 101, 101
+		b.run(30 * time.Second)
+		b.requireLiveness(3, true, time.Minute)
+	})
+}
+
+func TestItemFirstRequestedFromALaggingReplicaDoesNotVouchForIt(t *testing.T) {
+	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+		b.addItem()
+		b.requireLiveness(8, false, 10*time.Second)
+		b.versions[8]++
+		b.requireLiveness(3, false, 30*time.Second)
+	})
+}
+
+func TestItemsThatWentBackStopRefutingTheirBatchOnceAnotherAdvances(t *testing.T) {
+	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+		b.run(100 * time.Second)
+		b.versions[4]++
+		b.run(10 * time.Second)
+		b.requireLiveness(3, true, 20*time.Second)
+	})
 }

@@ -1,6 +1,9 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/lease"
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+)
 
 // buildLeaseObservation returns the context of the response to q, without what the endpoint's other feeds have shown.
 func (p *Peer) buildLeaseObservation(q *request, result *FetchResult) lease.Observation {
@@ -11,15 +14,12 @@ func (p *Peer) buildLeaseObservation(q *request, result *FetchResult) lease.Obse
 	}
 }
 
-// hasOlderVersions reports whether result, the answer to b, is from a lagging replica: several of its items, and an eighth
-// of them all, are behind their known versions. One feed whose numbering has restarted says nothing about the others.
-func hasOlderVersions(b *batchRequest, result *FetchResult) bool {
-	olderCount := 0
+// listReadings returns the items that have content in result, the answer to b.
+func (b *batchRequest) listReadings(result *FetchResult) (readings []batch.Reading) {
 	for index, item := range b.items {
-		part, known := &result.Items[index], item.GetKnown(nil, false)
-		if part.Outcome == OutcomeContent && known != nil && !item.Contract.IsUnversioned && part.Version < known.Version && part.PublishedAt <= known.PublishedAt {
-			olderCount++
+		if part := &result.Items[index]; part.Outcome == OutcomeContent {
+			readings = append(readings, batch.Reading{Item: item, Version: part.Version, PublishedAt: part.PublishedAt})
 		}
 	}
-	return olderCount >= max(2, len(b.items)/8)
+	return readings
 }

@@ -14,6 +14,9 @@ const conversionAllowance = 4 * time.Millisecond
 // shortfallFlag, in the byte of the floor's votes, announces the flags that only responses behind the floor set.
 const shortfallFlag = 1 << 5
 
+// regressionShift is the position of Evidence.Regression in the same byte.
+const regressionShift = 6
+
 func (e *Evidence) listTimes() [15]*wire.Time {
 	return [...]*wire.Time{
 		&e.LeaseAt, &e.CheckedAt, &e.LagSeenAt, &e.confirmedAt, &e.publishedBefore, &e.publishedAfter[0], &e.publishedAfter[1], &e.earlySeenAt,
@@ -55,7 +58,7 @@ func (e *Evidence) Encode(w *wire.Writer, stamp wire.Time) {
 		w.PutRaw([]byte{e.lateMissCount, e.hintCount<<4 | e.briefVersionCount})
 		w.PutDuration(min(e.longestAge, unknownAge))
 	}
-	votes := e.floorVoteCount << 1
+	votes := e.floorVoteCount<<1 | byte(e.Regression)<<regressionShift
 	if e.isLagShown {
 		votes++
 	}
@@ -160,6 +163,7 @@ func (e *Evidence) Decode(r *wire.Reader, stamp wire.Time) {
 		e.hintCount, e.briefVersionCount, e.longestAge = min(counts>>4, establishingHintCount), min(counts&15, continuousVersionCount), max(r.GetDuration(), 0)
 	}
 	votes := r.GetByte()
+	e.Regression = Regression(votes >> regressionShift)
 	if votes&shortfallFlag != 0 {
 		var hasShownStep bool
 		if r.GetFlags(&e.isBehind, &hasShownStep); hasShownStep {

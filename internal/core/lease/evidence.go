@@ -70,6 +70,8 @@ type Evidence struct {
 	// LagSeenAt is when a response without a time last proved to be outdated, or zero.
 	LagSeenAt wire.Time
 	History   record.History
+	// Regression is RegressionNone unless the feed is batched.
+	Regression Regression
 
 	// confirmedAt is the CheckedAt of the last response that was not overdue, or zero before the first response.
 	confirmedAt wire.Time
@@ -132,9 +134,14 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 		return verdict
 	}
 	missedAt := e.CheckedAt
-	switch isOutdated := o.IsOutdated && fetched.AsOf == 0 && !o.HasAge && !contract.HasMaxLag && known != nil && missedAt != 0; {
+	if e.HasOlderVersion() {
+		e.Regression = RegressionNone
+	}
+	switch isOutdated := o.IsOutdated && fetched.AsOf == 0 && !o.HasAge && !contract.HasMaxLag; {
 	case !isOutdated:
-		e.CheckedAt = response.GeneratedAfter
+		e.CheckedAt, e.Regression = response.GeneratedAfter, RegressionNone
+	case missedAt == 0:
+		e.CheckedAt, e.Regression = response.GeneratedAfter-FreshnessBound, RegressionOfOthers
 	case verdict == record.VerdictSame:
 		return verdict
 	}

@@ -25,6 +25,9 @@ func (h *History) Adopt(contract *Contract, adopted *Record, checkedAt, now wire
 // GetGeneratedBefore returns a time by which the provider had served the known content, or zero.
 func (h *History) GetGeneratedBefore() wire.Time { return h.generatedBefore }
 
+// GetSeenTime returns when the known version was first received, or zero.
+func (h *History) GetSeenTime() wire.Time { return h.seenAt }
+
 // IsUnordered reports whether nothing that the provider sent shows next to be later than previous, so that only the times of their requests can.
 func IsUnordered(contract *Contract, previous, next *Record) bool {
 	isSameVersion := contract.IsUnversioned || next.Version == previous.Version

@@ -96,8 +96,9 @@ export class Evidence {
     this.roundTrip = receivedAt - sentAt;
     if (!isAccepted(verdict)) return verdict;
     const missedAt = this.checkedAt;
-    const isOutdated = observation.isOutdated && !fetched.asOf && age === undefined && !this.contract.hasMaxLag && known !== undefined && missedAt !== 0;
+    const isOutdated = observation.isOutdated && !fetched.asOf && age === undefined && !this.contract.hasMaxLag;
     if (!isOutdated) this.checkedAt = response.generatedAfter;
+    else if (missedAt === 0) this.checkedAt = response.generatedAfter - FRESHNESS_BOUND_MS;
     else if (verdict === 'same') return verdict;
     [known, fetched] = this.credibility.reviewTimes(this.contract, known, fetched, this.confirmedAt && this.publishedBefore, this.confirmedAt, observation);
     this.isInDoubt = false;
