@@ -53,6 +53,9 @@ export class FeedController<T> implements EngineSubscriber {
 
   private poller: Poller<T> | undefined;
   private pollOutcome: ProviderError | 'succeeded' | undefined;
+  /** The last response, which may wait for the stored values of its batch. */
+  private lastResponse: DirectResult<T> | undefined;
+  private readonly pollJudge: PollJudge;
   private comparator: ShadowComparator | undefined;
 
   private unsubscribeFromEngine: (() => void) | undefined;
@@ -72,13 +75,15 @@ export class FeedController<T> implements EngineSubscriber {
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
     this.storage = new FeedStorage(feed, context.store, context.options.namespace);
+    this.pollJudge = new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease));
     this.display = new FeedDisplay(
       feed,
       this.storage,
-      new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease)),
+      this.pollJudge,
       () => this.publishState(),
       (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),
     );
+    if (feed.format.batch && feed.isVersioned) context.providers.addRestoration(feed.id, this.display.restored);
     void this.display.restored.then(() => {
       this.isRestored = true;
       this.update();
@@ -239,7 +244,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   private stopPolling(): void {
     this.poller?.stop();
-    this.poller = this.pollOutcome = undefined;
+    this.poller = this.pollOutcome = this.lastResponse = undefined;
   }
 
   private leaveEngine(): void {
@@ -254,7 +259,11 @@ export class FeedController<T> implements EngineSubscriber {
       this.publishState();
     } else {
       const entry = buildEntry(outcome, 0);
-      this.display.offer({ transport: 'direct', entry, origin: 'provider', polled: outcome, lease: undefined });
+      const offer = (): void => this.display.offer({ transport: 'direct', entry, origin: 'provider', polled: outcome, lease: undefined });
+      const restorations = this.context.providers.listRestorations(outcome.batchReadings);
+      this.lastResponse = outcome;
+      if (restorations.length === 0) offer();
+      else void Promise.all(restorations).then(() => this.lastResponse === outcome && offer());
       this.comparator?.addPolledEntry(entry, outcome.sentAt);
     }
   }
@@ -279,6 +288,7 @@ export class FeedController<T> implements EngineSubscriber {
     const storageKey = this.getStorageKey();
     if (storageKey !== this.storageKey) this.context.engine.updateStorageKey(this);
     this.storageKey = storageKey;
+    if (this.poller && this.display.value) this.pollJudge.noteShown(this.display.value);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
     clearTimeout(this.expiryTimer);

@@ -156,7 +156,7 @@ export class FeedDisplay<T> {
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
     const lastEpoch = this.lastEntry?.epoch ?? 0;
     const isOtherOwner = this.feed.options.scope === 'private' && !this.value && this.detectOwnerChange(polled.reading);
-    const judged = this.pollJudge.judge(isOtherOwner ? undefined : this.lastEntry, polled, this.deliveredAt);
+    const judged = this.pollJudge.judge(isOtherOwner ? undefined : this.lastEntry, polled, this.deliveredAt, this.storedAt);
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;

@@ -45,7 +45,7 @@ export class FeedStorage {
     const floor = readFloor(this.floorKey);
     const stored = await this.readEntry(floor !== undefined);
     if (floor && (!stored || isBefore(stored, floor))) return floor;
-    const entry = stored && this.isPrivate ? removePrivateData(stored) : stored;
+    const entry = stored && this.isPrivate ? { ...stored, ...removePrivateData(stored) } : stored;
     if (entry) raiseFloor(this.floorKey, entry);
     return entry;
   }

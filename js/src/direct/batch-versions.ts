@@ -17,24 +17,34 @@ interface KnownVersion {
   acceptedAt: number;
   /** The last response from which the previous, lower version was accepted. */
   preceding: Acceptance | undefined;
+  /** Unset if no poll has returned `version`, which may then have been replaced long ago. */
+  isPolled: boolean;
 }
 
 type Acceptance = Pick<KnownVersion, 'acceptedAt' | 'batchIds'>;
 
-/** core.hasOlderVersions: compares the items of a batch with the known versions of one provider's feeds. */
+/** batch.Table.ObserveVersions: compares the items of a batch with the known versions of one provider's feeds. */
 export class BatchVersions {
   private readonly known = new Map<string, KnownVersion>();
   /** Each batch is compared once, before any of its items is accepted. */
   private readonly verdicts = new WeakMap<BatchReadings, boolean>();
   private readonly idsByBatch = new WeakMap<BatchReadings, Set<string>>();
+  /** The feeds whose versions came from storage or from the mesh. They count as one response. */
+  private readonly shownIds = new Set<string>();
+
+  /** Takes in a shown version, unless a poll has returned it. */
+  addShown(id: string, { version, publishedAt = 0 }: { version: bigint; publishedAt?: number | undefined }, now: number): void {
+    if (version <= (this.known.get(id)?.version ?? -1n)) return;
+    this.known.set(id, { version, publishedAt, batchIds: this.shownIds.add(id), changedAt: now, acceptedAt: now, preceding: undefined, isPolled: false });
+  }
 
   setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number, batch: BatchReadings = new Map()): void {
     const batchIds = (this.idsByBatch.get(batch) ?? new Set<string>()).add(id);
     this.idsByBatch.set(batch, batchIds);
     const last = this.known.get(id);
-    const lower = last && last.version < version ? { acceptedAt: last.acceptedAt, batchIds: last.batchIds } : undefined;
+    const lower = last?.isPolled && last.version < version ? { acceptedAt: last.acceptedAt, batchIds: last.batchIds } : undefined;
     const { changedAt, preceding } = last?.version === version ? last : { changedAt: acceptedAt, preceding: lower };
-    this.known.set(id, { version, publishedAt, batchIds, changedAt, acceptedAt, preceding });
+    this.known.set(id, { version, publishedAt, batchIds, changedAt, acceptedAt, preceding, isPolled: true });
   }
 
   /** Reports whether `batch` is from a lagging replica: several of its items, and an eighth of them all, are behind their known versions. */
@@ -46,7 +56,7 @@ export class BatchVersions {
 
   private countOlderItems(batch: BatchReadings, now: number): number {
     // A replica that is ahead in one item is behind no response that had that item. An item that is older than it was there has gone back.
-    const aheadIds = [...this.known].filter(([id, { version }]) => (batch.get(id)?.version ?? 0n) > version).map(([id]) => id);
+    const aheadIds = [...this.known].filter(([id, { version, isPolled }]) => isPolled && (batch.get(id)?.version ?? 0n) > version).map(([id]) => id);
     // Likewise, a replica that has an item's known version is behind no response that had the previous one.
     const earlierResponses = [...this.known].flatMap(([id, { version, preceding }]) => (preceding && batch.get(id)?.version === version ? [preceding] : []));
     let olderCount = 0;
@@ -55,8 +65,13 @@ export class BatchVersions {
       const isOlder = version !== undefined && version < known.version && publishedAt <= known.publishedAt;
       const hasKnownVersion = ({ acceptedAt, batchIds }: Acceptance): boolean => batchIds.has(id) && known.changedAt <= acceptedAt;
       if (isOlder && !aheadIds.some((aheadId) => known.batchIds.has(aheadId)) && !earlierResponses.some(hasKnownVersion)) olderCount++;
-      else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.known.delete(id);
+      else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.remove(id);
     }
     return olderCount;
+  }
+
+  private remove(id: string): void {
+    this.known.delete(id);
+    this.shownIds.delete(id);
   }
 }

@@ -1,13 +1,16 @@
 import { Contradiction } from '../contradiction.ts';
 import { Deadline } from '../deadline.ts';
+import { withTimeout } from '../errors.ts';
 import { Clock } from '../lease/clock.ts';
 import type { Contract, Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
-import { hasSameContent, isAccepted } from '../lease/history.ts';
+import { hasSameContent, isAccepted, isOfHigherMagnitude } from '../lease/history.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
-import type { StoredEntry } from '../value-store.ts';
-import { BatchVersions } from './batch-versions.ts';
+import type { FeedValue } from '../types.ts';
+import { STORAGE_TIMEOUT_MS, type StoredEntry } from '../value-store.ts';
+import { BatchVersions, type BatchReadings } from './batch-versions.ts';
 import type { PolledResponse } from './fetch-reading.ts';
+import { findFirstReceipt, getReceiptLimit, type Receipt } from './first-receipt.ts';
 
 /** Added to the monotonic clock, so that zero means unset and times before the page's start are positive. */
 const CLOCK_BASE_MS = 36e9;
@@ -28,6 +31,20 @@ interface ProviderState {
 export class ProviderStates {
   private readonly states = new Map<string, ProviderState>();
   private wallOffsetMs = Infinity;
+  /** The reads of stored values that are in progress, by feed id. */
+  private readonly restorations = new Map<string, Promise<void>>();
+
+  /** Registers the read of a batched feed's stored value, for up to STORAGE_TIMEOUT_MS. */
+  addRestoration(id: string, restored: Promise<void>): void {
+    const restoration = withTimeout('restoring', STORAGE_TIMEOUT_MS, restored).catch(() => undefined);
+    this.restorations.set(id, restoration);
+    void restoration.then(() => this.restorations.get(id) === restoration && this.restorations.delete(id));
+  }
+
+  /** Returns the reads of stored values with which `batch` has yet to be compared. */
+  listRestorations(batch: BatchReadings | undefined): Promise<void>[] {
+    return [...this.restorations].flatMap(([id, restoration]) => (batch?.has(id) ? [restoration] : []));
+  }
 
   get({ key, options }: FeedDefinition): ProviderState {
     const previousOffsetMs = this.wallOffsetMs;
@@ -63,6 +80,12 @@ export class PollJudge {
   private contradiction: Contradiction | undefined;
   /** When the first and the last response behind that value arrived, until a later one has replaced it. */
   private refusals: { firstAt: number; lastAt: number } | undefined;
+  /** The first receipt of the last response's sample. `evidence` lacks it if it was refused or is from storage. */
+  private firstReceipt: Receipt | undefined;
+  /** Set while `known` has replaced a value from the mesh, as a stuck replica's does by lasting. That value still refutes its batch. */
+  private mayBeStuck = false;
+  /** The last arguments of `noteShown`. */
+  private noted: { value: FeedValue<unknown>; provider: ProviderState } | undefined;
   private readonly feed: FeedDefinition;
   private readonly providers: ProviderStates;
   private readonly onDoubt: ((lease: Deadline) => void) | undefined;
@@ -74,11 +97,20 @@ export class PollJudge {
     this.providers = providers;
   }
 
+  /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. */
+  noteShown(value: FeedValue<unknown>): void {
+    const { feed } = this;
+    if (!feed.format.batch || feed.contract.isUnversioned) return;
+    const provider = this.providers.get(feed);
+    if (this.noted?.value !== value || this.noted.provider !== provider) provider.batchVersions.addShown(feed.id, value, performance.now() + CLOCK_BASE_MS);
+    this.noted = { value, provider };
+  }
+
   /**
    * Returns the response as a sample at or after `shown`, or undefined if it must not be shown.
-   * `deliveredAt` is the `performance.now()` at which the mesh delivered `shown`, if it did.
+   * `deliveredAt` is the `performance.now()` at which the mesh delivered `shown`, if it did. `storedAt` is the Unix millisecond at which `shown` was stored.
    */
-  judge(shown: StoredEntry | undefined, response: PolledResponse, deliveredAt = -Infinity): { sample: Sample; lease: Deadline } | undefined {
+  judge(shown: StoredEntry | undefined, response: PolledResponse, deliveredAt = -Infinity, storedAt?: number): { sample: Sample; lease: Deadline } | undefined {
     const { feed } = this;
     const { contract } = feed;
     const provider = this.providers.get(feed);
@@ -87,6 +119,7 @@ export class PollJudge {
       this.contradiction = shown && new Contradiction(contract, feed.options.scope === 'private' && shown.content === undefined);
       this.provider = provider;
       this.evidence = this.refusals = undefined;
+      this.mayBeStuck = false;
     }
     const evidence = (this.evidence ??= new Evidence(contract, provider.clock));
     const { version = 0n, content, publishedAt = 0, asOf = 0, nextAt = 0, ageMs, date = 0 } = response.reading;
@@ -96,6 +129,10 @@ export class PollJudge {
     const hasLaggingSibling = [...provider.lagSeenAt.keys()].some((id) => id !== feed.id);
     const isOutdated = response.batchReadings !== undefined && provider.batchVersions.isOutdated(response.batchReadings, receivedAt);
     const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling, isOutdated };
+
+    const stored = shown && storedAt !== undefined ? { sample: toSample(shown), receivedAt: receivedAt - (response.wallClock - storedAt) } : undefined;
+    const firstReceipt = findFirstReceipt(contract, fetched, [this.firstReceipt, stored]);
+    this.firstReceipt = firstReceipt ?? { sample: fetched, receivedAt };
 
     let { known } = this;
     // The request may have been answered before the one whose result the mesh has delivered meanwhile.
@@ -112,15 +149,17 @@ export class PollJudge {
     if (evidence.lagSeenAt !== 0) provider.lagSeenAt.set(feed.id, evidence.lagSeenAt);
     if (!isAccepted(verdict)) return undefined;
     if (isAbandoned) fetched.epoch = (shown?.epoch ?? 0) + 1;
+    if (verdict !== 'same') this.mayBeStuck = isAbandoned && shown?.record !== undefined && !isOfHigherMagnitude(shown.version, version);
     // The known sample of a version is the one with the latest `asOf`.
     this.known = verdict === 'same' && known && known.asOf > fetched.asOf ? known : fetched;
     this.contradiction = undefined;
-    if (feed.format.batch && !contract.isUnversioned) provider.batchVersions.setKnown(feed.id, fetched, receivedAt, response.batchReadings);
+    if (feed.format.batch && !contract.isUnversioned && !this.mayBeStuck) provider.batchVersions.setKnown(feed.id, fetched, receivedAt, response.batchReadings);
     if (verdict !== 'same') this.refusals = undefined;
     // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
     const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
     const leaseAt = lagMs >= FRESHNESS_BOUND_MS && !asOf ? Math.min(evidence.leaseAt, observation.sentAt - lagMs) : evidence.leaseAt;
-    const lease = response.sendTime.extend(leaseAt + FRESHNESS_BOUND_MS - observation.sentAt);
+    const maxLeaseAt = firstReceipt && this.known === fetched ? getReceiptLimit(contract, fetched, firstReceipt.receivedAt) : Infinity;
+    const lease = response.sendTime.extend(Math.min(leaseAt, maxLeaseAt) + FRESHNESS_BOUND_MS - observation.sentAt);
     if (evidence.isInDoubt) this.onDoubt?.(lease);
     return { sample: fetched, lease };
   }

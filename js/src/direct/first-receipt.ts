@@ -1,0 +1,24 @@
+import { getLeaseStart, getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
+import { hasSameContent } from '../lease/history.ts';
+
+/** A sample, and a local time at which the provider had already returned it. */
+export interface Receipt {
+  sample: Sample;
+  receivedAt: number;
+}
+
+/** Returns the earliest of `receipts` that `fetched` repeats, with the same times. */
+export function findFirstReceipt(contract: Contract, fetched: Sample, receipts: (Receipt | undefined)[]): Receipt | undefined {
+  const isRepeated = (sample: Sample): boolean => {
+    // Without versions or content, only `asOf` identifies a private feed's stored sample.
+    const isSameVersion = contract.isUnversioned ? sample.content !== undefined || sample.asOf !== 0 : sample.version === fetched.version;
+    return isSameVersion && sample.publishedAt === fetched.publishedAt && sample.asOf === fetched.asOf && hasSameContent(sample, fetched);
+  };
+  return receipts.filter((receipt): receipt is Receipt => receipt !== undefined && isRepeated(receipt.sample)).sort((a, b) => a.receivedAt - b.receivedAt)[0];
+}
+
+/** Returns the latest `Evidence.leaseAt` of `fetched`, which the provider had already returned at `receivedAt`. */
+export function getReceiptLimit(contract: Contract, fetched: Sample, receivedAt: number): number {
+  if (fetched.asOf) return receivedAt + getLeaseStart(contract, fetched, 0, 0) - fetched.asOf;
+  return receivedAt + (getMaxInterval(contract, fetched)[0] || Infinity);
+}

@@ -1,0 +1,135 @@
+// @vitest-environment happy-dom
+// A page that starts to poll again while the provider answers from a stuck replica.
+import { expect, test, vi } from 'vitest';
+import { httpSource, type Feed, type Mesh } from '../src/index.ts';
+import { ValueStore } from '../src/value-store.ts';
+import { advance, declarePrices, getWorker, openMesh, server, watchFeed } from './page.ts';
+
+const listLive = (states: string[]): string[] => states.filter((state) => state.startsWith('live '));
+
+test.for([
+  ['public', 'remount'],
+  ['public', 'reload'],
+  ['private', 'remount'],
+  ['private', 'reload'],
+] as const)('pages-8: an overdue version of a %s feed is not live after a %s', async ([scope, action]) => {
+  const feed = declarePrices({ scope, timing: { mode: 'declared', periodMs: 4000, jitterMs: 200 } });
+  let mesh = openMesh({ mode: 'direct' });
+  const unsubscribe = mesh.subscribe(feed, () => undefined);
+  await advance(15_000);
+  expect(mesh.getState(feed).status).toBe('stale');
+  unsubscribe();
+  await advance(1500);
+  if (action === 'reload') mesh.close();
+  if (action === 'reload') mesh = openMesh({ mode: 'direct' });
+  const states = await watchFeed(mesh, feed);
+  await advance(10_000);
+  expect(listLive(states)).toEqual([]);
+  server.version++;
+  await advance(4000);
+  expect(states.at(-1)).toBe('live v2 100');
+});
+
+test('a stored version that is not overdue is live after a reload', async () => {
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ timing: { mode: 'declared', periodMs: 12_000 } })];
+  await watchFeed(mesh, feed);
+  await advance(6000);
+  mesh.close();
+  expect((await watchFeed(openMesh({ mode: 'direct' }), feed)).at(-1)).toBe('live v1 100');
+});
+
+test('pages-11: a private feed whose asOf stood still while it was refused is not live in its new epoch', async () => {
+  let getTime = (): number => Date.now();
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: Math.floor(getTime() / 1000), time: getTime() }));
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', fetch, pollIntervalMs: 2000, response: { content: 'price', asOf: 'time' } })];
+  await watchFeed(mesh, feed);
+  await advance(15_000);
+  mesh.close();
+  const stuckAt = Date.now() - 8000;
+  getTime = () => stuckAt;
+  const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  await advance(40_000);
+  expect(listLive(states)).toEqual([]);
+  expect(states.at(-1)).toMatch(/^stale expired e1 /);
+  getTime = () => Date.now();
+  await advance(6000);
+  expect(states.at(-1)).toMatch(/^live /);
+});
+
+/** Declares a batch whose responses have `versions`. */
+function declareItems(versions: number[], scope: 'public' | 'private' = 'public'): Feed<number>[] {
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ ...versions.map((version) => ({ version, price: version })) }));
+  const [response, batch] = [{ content: '{id}.price', version: '{id}.version' }, { parameter: 'id', limit: 20, allowedPattern: '[0-9]' }];
+  const source = httpSource<number>({ key: 'items', scope, trust: 'trustPeers', url: 'https://api.test/?ids={id}', pollIntervalMs: 2000, fetch, response, batch });
+  return versions.map((_, id) => source.withParameters({ id }));
+}
+
+/** Subscribes to all of `feeds`, and returns the states of the first. */
+async function watchFirst(mesh: Mesh, feeds: Feed<number>[]): Promise<string[]> {
+  const watching = watchFeed(mesh, feeds[0] as Feed<number>);
+  for (const feed of feeds.slice(1)) mesh.subscribe(feed, () => undefined);
+  return watching;
+}
+
+/** Stores 8 items, of which the last 2 have version 101 and the others 100. */
+async function storeItems(scope?: 'private'): Promise<{ versions: number[]; feeds: Feed<number>[] }> {
+  const versions = Array<number>(8).fill(100).fill(101, 6);
+  const [mesh, feeds] = [openMesh({ mode: 'direct' }), declareItems(versions, scope)];
+  await watchFirst(mesh, feeds);
+  await advance(3000);
+  mesh.close();
+  return { versions, feeds };
+}
+
+test.for([0, 1000])('pages-9: stored versions that are read within %i ms refute a batch, until one of its items changes', async (readDelayMs) => {
+  const { versions, feeds } = await storeItems();
+  versions.fill(100);
+  const { read } = ValueStore.prototype;
+  let readCount = 0;
+  vi.spyOn(ValueStore.prototype, 'read').mockImplementation(async function (this: ValueStore, ...keys) {
+    if (readCount++ > 0 && readDelayMs > 0) await new Promise((resolve) => setTimeout(resolve, readDelayMs));
+    return read.apply(this, keys);
+  });
+  const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
+  await advance(150_000);
+  expect(listLive(states)).toEqual([]);
+  versions[1] = 101;
+  await advance(6000);
+  expect(states.at(-1)).toBe('live v100 100');
+});
+
+test('an item that is ahead of an old stored version does not vouch for a stuck replica', async () => {
+  const { versions, feeds } = await storeItems();
+  versions.fill(100).fill(105, 1, 2);
+  const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
+  await advance(10_000);
+  expect(listLive(states)).toEqual([]);
+});
+
+test('a batch that has its stored versions is live from its first poll', async () => {
+  const { feeds } = await storeItems();
+  expect((await watchFirst(openMesh({ mode: 'direct' }), feeds)).at(-1)).toBe('live v100 100');
+});
+
+test("another user's stored versions do not refute a private batch", async () => {
+  const { versions, feeds } = await storeItems('private');
+  versions.fill(100);
+  const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
+  await advance(30_000);
+  expect(states.at(-1)).toBe('live v100 100');
+});
+
+test('pages-9: versions that the mesh has delivered refute a batch after a rollback', async () => {
+  server.remoteConfig = { mode: 'mesh', rollbackWindowMs: 0 };
+  const [mesh, feeds] = [openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 1000 }), declareItems(Array<number>(8).fill(100))];
+  await advance(100);
+  for (const feed of feeds.slice(6)) {
+    await watchFeed(mesh, feed);
+    await getWorker().display(101, 101);
+  }
+  const states = await watchFirst(mesh, feeds.slice(0, 6));
+  server.remoteConfig = { mode: 'direct', rollbackWindowMs: 0 };
+  await advance(40_000);
+  expect(states.at(-1)).toBe('stale expired v100 100');
+  expect(listLive(states)).toEqual([]);
+});
