@@ -13,3 +13,8 @@ If they have lasted for 5 s, a polling tab now gives that version no lease for a
 
 A restarted native peer, or a tab in `mesh` mode, had the same fault: its new round has not seen the stored version. Its display now notes a response that is behind the stored value 5 s or more after the restore,
 and gives that version no lease for a minute (`restored_lag.go`). Test: `TestLaggingReplicaIsNotLiveAtTheRestoredVersion`. On real processes with a version every 10 s, the mark was 16.5 s late and is now on time.
+
+That run's control showed the same fault without a restart: after 12 s of older responses, the replica was live when it reached the known version, 15 s late. In a polling tab the version after the stored one was too.
+For a feed with publish times and no period or hint, two older responses in a row that last 5 s now count as lag (`observeOlderResponse`), which shortens leases for a minute or until a later version arrives on time.
+Tests: `TestLaggingReplicaIsNotLiveAtTheKnownVersion`, `js/test/lag-episodes.test.ts` and a shared case. On real processes, with and without a restart, no mark was late. Cost: a quiet feed is stale for that minute.
+A shorter series, or a feed without publish times, is part of K2.

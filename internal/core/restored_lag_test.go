@@ -74,3 +74,31 @@ func TestLaggingReplicaIsNotLiveAtTheRestoredVersion(t *testing.T) {
 		})
 	}
 }
+
+// lag-4, without a restart.
+func TestLaggingReplicaIsNotLiveAtTheKnownVersion(t *testing.T) {
+	for _, tabCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(tabCount, " tabs"), func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, tabCount)
+			s := newOrderedSource(n, Contract{}, 0)
+			n.run(time.Minute)
+			startedAt, lag := n.now, time.Duration(0)
+			n.respond = func(*Descriptor) FetchResult {
+				index := int64((n.now - lag - startedAt) / (10 * time.Second))
+				return FetchResult{Version: uint64(100 + index), Content: fmt.Append(nil, index), PublishedAt: testEpoch + startedAt.Milliseconds() + index*10_000 + 1}
+			}
+			s.subscribe(n.tabs)
+			n.run(65 * time.Second)
+			lag = 20 * time.Second
+			n.run(8 * time.Second)
+			if liveTime := n.measureLiveTime(n.tabs[0], s.id, 50*time.Second); liveTime > 0 {
+				t.Errorf("the watcher was live for %v, expected stale", liveTime)
+			}
+			lag = 0
+			if n.run(40 * time.Second); n.tabs[0].values[s.id].Status != StatusLive {
+				t.Errorf("the status is %v after the lag has ended, expected live", n.tabs[0].values[s.id].Status)
+			}
+		})
+	}
+}

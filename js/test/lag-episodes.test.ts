@@ -3,11 +3,11 @@ import { expect, test } from 'vitest';
 import { advance, declarePrices, openMesh, watchFeed } from './page.ts';
 
 /** Declares a sampled feed with a version every `intervalMs`, whose responses have the state at `getTime()`. */
-function declareReplica(intervalMs: number, getTime: () => number): ReturnType<typeof declarePrices> {
+function declareReplica(intervalMs: number, getTime: () => number, hasDate = false): ReturnType<typeof declarePrices> {
   const startedAt = Date.now() - 60_000;
   const fetch = (): Promise<Response> => {
     const version = Math.floor((getTime() - startedAt) / intervalMs);
-    return Promise.resolve(Response.json({ version, price: version, time: startedAt + version * intervalMs }));
+    return Promise.resolve(Response.json({ version, price: version, time: startedAt + version * intervalMs }, { headers: hasDate ? { Date: new Date().toUTCString() } : {} }));
   };
   return declarePrices({ fetch, response: { version: 'version', content: 'price', publishedAt: 'time' }, timing: { mode: 'sampled', periodMs: 2000 } });
 }
@@ -38,6 +38,26 @@ test('after a reload, a replica that was seen to lag is not live when it reaches
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   await advance(22_000);
   expect(states.filter((state) => state.startsWith('live '))).toEqual([]);
+});
+
+test.for([true, false])('lag-4: a replica that was seen to lag is not live at the known version or the next, until it is current (reloaded: %s)', async (isReloaded) => {
+  let lagMs = 0;
+  const feed = declareReplica(10_000, () => Date.now() - lagMs, true);
+  const mesh = openMesh({ mode: 'direct' });
+  let states = await watchFeed(mesh, feed);
+  await advance(35_000);
+  lagMs = 20_000;
+  if (isReloaded) {
+    mesh.close();
+    states = await watchFeed(openMesh({ mode: 'direct' }), feed);
+  }
+  await advance(8000);
+  const startIndex = states.length;
+  await advance(50_000);
+  expect(states.slice(startIndex).filter((state) => state.startsWith('live '))).toEqual([]);
+  lagMs = 0;
+  await advance(25_000);
+  expect(states.at(-1)).toMatch(/^live /);
 });
 
 test('lag-7: a device that is 20 s fast is live after eight versions with irregular hints', async () => {

@@ -120,6 +120,7 @@ func (e *Evidence) Observe(contract *record.Contract, clock *Clock, known, fetch
 	response := e.describeResponse(contract, clock, known, fetched, o)
 	verdict := e.History.Judge(contract, known, fetched, &response)
 	if verdict == record.VerdictLagging && fetched.AsOf == 0 && !o.HasAge && min(o.SentAt-contract.MaxLag, response.GeneratedAfter) > e.CheckedAt+contract.MaxLag+e.roundTrip {
+		e.observeOlderResponse(contract, known, o)
 		e.LagSeenAt = o.ReceivedAt
 	}
 	hit := *o

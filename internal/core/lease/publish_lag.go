@@ -7,6 +7,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+// lastingLagMemory is how long a series of older responses shortens leases, unless a later version arrives on time.
+const lastingLagMemory = time.Minute
+
 // publishLag is what publish times show of how far the responses without AsOf are behind.
 type publishLag struct {
 	// The responses are between minLag and maxLag behind. Both are zero unless a response has lacked a version that existed.
@@ -22,6 +25,18 @@ type publishLag struct {
 func (e *Evidence) getExistenceTime(fetched *record.Record, o *Observation) wire.Time {
 	publishedAt := toDuration(fetched.PublishedAt)
 	return publishedAt - e.raiseOffset(publishedAt-e.publishedBefore, resolution, o)
+}
+
+// observeOlderResponse precedes the update of LagSeenAt for a response that lacks the known version. If all have for FreshnessBound,
+// the next one with that version is more likely from the same replica, which has only just reached it, than from a current one.
+func (e *Evidence) observeOlderResponse(contract *record.Contract, known *record.Record, o *Observation) {
+	if _, isTimed := getMaxInterval(contract, known); isTimed || known.PublishedAt == 0 {
+		return
+	}
+	if e.confirmedAt != 0 && e.LagSeenAt > e.CheckedAt+2*e.roundTrip && o.SentAt-e.CheckedAt >= FreshnessBound {
+		lag := o.SentAt - e.publishedBefore
+		e.minLag, e.maxLag, e.lagUntil = max(e.minLag, lag), max(e.maxLag, lag), max(e.lagUntil, o.ReceivedAt+lastingLagMemory)
+	}
 }
 
 // observeArrival follows carryBounds for a later version without AsOf, which a response from missedAt lacked.

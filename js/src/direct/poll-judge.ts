@@ -157,6 +157,7 @@ export class PollJudge {
     if (verdict !== 'same') this.refusals = undefined;
     // The evidence lacks the refused responses. A replica that has only just reached the shown version is still as far behind.
     const lagMs = this.refusals && receivedAt - this.refusals.lastAt < LAG_DOUBT_MS ? this.refusals.lastAt - this.refusals.firstAt : 0;
+    if (this.refusals && lagMs >= FRESHNESS_BOUND_MS) evidence.noteLastingLag(lagMs, this.refusals.lastAt);
     const leaseAt = lagMs >= FRESHNESS_BOUND_MS && !asOf ? Math.min(evidence.leaseAt, observation.sentAt - lagMs) : evidence.leaseAt;
     const maxLeaseAt = firstReceipt && this.known === fetched ? getReceiptLimit(contract, fetched, firstReceipt.receivedAt) : Infinity;
     const lease = response.sendTime.extend(Math.min(leaseAt, maxLeaseAt) + FRESHNESS_BOUND_MS - observation.sentAt);

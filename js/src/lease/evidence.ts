@@ -25,6 +25,8 @@ const MIN_STALL_TIME = 1300;
 const STALL_FACTOR = 3;
 /** This many versions must be missing at the end of the calendar's window before a lease relies on a later phase. */
 const CALENDAR_TEST_COUNT = 6;
+/** How long a series of older responses shortens leases, unless a later version arrives on time. */
+const LASTING_LAG_MEMORY = 60_000;
 
 /** lease.Evidence: what a feed's responses have shown. */
 export class Evidence {
@@ -90,7 +92,12 @@ export class Evidence {
     if (this.dateClock.observe(observation, order, fetched) && !fetched.asOf && known?.publishedAt) this.isPublishTimeOutdated = true;
     const response = this.describeResponse(known, fetched, observation);
     const verdict = this.clock.refutesAsOf(fetched, this.checkedAt, observation) ? 'lagging' : this.history.judge(this.contract, known, fetched, response);
-    if (verdict === 'lagging' && !fetched.asOf && age === undefined && response.generatedAfter > this.checkedAt + maxLag + this.roundTrip) this.lagSeenAt = receivedAt;
+    if (verdict === 'lagging' && !fetched.asOf && age === undefined && response.generatedAfter > this.checkedAt + maxLag + this.roundTrip) {
+      // After a series of older responses, the next one with the known version is likely from a replica that has only just reached it.
+      const isLasting = this.confirmedAt !== 0 && !!known?.publishedAt && !getMaxInterval(this.contract, known)[1] && this.lagSeenAt > this.checkedAt + 2 * this.roundTrip && sentAt - this.checkedAt >= FRESHNESS_BOUND_MS;
+      if (isLasting) this.noteLastingLag(sentAt - this.publishedBefore, receivedAt);
+      this.lagSeenAt = receivedAt;
+    }
     // The version of a stalled response may have been published long after `sentAt`.
     const hasStalled = this.roundTrip !== 0 && receivedAt - sentAt > Math.max(MIN_STALL_TIME, STALL_FACTOR * this.roundTrip);
     this.roundTrip = receivedAt - sentAt;
@@ -114,6 +121,11 @@ export class Evidence {
     this.extendByRequest(fetched, observation);
     this.limitByPublishTime(fetched, observation);
     return verdict;
+  }
+
+  /** Takes in that the responses up to `receivedAt` were at least `lag` behind. */
+  noteLastingLag(lag: number, receivedAt: number): void {
+    this.lag = { min: Math.max(this.lag.min, lag), max: Math.max(this.lag.max, lag), until: Math.max(this.lag.until, receivedAt + LASTING_LAG_MEMORY) };
   }
 
   /** Returns how much sooner after the known version than the contract says the next one may be published. */
