@@ -244,6 +244,15 @@ test.fails('hooks-4: items that go back do not refute a quiet batch that was upd
   expect(await takeBackUpdates(0)).toBe('live');
 });
 
+test('pages-10: a feed that fails every batch, and alone fails only as an item, is isolated once', async () => {
+  const [mesh, source, ids] = [openMesh({ mode: 'direct' }), declareCoins(), listIds(16)];
+  respond = (requested) => (requested.includes('unknown') && requested.length > 1 ? new Response('', { status: 400 }) : undefined);
+  subscribeAll(mesh, source, [...ids, 'unknown']);
+  await advance(20 * PERIOD_MS);
+  expect(await countRequests(20)).toBeLessThanOrEqual(24);
+  expectLive(mesh, source, ids);
+});
+
 test('final-1: an item that is subscribed again does not vouch for a stuck replica', async () => {
   const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
   const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(8), Array<number>(9).fill(100)];

@@ -50,7 +50,7 @@ export class Poller<T> implements BisectionMember {
   private lastDurationMs = 0;
   private failure: ProviderError | undefined;
   private failureCount = 0;
-  /** Set while the provider refuses a request that has only this feed. */
+  /** Set while the provider refuses a request that has only this feed, or this feed in the request to which a bisection has isolated it. */
   private isRefusedAlone = false;
   private readonly bisection: Bisection;
   /** Includes this poller. */
@@ -185,6 +185,7 @@ export class Poller<T> implements BisectionMember {
       member.dueAt = Math.min(member.dueAt, performance.now());
     }
     const startedAt = performance.now();
+    const isIsolated = members.length === 1 && this.getMaxFeedCount() !== Infinity;
     // One factor for all members keeps them in one request during a backoff.
     const backoffFactor = 1 + Math.random() / 2;
     let outcomes: Promise<DirectResult<unknown> | ProviderError>[];
@@ -205,20 +206,21 @@ export class Poller<T> implements BisectionMember {
     if (isOutdated) {
       running[0]?.scheduleRetry(0);
     } else if (!this.bisection.handleResult(running, error, this.feed.pollIntervalMs)) {
-      const finished = outcomes.map(async (outcome, index) => members[index]?.finishPoll(await outcome, startedAt, backoffFactor));
+      const finished = outcomes.map(async (outcome, index) => members[index]?.finishPoll(await outcome, startedAt, backoffFactor, isIsolated && !error));
       await finished[0];
       if (members.length === 1) error = this.failure;
     }
     this.listener.onRequestFinished(durationMs, error);
   }
 
-  private finishPoll(outcome: DirectResult<T> | ProviderError, startedAt: number, backoffFactor: number): void {
+  private finishPoll(outcome: DirectResult<T> | ProviderError, startedAt: number, backoffFactor: number, isAnsweredAlone: boolean): void {
     this.request = undefined;
     if (this.isStopped) return;
     const { pollIntervalMs } = this.feed;
     this.failure = outcome instanceof Error ? outcome : undefined;
     this.failureCount = this.failure ? this.failureCount + 1 : 0;
-    this.isRefusedAlone = this.failure?.isDivisible ?? false;
+    // A call that uses up the gas fails a whole batch, but alone it is a revert in a successful request.
+    this.isRefusedAlone = this.failure !== undefined && (this.failure.isDivisible || isAnsweredAlone);
     if (this.failure) {
       // After `Retry-After` the tabs are spread over one poll interval, which is their usual rate.
       const retryAfterMs = this.failure.retryAfterMs && this.failure.retryAfterMs + 2 * (backoffFactor - 1) * pollIntervalMs;
