@@ -10,3 +10,12 @@ func TestInvalidUTF8IsReplacedAsInABrowser(t *testing.T) {
 		}
 	}
 }
+
+// pages-12. The expected text is what TextDecoder returns.
+func TestTruncatedUTF8SequenceIsOneReplacementCharacter(t *testing.T) {
+	const expected = "\"a\ufffdb\ufffd\ufffd\ufffd\ufffd\ufffd\ufffd€\""
+	result, err := parseTestResponse(t, `{"content":"c"}`, "{\"c\":\"a\xe2\x82b\xf0\x9f\x98\xc0\xaf\xed\xa0\x80€\"}")
+	if err != nil || string(result.Content) != expected {
+		t.Errorf("got %q with error %v, expected %q", result.Content, err, expected)
+	}
+}

@@ -35,9 +35,21 @@ type node struct {
 // parseResponseJSON is parseJSON that replaces invalid UTF-8, as a browser does, so that one item's text cannot fail a batch.
 func parseResponseJSON(body []byte) (*node, error) {
 	if !utf8.Valid(body) {
-		body = []byte(string([]rune(string(body))))
+		body = replaceInvalidUTF8(body)
 	}
 	return parseJSON(body)
+}
+
+// replaceInvalidUTF8 writes one U+FFFD for each invalid byte or truncated sequence, as TextDecoder does.
+func replaceInvalidUTF8(text []byte) (valid []byte) {
+	for len(text) > 0 {
+		character, size := utf8.DecodeRune(text)
+		for size < len(text) && !utf8.FullRune(text[:size+1]) {
+			size++
+		}
+		valid, text = utf8.AppendRune(valid, character), text[size:]
+	}
+	return valid
 }
 
 // parseJSON parses one complete JSON document. The result points into document.

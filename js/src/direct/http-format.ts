@@ -59,8 +59,9 @@ export function parseNumber(name: string, text: string, format: NumberFormat): b
   const [, whole, fraction = ''] = /^(\d+)(?:\.(\d*))?$/.exec(text) ?? [];
   let value = -1n;
   if (format === 'rfc3339') {
-    if (/^\d{4}-\d\d-\d\d.\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d)$/i.test(text)) {
-      value = BigInt(Date.parse(`${text.slice(0, 10)}T${text.slice(11).toUpperCase()}`) || -1);
+    if (/^\d{4}-\d\d-\d\d.([01]\d|2[0-3]):\d\d:([0-5]\d|60)(\.\d+)?(Z|[+-]\d\d:\d\d)$/i.test(text)) {
+      // Date.parse refuses a leap second.
+      value = BigInt(Date.parse(`${text.slice(0, 10)}T${text.slice(11, 17)}00${text.slice(19).toUpperCase()}`) + 1000 * Number(text.slice(17, 19)) || -1);
     }
   } else if (format === 'hex' || /^0x/i.test(text)) {
     if (/^(0x)?[0-9a-f]+$/i.test(text)) value = BigInt(text.replace(/^(0x)?/i, '0x')) * (format === 'unixSeconds' ? 1000n : 1n);
