@@ -15,9 +15,14 @@ const (
 	dialTokenCount = 12
 	// relayHeaderBytes holds a type and the id of a relayed link's other end.
 	relayHeaderBytes = transport.MaxEnvelopeBytes
+	// maxStampAge leaves a margin below 2^31 ms, at which the difference of two stamps changes its sign.
+	maxStampAge = 20 * 24 * time.Hour
 )
 
 func toStamp(t Time) uint32 { return wire.ToStamp(t) }
+
+// limitStampAge returns t, or the oldest time whose stamp a receiver does not take for a future one.
+func (p *Peer) limitStampAge(t Time) Time { return max(t, p.now-maxStampAge) }
 
 // fromStamp converts a stamp of a clock that is offset ahead of this peer's.
 func (p *Peer) fromStamp(stamp, offset uint32) Time {

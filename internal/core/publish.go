@@ -25,7 +25,7 @@ func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
 func (p *Peer) sendVersion(f *feed, n notice, hasContent, isRetry bool) {
 	e := f.election
 	w := wire.Writer{Bytes: make([]byte, 0, 128)}
-	n.callLevel = p.computeCallLevel(f)
+	n.callLevel, n.checkedAt = p.computeCallLevel(f), p.limitStampAge(n.checkedAt)
 	w.PutUint32(toStamp(p.now))
 	putNotice(&w, &n)
 	m := p.newFeedMessage(wire.MsgPublish, f, w.Bytes)

@@ -279,7 +279,7 @@ func (p *Peer) sendSubscribe(f *feed, l *link) {
 	}
 	if f.record != nil {
 		f.record.GetPosition().Encode(&w)
-		w.PutUint32(toStamp(f.notice.checkedAt))
+		w.PutUint32(toStamp(p.limitStampAge(f.notice.checkedAt)))
 	}
 	if putDescriptor(&w, f.descriptor); f.notice.group.level != 0 {
 		// A new root must enroll the feed in the group that it already has.

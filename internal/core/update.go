@@ -110,8 +110,10 @@ type hop struct {
 // putUpdateHead writes what precedes the record of an update.
 func (p *Peer) putUpdateHead(w *wire.Writer, f *feed, n *notice, originAt Time) {
 	w.PutUint64(uint64(f.id))
-	putNotice(w, n)
-	w.PutDuration(originAt - n.checkedAt)
+	sent := *n
+	sent.checkedAt = p.limitStampAge(n.checkedAt)
+	putNotice(w, &sent)
+	w.PutDuration(originAt - sent.checkedAt)
 	tree.PutTime(w, f.frontier)
 	w.PutRaw([]byte{f.popularity, f.depth})
 	w.PutFlags(f.root != nil, p.hasTopVacancy(f, false))
