@@ -39,12 +39,16 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 		for index, subscription := range subscriptions {
 			// The Fetch of a private feed may be another user's, so its stored value is only the floor.
 			isHidden := strings.Contains(string(documents[index]), `"private"`)
+			expectedCount := int64(2)
+			if strings.Contains(string(documents[index]), `"block"`) {
+				expectedCount = 3 // Two checks of the chain precede the first block.
+			}
 			meshtest.WaitUntil(t, "the lagging provider has answered", func() bool {
 				state := subscription.State()
 				if state.HasValue && (isHidden || state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale) {
 					t.Fatalf("source %d: got %+v, expected the stored version 1079, stale", index, state)
 				}
-				return state.HasValue != isHidden && requestCounts[index].Load() >= 3
+				return state.HasValue != isHidden && requestCounts[index].Load() >= expectedCount
 			})
 		}
 		mesh.Close()
