@@ -15,8 +15,11 @@ func ComputeVersionKey(contract *record.Contract, current *record.Record) uint64
 	switch {
 	case current == nil || contract.Timing == record.TimingSampled:
 		return 0
-	case contract.IsUnversioned || contract.HasReorgs:
+	case contract.IsUnversioned:
 		return binary.BigEndian.Uint64(current.Hash[:]) | 1
+	case contract.HasReorgs:
+		// Each fork of a version has its own limit, and so has each version with the same content.
+		return (binary.BigEndian.Uint64(current.Hash[:]) + current.Version<<1) | 1
 	}
 	return current.Version + 1
 }
