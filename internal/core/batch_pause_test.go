@@ -93,15 +93,33 @@ func checkPauseAfterCrash(t *testing.T, pause time.Duration) {
 	}
 }
 
-func TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit(t *testing.T) {
+// K19. The versions are overdue when the split starts, and their next requests are due during it.
+func TestBlindBatchResumesWithinFiveMinutesAfterASplitInItsPause(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K19 (split)", "after the pause", func(t *testing.T) {
-		n := newTestNetwork(t, 6)
+	for seed := range uint64(3) {
+		n := newSeededTestNetwork(t, seed, 6)
 		pauseBlindBatch(n, func() {
+			n.run(25 * time.Second)
 			n.isCut = func(from, to *testTab) bool { return (from.index < 4) != (to.index < 4) }
 			n.run(time.Minute)
 			n.isCut = nil
 			n.run(40 * time.Second)
 		}).checkResumption(t)
+	}
+}
+
+// The sides can use all 8 requests of a version before either knows that it has paused. It stops at the first seed that fails.
+func TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K19 (split)", "after the pause", func(t *testing.T) {
+		for seed := uint64(1); seed <= 30 && !t.Failed(); seed++ {
+			n := newSeededTestNetwork(t, seed, 6)
+			pauseBlindBatch(n, func() {
+				n.isCut = func(from, to *testTab) bool { return (from.index < 4) != (to.index < 4) }
+				n.run(time.Minute)
+				n.isCut = nil
+				n.run(40 * time.Second)
+			}).checkResumption(t)
+		}
 	})
 }

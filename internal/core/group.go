@@ -153,8 +153,12 @@ func (f *feed) lacksTable() bool {
 
 // isGroupIdle reports whether f is a group whose table has nothing that a late member may request. Silent members have then not failed.
 func (p *Peer) isGroupIdle(f *feed) bool {
-	return f.hasWatchedItems() && !f.lacksTable() &&
-		f.getTable().Select(&batch.Request{SentAt: p.now, ArrivesAt: p.now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}) == nil
+	request := batch.Request{SentAt: p.now, ArrivesAt: p.now, Share: p.getElectionShare(f), Limit: 1, IsIrregular: true}
+	if e := f.election; p.now < max(e.getDueTime(), e.blockedUntil)+election.ShortlistSize*silenceSteps*p.getStep() {
+		// The members are silenceSteps apart for a version's last request. One that is dropped meanwhile would miss its announcement.
+		request.UnseenCount = 1
+	}
+	return f.hasWatchedItems() && !f.lacksTable() && f.getTable().Select(&request) == nil
 }
 
 // reviewGroup moves the round's due time forward if the table calls for an earlier request.
@@ -185,6 +189,7 @@ func (p *Peer) getAllowedTime(f *feed) Time {
 		}
 		return allowedAt
 	}
+	e.group.table.NoteShare(p.now+p.getLead(f), share)
 	hasFirstRequest, hasOwnFirstRequest := p.findFirstRequests(f, share)
 	if hasFirstRequest {
 		allowedAt = p.now

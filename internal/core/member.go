@@ -218,6 +218,7 @@ func (p *Peer) runAttempt(f *feed) Time {
 	}
 	if f.isGroup() {
 		p.adoptGroupLedger(f)
+		p.deferWhileInDebt(f)
 	}
 	p.addRestoredAnswers(f, p.findRestoredLedger(f.id))
 	timing := p.getTiming(f)
@@ -342,8 +343,12 @@ func (p *Peer) isBehindTree(f *feed) bool {
 // restartFromTree continues from the displayed version when no holder has its round.
 func (p *Peer) restartFromTree(f *feed) {
 	defer p.limitReportedUpdate(f, f.election.takeSnapshot())
-	previous := f.election.round
-	p.startRound(f, p.rebuildRound(f))
+	previous, rebuilt := f.election.round, p.rebuildRound(f)
+	if f.notice.requestCount == schedule.MaxRequestsPerVersion-1 {
+		// The ledger lacks the times of those requests, so only the notice shows whether the last one is kept for a pause.
+		rebuilt.plan.SetDueTime(f.notice.dueAt)
+	}
+	p.startRound(f, rebuilt)
 	// Somebody has paid for that version.
 	id := f.computeStandInID(f.record)
 	p.settleRequest(f, &previous, f.record, &observation{requestID: id, sentAt: f.election.answeredAt, servedAt: f.election.answeredAt, readAt: f.election.answeredAt})

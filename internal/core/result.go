@@ -274,6 +274,7 @@ func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
 	if e.pending == nil || m.mode == routeToKey {
 		e.pending = m
 	}
+	e.ledger.RemoveReplacedRequests(&received.ledger, func(id uint32) bool { return e.isAnnouncedBy(m.origin.Peer, id) })
 	deadline := received.servedAt + p.getDeliveryTimeout(received.contentBytes)
 	e.pendingUntil, e.actAt = deadline+FreshnessBound, p.now+p.getStep()/2
 	if p.hearFetcher(f, m, received) {

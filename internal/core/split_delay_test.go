@@ -11,7 +11,7 @@ import (
 func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K21", "lacked a version for", func(t *testing.T) {
-		for seed := uint64(0); seed < 30 && !t.Failed(); seed++ {
+		for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
 			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true})
 			n.runFaults()
 			n.requireLimits(deliveryLimit)

@@ -35,7 +35,7 @@ func (s *storedLedger) buildCount(now Time, contract *Contract) batch.RestoredCo
 	if s == nil || s.versionKey == 0 {
 		return batch.RestoredCount{}
 	}
-	count := batch.Count{RequestCount: uint8(s.restored.CountAnswers(now)), At: s.restored.GetLastAnswerTime()}
+	count := batch.Count{RequestCount: uint8(s.restored.CountAnswers(now)), At: s.restored.GetLastAnswerTime(), Spacing: s.restored.GetAnswerSpacing(now)}
 	return batch.RestoredCount{Count: count, VersionKey: s.versionKey, AllowedAt: s.getAllowedTime(now, contract, 1)}
 }
 

@@ -61,6 +61,10 @@ func (p *Peer) considerVolunteering(watched *feed, level election.CallLevel) {
 	if (ticket >= threshold && !p.faults.IsOverspending) || isWaiting || p.getCooldownEnd(f) > p.now {
 		return
 	}
+	if f.isGroup() {
+		// It would otherwise resign at once beside any other member, also one that cannot pay.
+		f.volunteerAt = min(f.volunteerAt, p.now)
+	}
 	e := p.openElection(f)
 	if e.askedAt = 0; e.isHolder && watched.isOverdue(p.now) && !f.isGroup() {
 		// A holder keeps its list when it volunteers, and would resign at once behind five members that have crashed.
@@ -212,7 +216,7 @@ func (p *Peer) runCalls(f *feed) Time {
 	// The other holders, which the volunteers also ask, may count a longer step.
 	overdueAt := p.removeFailedMembers(f)
 	switch {
-	case e.shortlist.CountAvailable(p.now) > 0:
+	case e.shortlist.CountAvailable(p.now) > 0 && !p.lacksUploadingMember(f):
 		return min(overdueAt, p.now+maxCallInterval)
 	case !p.isConfirmedRoot(f):
 		return p.now + tickInterval
@@ -225,6 +229,13 @@ func (p *Peer) runCalls(f *feed) Time {
 		p.spreadCall(f, level, e.failure)
 	}
 	return root.callAt
+}
+
+// lacksUploadingMember reports whether f's members send results whose content does not arrive, while a watcher could join them.
+// No update then carries the call, and a member whose uplink is full stays listed by its short messages.
+func (p *Peer) lacksUploadingMember(f *feed) bool {
+	e := f.election
+	return e.pending != nil && e.ledger.CountUnsettled() > 1 && f.isOverdue(p.now) && e.shortlist.CountAvailable(p.now) < min(election.ShortlistSize, int(f.countWatchers()))
 }
 
 // spreadCall sends a call for volunteers down the tree, separately from any update.

@@ -16,6 +16,9 @@ const (
 	maxSectionBytes = 1024
 )
 
+// hasSpacingFlag marks an inherited count whose Spacing is nonzero.
+const hasSpacingFlag = 0x80
+
 // putDifference writes the length of current, and for each 8 bytes a mask of those that differ from previous, followed by these.
 func putDifference(w *wire.Writer, previous, current []byte) {
 	w.PutUvarint(uint64(len(current)))
@@ -100,7 +103,13 @@ func (i *Item) encode(sections *[sectionCount]wire.Writer, stamp wire.Time) {
 	w.PutUvarint(uint64(i.generation))
 	w.PutUvarint(uint64(i.suspectLimit))
 	w.PutFlags(i.NeedsContent, i.hasFailed, i.hasPaused, i.hasHistory, i.wasDivided, i.wasRejoined, i.restoredKey != 0, hasExcess)
-	w.PutRaw([]byte{i.answerCount, i.inherited.RequestCount, i.unseenCount<<4 | i.addedCount})
+	if w.PutByte(i.answerCount); i.inherited.Spacing > 0 {
+		w.PutByte(i.inherited.RequestCount | hasSpacingFlag)
+		w.PutDuration(i.inherited.Spacing)
+	} else {
+		w.PutByte(i.inherited.RequestCount &^ hasSpacingFlag)
+	}
+	w.PutByte(i.unseenCount<<4 | i.addedCount)
 	w.PutUint32(i.requestID)
 	w.PutUint64(uint64(i.Tree.Root))
 	w.PutByte(i.Tree.Popularity)
@@ -141,6 +150,9 @@ func (i *Item) decode(sections *[sectionCount]wire.Reader, stamp wire.Time) {
 	var hasRestoredKey, hasExcess bool
 	r.GetFlags(&i.NeedsContent, &i.hasFailed, &i.hasPaused, &i.hasHistory, &i.wasDivided, &i.wasRejoined, &hasRestoredKey, &hasExcess)
 	i.answerCount, i.inherited.RequestCount = min(r.GetByte(), settledAnswerCount+1), r.GetByte()
+	if i.inherited.RequestCount&hasSpacingFlag != 0 {
+		i.inherited.RequestCount, i.inherited.Spacing = i.inherited.RequestCount&^hasSpacingFlag, decodeSpacing(r)
+	}
 	counts := r.GetByte()
 	i.unseenCount, i.addedCount, i.requestID = counts>>4, min(counts&15, counts>>4), r.GetUint32()
 	i.Tree.Root, i.Tree.Popularity = wire.PeerID(r.GetUint64()), r.GetByte()

@@ -25,6 +25,8 @@ const shortPause = 50 * time.Second
 type Count struct {
 	RequestCount uint8
 	At           wire.Time
+	// Spacing is the time between the requests of a RestoredCount. If it is zero, they all count from At.
+	Spacing time.Duration
 }
 
 // CountRequests returns the Count.RequestCount of the known version.
@@ -93,11 +95,11 @@ func (i *Item) assumeEarlierRequests(a *Answer) {
 		// This group has just seen the version before it, so it lacks only the requests that CountUnseenRequests adds.
 	case limit <= schedule.MaxRequestsPerVersion/2 && a.At-i.answeredAt > abandonmentDelay && i.isPausedByDate(a.Date):
 		// This side has not followed the feed, so the return of its share does not bring the count either.
-		i.inherited = Count{schedule.MaxRequestsPerVersion, a.ServedAt}
+		i.inherited = Count{RequestCount: schedule.MaxRequestsPerVersion, At: a.ServedAt}
 	case i.isPausedAt(a.At):
-		i.inherited = Count{limit, a.ServedAt}
+		i.inherited = Count{RequestCount: limit, At: a.ServedAt}
 	case i.Contract.Timing == record.TimingNone && i.answerCount == 0 && limit > 1:
-		i.inherited = Count{limit - 1, a.ServedAt}
+		i.inherited = Count{RequestCount: limit - 1, At: a.ServedAt}
 	}
 }
 
@@ -117,7 +119,7 @@ func (t *Table) CountUnseenRequests(a *Answer) {
 		}
 		if i.unseenCount > i.addedCount && (isPaused || (isOverdue && i.countRemainingRequests(a.At, 1) <= spareCount)) {
 			count := min(i.CountRequests(a.At)+i.unseenCount-i.addedCount, schedule.MaxRequestsPerVersion)
-			i.inherited, i.addedCount = Count{count, a.ServedAt + TimeTolerance}, i.unseenCount
+			i.inherited, i.addedCount = Count{RequestCount: count, At: a.ServedAt + TimeTolerance}, i.unseenCount
 			if dueAt := i.Plan.GetDueTime(); i.requestID == a.RequestID {
 				// The plan has spread the requests as if it had those too.
 				if i.reserveLastRequest(a); i.Plan.GetDueTime() > dueAt {
@@ -143,7 +145,7 @@ func (i *Item) getLedger() *schedule.Ledger {
 		return &i.Ledger
 	}
 	completed := i.Ledger
-	completed.AddMissingRequests(int(i.inherited.RequestCount), i.inherited.At)
+	completed.AddMissingRequests(int(i.inherited.RequestCount), i.inherited.At, i.inherited.Spacing)
 	return &completed
 }
 
@@ -159,6 +161,9 @@ func (i *Item) getLimitEnd(share float64) wire.Time {
 // getReserveEnd returns the time before which no request may reach the provider, or zero. A version's last
 // requests wait until the contract says that it is replaced, because only a request can show that it is.
 func (i *Item) getReserveEnd(share float64) wire.Time {
+	if pauseEnd := i.getPauseEnd(); pauseEnd > i.answeredAt {
+		return pauseEnd
+	}
 	overdueAt, reservedCount := i.Plan.GetOverdueTime(), min(spareCount, schedule.ComputeVersionLimit(share)/3)
 	if longest := i.getLongestInterval(); overdueAt == 0 && longest != 0 {
 		// Only other groups have requested the version.
@@ -182,12 +187,18 @@ func (i *Item) getReserveEnd(share float64) wire.Time {
 // reserveLastRequest follows an unchanged answer. It times the last request of a paused version so that the
 // wait for the limit's renewal is at most half of limitWindow. The end of another feed's pause can still advance it.
 func (i *Item) reserveLastRequest(a *Answer) {
-	if dueAt := i.Plan.GetDueTime(); a.Share >= SplitShare && i.Plan.GetOverdueTime() <= a.At+mergeWindow && dueAt > a.At+lease.FreshnessBound {
+	dueAt, overdueAt := i.Plan.GetDueTime(), i.Plan.GetOverdueTime()
+	hasBackedOff := overdueAt <= a.At+mergeWindow && dueAt > a.At+lease.FreshnessBound
+	if overdueAt == wire.Never && i.inherited.Spacing > 0 {
+		// Only the number of its requests shows that such a version is overdue, and the plan lacks the restored ones.
+		overdueAt, hasBackedOff = a.At, true
+	}
+	if a.Share >= SplitShare && hasBackedOff {
 		if remainingCount, renewedAt := i.getLedger().GetQuotaRenewal(a.At, &i.Contract); remainingCount == 1 {
 			i.Plan.SetDueTime(max(dueAt, renewedAt-limitWindow/2))
 		} else if remainingCount == spareCount && (i.Contract.Timing == record.TimingNone || i.inherited.RequestCount > 0) {
 			// The early polls, or another side, have used the requests that would find a shorter pause.
-			i.Plan.SetDueTime(max(dueAt, i.Plan.GetOverdueTime()+shortPause))
+			i.Plan.SetDueTime(max(dueAt, overdueAt+shortPause))
 		}
 	}
 }

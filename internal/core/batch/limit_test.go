@@ -229,7 +229,7 @@ func TestRequestOfAnotherGroupEndsTheEarlyPolls(t *testing.T) {
 	// The other group polls as often, and its count arrives 2 s late.
 	for count := uint8(1); count <= 3; count++ {
 		m.run(2*time.Second, nil)
-		item.Inherit(item.known, Count{count, m.now - 2*time.Second}, TopLevel+1)
+		item.Inherit(item.known, Count{RequestCount: count, At: m.now - 2*time.Second}, TopLevel+1)
 	}
 	if m.run(2*time.Second, nil); item.CountRequests(m.now) > 6 {
 		t.Errorf("the version has %d requests before it is replaced, expected at most 6", item.CountRequests(m.now))

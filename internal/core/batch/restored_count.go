@@ -30,6 +30,7 @@ func (c RestoredCount) Encode(w *wire.Writer, stamp wire.Time) {
 		w.PutUint64(c.VersionKey)
 		w.PutDuration(stamp - c.At)
 		w.PutDuration(c.AllowedAt - c.At)
+		w.PutDuration(c.Spacing)
 	}
 }
 
@@ -38,11 +39,16 @@ func DecodeRestoredCount(r *wire.Reader, stamp wire.Time) (c RestoredCount) {
 	if c.RequestCount = min(r.GetByte(), schedule.MaxRequestsPerVersion); c.RequestCount > 0 {
 		c.VersionKey, c.At = r.GetUint64(), stamp-min(max(r.GetDuration(), 0), 2*limitWindow)
 		c.AllowedAt = c.At + min(max(r.GetDuration(), 0), limitWindow)
+		c.Spacing = decodeSpacing(r)
 	}
 	if r.HasFailed {
 		return RestoredCount{}
 	}
 	return c
+}
+
+func decodeSpacing(r *wire.Reader) time.Duration {
+	return min(max(r.GetDuration(), 0), limitWindow/schedule.MaxRequestsPerVersion)
 }
 
 // Restore applies c to a feed that has no known version, and reports whether it has changed.
@@ -76,10 +82,11 @@ func (i *Item) resolveRestoredCount() (isSameVersion bool) {
 // the contract, its remaining requests are spread until the restored ones expire.
 func (i *Item) resumePause(a *Answer) {
 	if !schedule.IsOverdue(&i.Contract, a.At-i.inherited.At) {
+		i.reserveLastRequest(a)
 		return
 	}
 	i.hasPaused = true
-	if remainingCount := i.countRemainingRequests(a.At, 1); remainingCount <= spareCount {
-		i.Plan.SetDueTime(max(i.Plan.GetDueTime(), a.At+(i.inherited.At+limitWindow-a.At)/time.Duration(remainingCount*remainingCount+1)))
+	if remainingCount, renewedAt := i.getLedger().GetQuotaRenewal(a.At, &i.Contract); remainingCount <= spareCount {
+		i.Plan.SetDueTime(max(i.Plan.GetDueTime(), a.At+(renewedAt-a.At)/time.Duration(remainingCount*remainingCount+1)))
 	}
 }

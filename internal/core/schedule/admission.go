@@ -29,7 +29,7 @@ func (l *Ledger) GetNextRequestTime(now wire.Time, contract *record.Contract, sh
 	if l.window.usedCount == 0 {
 		return now
 	}
-	at := max(now, l.getVersionLimitEnd(contract, ComputeVersionLimit(share)), l.getExcessEnd(contract), l.getExtraRequestEnd())
+	at := max(now, l.getVersionLimitEnd(contract, ComputeVersionLimit(share)), l.getExcessEnd(contract), l.getExtraRequestEnd(), l.getPauseEnd(contract))
 	if limit, longest := ComputeVersionLimit(share), getLongestInterval(contract); l.recentCount+1 >= limit-(limit+1)/4 && limit > 2 && l.sampleCount > 0 {
 		// The last requests of a version wait until it is overdue, or early ones could stop the feed for 10 minutes.
 		at = max(at, l.foundAt+min(longest, costWindow))

@@ -65,7 +65,12 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 	}
 	// A split's lower limit is left to the ledger, so that the wait ends when the share returns.
 	q.remainingCount += MaxRequestsPerVersion - q.limit
-	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-p.overdueAt, 0), q.renewedAt-p.overdueAt, q.remainingCount), minRetryDelay)
+	startAt := p.overdueAt
+	if isTimed && q.isNewFeed && q.remainingCount < q.limit/2 && p.phase.expectedAt > startAt+time.Second && p.phase.expectedAt <= o.ServedAt+minRetryDelay {
+		// Few requests are left, so their gaps are long. A new feed's probe is seconds ahead of its version, and must not lengthen them further.
+		startAt = p.phase.expectedAt
+	}
+	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-startAt, 0), q.renewedAt-startAt, q.remainingCount), minRetryDelay)
 	if o.Share < 1 {
 		// The share can return long before the quota is renewed. The ledger enforces the limit until then.
 		dueAt = min(dueAt, o.ServedAt+max(o.ServedAt-p.overdueAt, maxSplitRetryDelay))

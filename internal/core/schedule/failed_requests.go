@@ -14,6 +14,8 @@ const (
 	maxChargedFailureCount = MaxRequestsPerVersion / 2
 	// keptRequestCount requests are left for the end of the pause, because an outage of any length can precede it.
 	keptRequestCount = 2
+	// recoveryDelay after the outage, the first of them finds a provider that was restarting. The other waits for minutes.
+	recoveryDelay = 27 * time.Second
 )
 
 // hasOutlastedContract reports whether o, which is accepted, shows a version after it should have been replaced.
@@ -29,18 +31,23 @@ func hasOutlastedContract(contract *record.Contract, ledger *Ledger, o *Observat
 func (l *Ledger) chargeFailures(failureCount int, o *Observation) {
 	firstID := ^uint32(o.Current.Version) * MaxRequestsPerVersion
 	for index := range uint32(min(failureCount, maxChargedFailureCount)) {
-		if !l.HasRequest(firstID+index) && l.CountAnswers(o.ServedAt) < MaxRequestsPerVersion-keptRequestCount && l.entryCount < maxEntryCount {
+		// A request that has timed out is among the failures, and is still listed.
+		if !l.HasRequest(firstID+index) && l.CountAnswers(o.ServedAt)+l.CountUnsettled() < MaxRequestsPerVersion-keptRequestCount && l.entryCount < maxEntryCount {
 			// The window already has its cost.
 			l.addEntry(entry{at: o.ServedAt, id: firstID + index, cost: requestCost, kind: AnswerSame})
 		}
 	}
 }
 
-// computeRecoveryDueTime returns the latest time for the request after chargeFailures. A provider that has restarted
+// computeRecoveryDueTime limits dueAt, the time of the request after chargeFailures. A provider that has restarted
 // serves its last version first and soon publishes again, so the backoff for that request starts one interval after o.
-func computeRecoveryDueTime(contract *record.Contract, o *Observation, q quota) wire.Time {
+func computeRecoveryDueTime(contract *record.Contract, o *Observation, q quota, dueAt wire.Time) wire.Time {
 	if q.remainingCount < keptRequestCount {
-		return wire.Never
+		return dueAt
 	}
-	return o.ServedAt + getLongestInterval(contract) + spreadRequests(0, q.renewedAt-o.ServedAt, q.remainingCount)
+	dueAt = min(dueAt, o.ServedAt+getLongestInterval(contract)+spreadRequests(0, q.renewedAt-o.ServedAt, q.remainingCount))
+	if q.limit == MaxRequestsPerVersion && q.remainingCount == keptRequestCount {
+		return max(dueAt, o.ServedAt+recoveryDelay)
+	}
+	return dueAt
 }

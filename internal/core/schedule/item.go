@@ -68,9 +68,10 @@ func (l *Ledger) getVersionShare(contract *record.Contract, share float64) float
 	return max(share, float64(commonCount+ownCount)/MaxRequestsPerVersion)
 }
 
-// AddMissingRequests adds requests for the current version until count are listed up to at. They have no id, and their share is unknown.
+// AddMissingRequests adds requests for the current version until count are listed up to at, the last of them at at and the others spacing apart.
+// They have no id, and their share is unknown.
 // So is the version's age, so a later request without an answer counts as if the version had outlasted its contract.
-func (l *Ledger) AddMissingRequests(count int, at wire.Time) {
+func (l *Ledger) AddMissingRequests(count int, at wire.Time, spacing time.Duration) {
 	l.start(at)
 	l.foundAt = min(l.foundAt, at-costWindow)
 	l.removeEntries(func(e entry) bool { return e.kind == unsettled && e.at <= at+timeTolerance })
@@ -84,7 +85,7 @@ func (l *Ledger) AddMissingRequests(count int, at wire.Time) {
 		l.clearHeldTags()
 	}
 	for ; count > 0 && l.entryCount < maxEntryCount; count-- {
-		l.addEntry(entry{at: at, cost: requestCost, kind: AnswerSame})
+		l.addEntry(entry{at: at - time.Duration(count-1)*spacing, cost: requestCost, kind: AnswerSame})
 	}
 }
 
@@ -108,6 +109,24 @@ func (l *Ledger) CountOtherSidesRequests(now wire.Time, contract *record.Contrac
 	common := *l
 	common.removeEntries(func(e entry) bool { return e.cost != requestCost })
 	return max(common.CountRemainingRequests(now, contract, min(2*majorityShare-share, 1)), 1)
+}
+
+// GetAnswerSpacing returns the largest spacing for AddMissingRequests with which no request of CountAnswers expires too soon.
+func (l *Ledger) GetAnswerSpacing(now wire.Time) time.Duration {
+	var answers expiries
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isAnswerOfCurrentVersion() && now-e.at < entryLifetime {
+			answers.add(e.at)
+		}
+	}
+	if answers.count < 2 {
+		return 0
+	}
+	spacing := costWindow / MaxRequestsPerVersion
+	for distance := 1; distance < answers.count; distance++ {
+		spacing = min(spacing, (answers.times[answers.count-1]-answers.times[answers.count-1-distance])/time.Duration(distance))
+	}
+	return spacing
 }
 
 // GetMeanInterval returns the mean time between the versions that were found.

@@ -84,6 +84,8 @@ type entry struct {
 	heldTag VersionTag
 	// isSlow means that its fetcher was still waiting after the usual response time, and that no request has had an answer since.
 	isSlow bool
+	// hasFailed marks an AnswerSame that stands for a failed request of a stopped version.
+	hasFailed bool
 }
 
 // Ledger counts one feed's requests and updates. The zero value is that of a new feed.

@@ -12,6 +12,8 @@ const (
 	encodedTaggedKind = AnswerFailed + 1 + iota
 	// encodedSlowKind is that of an entry with isSlow.
 	encodedSlowKind
+	// encodedFailedKind is that of an entry with hasFailed.
+	encodedFailedKind
 )
 
 // Encode writes l with its times relative to stamp.
@@ -39,6 +41,8 @@ func (l *Ledger) encodeEntries(w *wire.Writer, stamp wire.Time) {
 			e.kind = encodedTaggedKind
 		} else if e.isSlow {
 			e.kind = encodedSlowKind
+		} else if e.hasFailed {
+			e.kind = encodedFailedKind
 		}
 		if w.PutUvarint(uint64(e.cost-requestCost)<<3 | uint64(e.kind)); e.heldTag != 0 {
 			w.PutByte(byte(e.heldTag))
@@ -72,6 +76,8 @@ func (l *Ledger) decodeEntries(r *wire.Reader, stamp wire.Time) {
 			l.entries[index].kind, l.entries[index].heldTag = AnswerSame, VersionTag(r.GetByte())
 		} else if AnswerKind(packed&7) == encodedSlowKind {
 			l.entries[index].kind, l.entries[index].isSlow = unsettled, true
+		} else if AnswerKind(packed&7) == encodedFailedKind {
+			l.entries[index].kind, l.entries[index].hasFailed = AnswerSame, true
 		}
 	}
 }

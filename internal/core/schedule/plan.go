@@ -158,8 +158,10 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 		if o.isNew() && o.ServedAt >= p.overdueAt && q.remainingCount <= q.limit/2 && contract.Timing != record.TimingLongPoll {
 			p.dueAt = p.backOff(contract, o, q)
 		}
-		p.dueAt = min(p.dueAt, computeRecoveryDueTime(contract, o, q))
+		p.dueAt = computeRecoveryDueTime(contract, o, q, p.dueAt)
 	}
+	// The ledger would refuse an earlier request, and only a plan that is not due yet can be woken.
+	p.dueAt = max(p.dueAt, ledger.getReservedRequestTime(contract))
 	// A timed feed's probes and confirmations are unchanged without any cache.
 	isTimed := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingHint
 	if o.HasAge || (o.Verdict == record.VerdictSame && (!isTimed || p.lateCount > 2)) || (o.isNew() && contract.Timing == record.TimingNone) {

@@ -23,6 +23,9 @@ func (l *Ledger) SettleFailure(contract *record.Contract, id uint32, at wire.Tim
 		answer.Kind = AnswerSame
 	}
 	l.Settle(id, at, answer)
+	if e := l.findEntry(id); e != nil && e.kind == AnswerSame {
+		e.hasFailed = true
+	}
 }
 
 // DelayRetryOfStoppedFeed follows ObserveFailure. It spaces the retries of a stopped feed like its other requests, which they count with.
@@ -30,6 +33,8 @@ func (p *Plan) DelayRetryOfStoppedFeed(contract *record.Contract, ledger *Ledger
 	if ledger.hasStopped(contract) {
 		q := ledger.getQuota(at, contract, 1)
 		p.dueAt = max(p.dueAt, at+spreadRequests(at-ledger.foundAt, q.renewedAt-ledger.foundAt, q.remainingCount))
-		p.retryAt = max(p.retryAt, p.dueAt)
+		// The provider's recovery may advance any request but the last.
+		p.retryAt = max(p.retryAt, ledger.getReservedRequestTime(contract))
+		p.dueAt = max(p.dueAt, p.retryAt)
 	}
 }

@@ -123,11 +123,17 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 	}
 	current, older := l.listExpiries(contract, limit)
 	unsettledCount, stallEnd := l.CountUnsettled(), l.getStallEnd(limit)
+	currentEnd, spreadLimit := current.getLimitEnd(limit), limit
 	if unsettledCount > 1 && limit > 2 {
 		// Members that have lost several fetchers can disagree on who is next, so two may go at once.
 		limit--
+		if currentEnd = current.getLimitEnd(limit); spreadLimit == MaxRequestsPerVersion {
+			currentEnd = min(currentEnd, l.getDuplicateReserveEnd(&current))
+		} else {
+			spreadLimit = limit
+		}
 	}
-	end := max(current.getLimitEnd(limit), older.getLimitEnd(limit), l.getCapacityEnd(), stallEnd)
+	end := max(currentEnd, older.getLimitEnd(limit), l.getCapacityEnd(), stallEnd)
 	if older.count > 0 && 1+l.previousCount >= limit {
 		// A replica that is one version behind returns the previous one until the current one is replaced.
 		end = max(end, l.foundAt+l.getReplacementTime(contract))
@@ -137,7 +143,7 @@ func (l *Ledger) getVersionLimitEnd(contract *record.Contract, limit int) wire.T
 		end = max(end, current.times[current.count-1]-entryLifetime+2*time.Second<<(2*min(excess, 3)))
 	}
 	if getLongestInterval(contract) == 0 {
-		end = max(end, l.getSpreadStallEnd(&current, limit))
+		end = max(end, l.getSpreadStallEnd(&current, spreadLimit))
 	}
 	if excess := unsettledCount - MaxRequestsPerVersion/2; excess >= 0 && contract.Timing == record.TimingLongPoll {
 		// Silent polls count as a stopped feed's, but the provider may only hang, so some must remain for its recovery.

@@ -1,0 +1,45 @@
+package batch
+
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// isPaused reports whether the last accepted answer showed that the known version has paused, or left an overdue one no prompt retry.
+func (i *Item) isPaused() bool {
+	overdueAt, checkedAt := i.Plan.GetOverdueTime(), i.Evidence.CheckedAt
+	if i.known == nil || overdueAt == 0 || i.hasFailed {
+		return false
+	}
+	return i.isPausedAt(checkedAt) || (overdueAt <= checkedAt+mergeWindow && i.Plan.GetDueTime() > checkedAt+lease.FreshnessBound)
+}
+
+// isChargeable reports whether a version that isPaused is more overdue than a lagging replica or a missed slot explains, or has few requests left.
+func (i *Item) isChargeable() bool {
+	return i.Evidence.CheckedAt > i.Plan.GetOverdueTime()+i.getLongestInterval() || i.countRemainingRequests(i.answeredAt, 1) <= spareCount
+}
+
+// getPauseEnd returns the time from which a paused version may have another request, whatever has become of the earlier ones.
+// It includes the requests that CountUnseenRequests will add after the next answer, which would otherwise leave none for 10 minutes.
+func (i *Item) getPauseEnd() wire.Time {
+	if !i.isPaused() || i.Plan.WasWoken() {
+		return -wire.Never
+	}
+	ledger := *i.getLedger()
+	if i.unseenCount > i.addedCount && i.isChargeable() {
+		ledger.AddMissingRequests(int(i.CountRequests(i.answeredAt)+i.unseenCount-i.addedCount), i.answeredAt, 0)
+	}
+	return max(ledger.GetLastRequestTime(&i.Contract), i.Ledger.GetStoppedRetryTime(&i.Contract))
+}
+
+// NoteShare precedes a request that would reach the provider at arrivesAt. It bounds the other sides' requests for the paused versions that are due.
+func (t *Table) NoteShare(arrivesAt wire.Time, share float64) {
+	if share >= 1 {
+		return
+	}
+	for _, i := range t.items {
+		if i.isPaused() && i.isChargeable() && i.getDueTime(share) <= arrivesAt+TimeTolerance {
+			i.unseenCount = max(i.unseenCount, uint8(i.Ledger.CountOtherSidesRequests(arrivesAt, &i.Contract, share)))
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+)
+
+// bill-8. After an outage the only member left has made failed requests alone, and the other watchers have resigned for reregistrationDelay.
+func TestMemberWhoseOwnLedgerRefusesLeavesItsGroupToOthers(t *testing.T) {
+	t.Parallel()
+	const tabCount = 3
+	for seed := range uint64(4) {
+		for index := range tabCount {
+			n := newSeededTestNetwork(t, seed, tabCount)
+			s := newBatchedSource(n, countedContracts["declared"], 1)
+			for _, tab := range n.tabs {
+				s.subscribeFeeds(tab, s.feeds)
+			}
+			n.run(2 * time.Minute)
+			descriptor := s.feeds[0].descriptor
+			groupID := batch.DescribeGroup(descriptor, descriptor.ComputeID("test"), batch.TopLevel).ComputeID("test")
+			for _, tab := range n.tabs {
+				p, group := tab.peer, tab.peer.feeds.getPublic(groupID)
+				if tab.index != index {
+					group.volunteerAt, group.election.unansweredCallCount = p.now+reregistrationDelay, 8
+					p.reviewElection(group)
+					continue
+				}
+				ledger := &group.election.group.ownLedger
+				*ledger = schedule.Ledger{}
+				ledger.SettleBatch(1, p.now-time.Minute, 1, time.Second)
+				for id := range uint32(30) {
+					ledger.SettleBatch(id+2, p.now-time.Duration(29-id)*time.Second, 0, time.Second)
+				}
+			}
+			if delay := n.measureLongestDelay(n.tabs[0], s.feeds, 80*time.Second); delay > 15*time.Second {
+				t.Errorf("seed %d, member %d: an update took %v, expected at most 15s", seed, index, delay)
+			}
+		}
+	}
+}

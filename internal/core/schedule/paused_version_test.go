@@ -1,0 +1,20 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// K21. Duplicates and a probe have used five requests of a new feed's version, and a lagging replica has answered the last.
+func TestBackoffStartsWhenTheVersionIsExpectedAndNotAtItsProbe(t *testing.T) {
+	const probe = 5 * second
+	contract := record.Contract{Timing: record.TimingHint, MaxInterval: 12 * second}
+	plan := Plan{overdueAt: testStart - probe, lateCount: 1, phase: phase{isKnown: true, expectedAt: testStart, probe: probe}}
+	o := Observation{Verdict: record.VerdictSame, ServedAt: testStart, Share: 1}
+	q := quota{limit: MaxRequestsPerVersion, remainingCount: 3, renewedAt: testStart - probe + entryLifetime, isNewFeed: true}
+	if delay := plan.backOff(&contract, &o, q) - o.ServedAt; delay > 10*time.Second {
+		t.Errorf("the next request is due after %v, expected at most 10s", delay)
+	}
+}
