@@ -24,4 +24,24 @@ With 1.7 s the feeds fell into two phases, each with its own requests. The model
 
 **Failed attempt.** Ending the early polls while the whole group is silent, and waking all its feeds at the first new version, was meant to remove that cost. Feeds still stalled after 5 of 6 pauses of 5 to 100 s, probably because they do not resume together and a wake that comes too early spends the last request.
 
-**Open.** A pause that overlaps a split still takes 10 minutes, because the requests that the other side may have made count too. `TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit` is expected to fail. The request that four early polls leave does not change that. Releasing the charge needs proof that all sides have returned: see [K14](K14-stopped-feed-in-a-split.md).
+## A restart of all peers
+
+**Cause.** A restored count had only the time of its last request, so all 8 expired 10 minutes after that one. A feed without a longest interval also polled as if it had no count.
+
+**Fix.** The count carries the largest spacing with which no request expires too soon, and reserves the last two requests like any other.
+
+**Test.** `TestPausedFeedIsRequestedEveryFiveMinutesAcrossARestartOfAllPeers`: the longest gap fell from 604 to 300 s (simulated).
+
+## A split
+
+**Cause.** The other sides' possible requests were added only after the next answer, so the seventh request made the count 8.
+
+**Fix** (`batch/pause.go`). A paused version's next request allows for them beforehand, and waits if it would be the last. With a split that began 20 s into a pause, 88 of 160 feeds had a gap of over 5 minutes, and none has now (simulated, 8 seeds).
+That exposed a duplicate of the last request: the root dropped members that were still waiting for their turn, and they missed its announcement. It now allows for their longer steps.
+
+**Test.** `TestBlindBatchResumesWithinFiveMinutesAfterASplitInItsPause`.
+
+**Failed attempts.** Allowing for those requests after any late answer stopped healthy feeds behind lagging replicas for 5 minutes. Releasing the last request once a ledger lists two sides whose shares add up to 1 helped few feeds, because the sides' shares change during the merge, and could overspend after a split in three.
+
+**Open.** If the pause starts during the split, the sides can use 7 or 8 requests before either can tell it from a lagging replica. With 7, an unbatched feed makes the last one when the split ends, which finds a short pause (`TestFeedThatUsedUpItsSideOfASplitResumesWithItsShare`) and leaves none for a long one.
+`TestBlindBatchResumesWithinFiveMinutesAfterAPauseInASplit` and `TestPausedFeedIsRequestedEveryFiveMinutesAfterASplit` are expected to fail.

@@ -10,5 +10,7 @@
 
 **Cost.** After a hang of 25 to 70 s the feed resumes up to 70 s late, where it had been up to 32 s.
 
-**Open.** The feed can resume almost three times the length of the hang late, and up to 6 minutes. Until it has an answer, a peer cannot tell a hanging provider that publishes from one whose feed has stopped.
-For the latter 8 requests in 10 minutes are the limit, so some gap is at least 75 s. `TestLongPollWithoutIntervalsResumesPromptlyAfterALongHang` is expected to fail. The original script, which allows 90 s after a hang of 100 s, still fails. Declaring `maxIntervalMs` avoids it.
+**The eighth request** was kept for a duplicate and never made. It is now spread with the others, which come about 20, 60, 150 and 315 s after the first. The original script passes: 48 to 57 s after a hang of 100 s.
+
+**Open.** The feed can resume twice the length of the hang late, and a long poll up to 6 minutes. Until it has an answer, a peer cannot tell a hanging provider that publishes from one whose feed has stopped.
+For the latter 8 requests in 10 minutes are the limit, so some gap is at least 75 s. `TestLongPollWithoutIntervalsResumesPromptlyAfterALongHang` is expected to fail. Declaring `maxIntervalMs` avoids it.

@@ -1,10 +1,22 @@
-# final-5: a short outage before a pause delays the feed by over 2 minutes (open, part of K25)
+# final-5, final-6: a pause with an outage delayed a feed by up to 10 minutes
 
-**Found by** the tester of the last fixes (a model). After 6 to 40 s of failures and a pause of 25 or 45 s, a feed of 2 s resumed 118 to 157 s late, where 19648b5 took at most 46 s.
+**Found by** the tester of the last fixes (a model). After a pause of 70 s and 90 s of failures a feed resumed 442 s late, and after a hang in a pause up to 541 s (final-6).
+After 6 to 40 s of failures and a pause of 25 or 45 s, it resumed 118 to 157 s late (final-5). 19648b5 was sooner after failures because it did not count them toward the limit of 8.
 
-**Cause.** The failures now count toward the 8 requests of the paused version (K15), which leaves two for 10 minutes.
+**Cause.** Only the plan spread a paused version's requests, and only after an answer. A failure or a slow request passed the turn to the next member at once, and the ledger allowed all 8 within minutes.
+A sweep showed more of the same: a blind feed's pause without any fault had a gap of 380 s, a request that timed out was counted twice, and the request that is reserved for a duplicate was never used.
 
-It stays, because the limit ranks above live time and the feed is marked stale. K25's expected failure covers the late resumption.
+**Fix** (`schedule/paused_version.go`). The ledger keeps an overdue version's last request until 5 minutes before its limit is renewed, and spaces the retries of a stopped one like its other requests. The reserve for a duplicate ends then too.
+A member that rebuilds its round from the tree keeps the due time of a last request. After an outage that leaves two requests, the first follows 27 s after the recovery.
 
-**final-6** is the reverse order, from the same tester: after a pause of 70 s and then 90 s of failures, a feed resumed 442 s late, where 19648b5 took 5 to 61 s. The failures of a stopped feed count at once (`K15-failures-of-a-stopped-feed.md`),
-and one failure passes the turn to two more members, which uses up the version's requests. Undoing that passes the limit of 8 in `outage`. To try: no second member after the failure of a stopped feed. A hang during a pause took 487 to 541 s in both commits.
+**Tests.** `paused_version_test.go`. The script of final-6 passes: its 45 cases resume in at most 240 s, and the two that took 442 s in 142 and 145 s.
+
+**Cost.** The last request comes later, so a pause that outlasts the seventh can be found later than before. In the script of final-5 a pause of 25 s is found in 6 to 8 s, but one of 5 s in up to 27 s, and one of 45 s in up to 251 s. That script still fails.
+
+**What the limit forces.**
+
+- The request that found the version, four failures and the first answer leave two for 10 minutes. A bound of 5 minutes needs one of them in the middle. The other cannot find both a pause of 6 s within 30 s ([bill-4](bill-4-feeds-late-after-a-provider-restart.md)) and one of 45 s.
+  `TestFeedResumesSoonAfterALongerPauseThatFollowsAnOutage` is expected to fail.
+- A provider that hangs is requested every 32 s, and nothing shows whether its feed has stopped. After 70 s the version has had 8 requests, so if the first answer has it, none is left. `TestFeedThatStopsDuringALongHangIsRequestedEveryFiveMinutes` is expected to fail.
+
+**Failed attempt.** A retry's gap first depended on the remaining requests. A merge could then allow a request sooner (`TestMergeNeverAllowsMore`).

@@ -12,4 +12,4 @@
 
 **Cost.** Up to two more copies of the table per request. In `watchlists` at 10,000 tabs the mean upload rose from 66.9 to 67.6 kbps.
 
-**Open.** The last test showed K23's symptom, and passes now. The original runs on several machines were not repeated, so another cause is possible. K23's order books that took 88 s, and the members that stopped adopting results in `no-leader` seed 7, were not traced and have no test.
+**Open.** The last test showed K23's symptom, and passes now. The original runs on several machines were not repeated, so another cause is possible. The order books are in [their own entry](K23-member-with-a-full-uplink.md). The members that stopped adopting results in `no-leader` seed 7 were not traced.

@@ -14,3 +14,6 @@ A group with that share which has seen the version before within 20 s assumes no
 
 **Open.** A pause of over 55 s just after a crash still lasts until 5 minutes after its version, as for a blind feed. See [K19](K19-last-request-of-a-paused-batched-feed.md).
 So does a shorter one if the version has had six requests before the charge. In the original script that left 1 of 12 batched feeds stale, where 10 had been. `TestCrashOfAnIdlePeerDoesNotLengthenALongerPauseOfABatch` is expected to fail.
+
+**Why the limit forces it.** The survivors see the same whether the peer has crashed, or is cut off and then watches the feed. In the second case its share allows up to two requests.
+With those and the four that find the version and show it overdue, two are left, so two of the three gaps in 10 minutes cannot both be short. A later run of the script had 2 of 12 feeds stale.
