@@ -19,6 +19,7 @@ type getCandidate struct {
 	confirmedDigest uint64
 	hasOwnRecord    bool
 	settleAt        Time
+	receiptState
 }
 
 // getDigest returns the value of getQuery.knownDigest.
@@ -30,6 +31,7 @@ func (c *getCandidate) getDigest() uint64 {
 }
 
 func (c *getCandidate) addRecord(answer *Record) {
+	c.noteDigest(store.GetID(answer).GetDigest())
 	// A later revision of the same content outranks more of the other contents.
 	if answer.IsServedAfter(c.latest) || (answer.Hash == c.latest.Hash && answer.Revision > c.latest.Revision) {
 		c.latest = answer
@@ -86,12 +88,13 @@ func (p *Peer) addOwnCandidate(get *pendingGet) {
 // completeGet reports whether get has ended. It never returns a record that it knows to be replaced.
 func (p *Peer) completeGet(get *pendingGet) bool {
 	hasTimedOut := p.now-get.startedAt >= GetTimeout
-	if !hasTimedOut && (get.content == nil || (get.confirmedDigest != get.getDigest() && p.now < get.settleAt)) {
+	isConfirmed := get.confirmedDigest == get.getDigest()
+	if !hasTimedOut && (get.content == nil || (!isConfirmed && p.now < get.settleAt)) {
 		return false
 	}
 	var found *Record
 	switch {
-	case get.content == nil || get.content.Hash != get.latest.Hash:
+	case get.content == nil || get.content.Hash != get.latest.Hash || (!isConfirmed && p.awaitsReceipt(get)):
 		if !hasTimedOut {
 			return false
 		}
@@ -118,7 +121,11 @@ func (p *Peer) handleGot(m *routed) {
 			if !isWaiting(get) || get.id > q.lastCall {
 				return false
 			}
-			get.confirmedDigest = q.confirmation.digest
+			if q.confirmation.isWitnessed {
+				get.confirmedDigest = q.confirmation.digest
+			} else {
+				get.hasReceipt, get.rootDigest = true, q.confirmation.digest
+			}
 			p.addOwnCandidate(get)
 			return p.completeGet(get)
 		})
@@ -137,7 +144,10 @@ func (p *Peer) handleGot(m *routed) {
 		}
 		if get.latest == nil {
 			// Other holders may answer the same attempt.
-			p.extendSettleTime(get, getRetryInterval)
+			if p.extendSettleTime(get, getRetryInterval); p.now > get.startedAt+getTimeLimit {
+				// The call is late in any case, and the first holder to answer may be outdated.
+				get.settleAt = min(p.now+slowGetRetryInterval+getRetryInterval, get.startedAt+GetTimeout-getRetryInterval/2)
+			}
 			p.getAt = min(p.getAt, max(get.settleAt, p.now))
 		}
 		get.addRecord(answer)

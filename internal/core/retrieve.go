@@ -90,6 +90,8 @@ type getQuery struct {
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
 	isFlooded bool
+	// needsReceipt asks a root that is not caught up to say which content it has.
+	needsReceipt bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
 	budget  int
 	reached []uint16
@@ -100,7 +102,7 @@ func (q getQuery) encode() []byte {
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
 	w.PutUvarint(q.knownDigest)
@@ -119,7 +121,7 @@ func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
 	var hasConfirmation bool
-	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation)
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
 	q.firstCall, q.lastCall, q.knownDigest = RequestID(r.GetUvarint()), RequestID(r.GetUvarint()), r.GetUvarint()
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
@@ -174,8 +176,9 @@ func (p *Peer) retryGets() {
 	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
 		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
+	isBusy := len(p.gets) >= minBusyGets
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
-		if p.expectsLinks(get) {
+		if get.needsReceipt = get.needsReceipt || isBusy; p.expectsLinks(get) {
 			get.settleAt = max(get.settleAt, min(p.now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
 		}
 		if p.now >= get.lookupAt {
@@ -230,7 +233,7 @@ func (p *Peer) scheduleRetry(sent *pendingGet) {
 
 // sendGet sends one attempt.
 func (p *Peer) sendGet(get *pendingGet) {
-	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount), firstCall: get.id, lastCall: p.lastRequestID, knownDigest: get.getDigest()}
+	q := getQuery{requester: p.id, version: get.version, attemptCount: int(get.attemptCount), firstCall: get.id, lastCall: p.lastRequestID, knownDigest: get.getDigest(), needsReceipt: get.needsReceipt}
 	for _, other := range p.gets {
 		if other.feed == get.feed && other.version == get.version {
 			if q.firstCall = min(q.firstCall, other.id); other.getDigest() != q.knownDigest {
@@ -487,6 +490,9 @@ func (p *Peer) handleGet(m *routed) {
 	}
 	if isAnswered && !m.isScattered {
 		return
+	}
+	if !isAnswered && q.needsReceipt && m.excluded == 0 {
+		p.sendReceipt(m, q)
 	}
 	if isFound && !m.isScattered {
 		// Only a holder with other content has to answer too.

@@ -1,0 +1,96 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// startOutdatedHolder returns a tab that is far from the feed, and has only the withdrawn content of version.
+// It reports that to nobody, like the holder of an earlier epoch, whose record a root does not replace.
+func startOutdatedHolder(t *testing.T, seed uint64) (n *savedNetwork, holder *testTab, version uint64) {
+	n = newSavedNetwork(t, seed, 8, false, 300)
+	version, holder = n.waitUntilSaved(), n.listClosestTabs(n.id)[7]
+	withdrawn := n.listRoots(n.id)[0].peer.feeds.get(n.id).findVersion(version)
+	n.nextVersion = version
+	n.waitUntilSaved()
+	n.run(20 * time.Second)
+	holder.runAction(func(p *Peer) {
+		f := p.feeds.get(n.id)
+		p.dropHolding(f)
+		p.openHolding(f).history.Add(withdrawn, p.now)
+		f.holding.maintainAt = never
+	})
+	return n, holder, version
+}
+
+// dropAnswers makes tabs lose their answers for duration, as a full queue does.
+func (n *savedNetwork) dropAnswers(tabs []*testTab, duration time.Duration) {
+	for _, tab := range tabs {
+		tab.peer.faults.RewriteRecord = func(FeedID, []byte) []byte { return nil }
+		n.after(duration, func() { tab.peer.faults.RewriteRecord = nil })
+	}
+}
+
+func checkGetWithLateAnswers(t *testing.T, seed uint64, otherCallCount int) {
+	n, caller, version := startOutdatedHolder(t, seed)
+	n.dropAnswers(n.tabs, settleTime+time.Second)
+	for index := range otherCallCount {
+		caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, uint64(1000+index)) })
+	}
+	n.checkGet(caller, version, GetTimeout)
+	n.run(GetTimeout)
+}
+
+func TestBusyCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		checkGetWithLateAnswers(t, seed, 100)
+	}
+}
+
+func TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K12", "returned publication", func(t *testing.T) {
+		for seed := range uint64(3) {
+			checkGetWithLateAnswers(t, seed, 0)
+		}
+	})
+}
+
+func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {
+	t.Parallel()
+	n, holder, version := startOutdatedHolder(t, 1)
+	caller := n.listClosestTabs(n.id)[6]
+	n.dropAnswers(n.tabs, getTimeLimit+time.Second)
+	n.checkGet(caller, version, GetTimeout)
+	n.run(getTimeLimit + time.Second)
+	holder.runAction(func(p *Peer) {
+		answer := getQuery{requester: caller.peer.id, version: version}
+		p.sendToPeer(caller.getAddress(), wire.MsgGot, n.id, answer.encode(), p.feeds.get(n.id).findVersion(version).Encoded)
+	})
+	n.run(GetTimeout)
+}
+
+// No root confirms in a mesh that has just lost half of its tabs.
+func TestBusyCallerIsOnTimeWithoutAConfirmation(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSavedNetwork(t, seed, 8, false, 300)
+			n.run(3 * time.Minute)
+			last, closest := n.waitUntilSaved(), n.listClosestTabs(n.id)
+			for _, tab := range closest[4:] {
+				tab.isStopped = true
+			}
+			n.run(5 * time.Second)
+			for version := last - 90; version <= last; version++ {
+				n.checkGet(closest[version%2*3], version, getTimeLimit)
+			}
+			n.run(getTimeLimit)
+		})
+	}
+}
