@@ -30,4 +30,4 @@ In the seeds that we examined, most of the rest had a volatile root, which sends
 
 **Tests.** `TestUnsavedLargeVersionGoesAheadOfTheBackgroundUntilItIsSaved`, and `TestLargestContentIsSavedOnSparesOverSlowUplinks`, which requires two thirds. `TestEveryVersionOfTheLargestContentIsSavedOnSparesOverSlowUplinks` is expected to fail.
 The test network saves every version with a failing disk, also without the fix. No unsaved version is reported saved.
-On real processes, one run each after the first fix, 12 of 15 were saved with a failing disk (4 without the flag in the acknowledgement), and 11 with volatile peers. The tester's script requires 14.
+On real processes, one run each after the first fix, 12 of 15 were saved with a failing disk (4 without the flag in the acknowledgement), and 11 with volatile peers. After the second, 15 of 15 were in both, and the tester's script, which requires 14, passes.

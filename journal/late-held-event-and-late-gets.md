@@ -16,6 +16,7 @@ That holder was a `fetchmesh peer`, whose lines have the content, so its pipe wa
 The core reports `held` when the write has ended and before it acknowledges, and it lists only written versions in an acknowledgement. `savedNetwork` compares every `saved` with the disks.
 
 **Fix.** The audit queues a client's lines. The limit of 250 ms is unchanged. Test: `TestClientOutputIsReadWhileTheFleetIsLocked`.
+A client that gets no CPU time still prints late: a run on 4 cores had one `held` 352 ms after its `saved`, while timers were up to 570 ms late.
 
 ## The late calls
 

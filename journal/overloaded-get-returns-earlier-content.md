@@ -1,0 +1,19 @@
+# `Get` returned replaced content under overload
+
+**Found by** the audit (`unreliable`, seed 521, on 4 cores). Part of K12. **Partly fixed.**
+
+**How it showed.** The final sweep made about 600 calls a second and overloaded the clients. 192 calls returned the content of an earlier numbering although a later one had been saved. No call that returned within 7 s did.
+
+| wrong results | cause | fix |
+| --- | --- | --- |
+| 161, after 7 to 10 s | An unconfirmed call takes 7 s without a later record to mean that there is none. A caller with 100 pending calls has tokens for one or two attempts of each, so one lost or queued answer is enough. | From 16 pending calls on, a call needs a root's receipt or five attempts, and fails after 30 s without either. |
+| 30, after over 10 s | The wait for further answers was capped at the limit of 10 s, so the first answer after it won at once. | It waits 4 s, for one more attempt. |
+
+Five attempts alone would make a burst of calls late whenever no root is caught up. The receipt keeps those at 7 s, and only busy callers ask for it, so other calls cost no message more.
+
+**Tests.** `get_receipt_test.go`.
+
+**What remains.** A caller that gets no answer from the later content's holders in five attempts has the same inputs as one whose other holders have crashed, and that one must answer within 10 s.
+`TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement` is expected to fail. Requiring a receipt for every call would narrow that to a route that ends at a false root, and make a sole survivor late whose routes are broken. We did not try it.
+
+**Cost.** An overloaded caller waits longer or fails where it returned an unconfirmed record.
