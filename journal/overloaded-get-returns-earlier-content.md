@@ -6,7 +6,7 @@
 
 | wrong results | cause | fix |
 | --- | --- | --- |
-| 161, after 7 to 10 s | An unconfirmed call takes 7 s without a later record to mean that there is none. A caller with 100 pending calls has tokens for one or two attempts of each, so one lost or queued answer is enough. | From 16 pending calls on, a call needs a root's receipt or five attempts, and fails after 30 s without either. |
+| 161, after 7 to 10 s | An unconfirmed call takes 7 s without a later record to mean that there is none. A caller with 100 pending calls has tokens for one or two attempts of each, so one lost or queued answer is enough. | While 16 calls await retries, a call needs a root's receipt or five attempts, and fails after 30 s without either. |
 | 30, after over 10 s | The wait for further answers was capped at the limit of 10 s, so the first answer after it won at once. | It waits 4 s, for one more attempt. |
 
 Five attempts alone would make a burst of calls late whenever no root is caught up. The receipt keeps those at 7 s, and only busy callers ask for it, so other calls cost no message more.
@@ -17,3 +17,6 @@ Five attempts alone would make a burst of calls late whenever no root is caught 
 `TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement` is expected to fail. Requiring a receipt for every call would narrow that to a route that ends at a false root, and make a sole survivor late whose routes are broken. We did not try it.
 
 **Cost.** An overloaded caller waits longer or fails where it returned an unconfirmed record.
+
+The first version counted all pending calls, also the old ones of a partition, which take no token from a new one. Its receipts changed the packets of seed 1 of `TestRandomSplits`, where a long poll then was 230 s late after the splits.
+That stall was not traced, and repeats at the commit "Document the receipt of a busy Get".

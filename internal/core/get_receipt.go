@@ -30,6 +30,15 @@ func (s *receiptState) noteDigest(digest uint64) {
 	}
 }
 
+// hasCompetingGets leaves out the calls that have had their attempts, because the others get the tokens first.
+func (p *Peer) hasCompetingGets() bool {
+	count := 0
+	for _, get := range p.gets {
+		count += compareBools(get.attemptCount < settleAttemptCount, false)
+	}
+	return count >= minBusyGets && p.hasWorkingLink()
+}
+
 // awaitsReceipt reports whether get may lack a later content only because of the caller's load.
 func (p *Peer) awaitsReceipt(get *pendingGet) bool {
 	hasRootContent := get.hasReceipt && (get.rootDigest == 0 || slices.Contains(get.seenDigests, get.rootDigest))

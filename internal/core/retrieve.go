@@ -176,7 +176,7 @@ func (p *Peer) retryGets() {
 	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
 		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
-	isBusy := len(p.gets) >= minBusyGets
+	isBusy := p.hasCompetingGets()
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
 		if get.needsReceipt = get.needsReceipt || isBusy; p.expectsLinks(get) {
 			get.settleAt = max(get.settleAt, min(p.now+minSettleTime, get.startedAt+GetTimeout-minSettleTime))
