@@ -51,6 +51,8 @@ type floor struct {
 	history  record.History
 	// firstHigher is the first response since the restore with a higher version.
 	firstHigher versionSample
+	// isLagRefuted means that another item of the batch has advanced while the responses had an older version.
+	isLagRefuted bool
 }
 
 // startDisplay begins with the restored value. A fetcher's signature is not checked: an earlier release signed it for another feed id.
@@ -84,6 +86,12 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 	if !f.isWatched {
 		return
 	}
+	previous, wasRestored := f.displayed, f.floor != nil
+	p.showRecordOrStatus(f, origin)
+	p.reviewRestoredBatch(f, previous != nil && !wasRestored && f.displayed.Version > previous.Version)
+}
+
+func (p *Peer) showRecordOrStatus(f *feed, origin Origin) {
 	previousStatus := f.status
 	p.compareWithRestored(f)
 	status, changeAt := p.evaluateLease(f)
@@ -290,6 +298,10 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
 	if f.proof == nil {
 		return StatusUnconfirmed, 0
+	}
+	if p.isRefutedByRestoredItems(f) {
+		// The items that refute it can be unsubscribed.
+		return StatusUnconfirmed, p.now + floorReviewInterval
 	}
 	leaseAt := f.limitRestoredLease(p.getLeaseTime(f))
 	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strconv"
 	"testing"
@@ -50,19 +51,25 @@ func buildSampledItem(name string) *Descriptor {
 	return descriptor
 }
 
+// newReplicaBatch returns a private batch if tabCount is 0.
+func newReplicaBatch(t *testing.T, tabCount int) *replicaBatch {
+	b := &replicaBatch{batchNetwork: newBatchNetwork(t, max(tabCount, 1)), isPrivate: tabCount == 0}
+	b.respondToItem = func(parameter string) FetchResult {
+		index, _ := strconv.Atoi(parameter)
+		return FetchResult{Version: b.versions[index], Content: fmt.Append(nil, b.versions[index])}
+	}
+	return b
+}
+
 // runWithStuckReplica calls run with 8 live items, for a private batch and for public ones. The responses then lack the last update of items 1 and 2.
 func runWithStuckReplica(t *testing.T, run func(t *testing.T, b *replicaBatch)) {
 	t.Parallel()
 	for _, tabCount := range []int{0, 1, 3, 8} {
 		t.Run(fmt.Sprintf("%d public tabs", tabCount), func(t *testing.T) {
 			t.Parallel()
-			b := &replicaBatch{batchNetwork: newBatchNetwork(t, max(tabCount, 1)), isPrivate: tabCount == 0}
-			b.respondToItem = func(parameter string) FetchResult {
-				index, _ := strconv.Atoi(parameter)
-				return FetchResult{Version: b.versions[index], Content: fmt.Append(nil, b.versions[index])}
-			}
+			b := newReplicaBatch(t, tabCount)
 			for range 8 {
-				b.addItem()
+				b.addItem(nil)
 			}
 			b.run(25 * time.Second)
 			b.versions[1], b.versions[2] = 101, 101
@@ -75,11 +82,11 @@ func runWithStuckReplica(t *testing.T, run func(t *testing.T, b *replicaBatch)) 
 	}
 }
 
-func (b *replicaBatch) addItem() {
+func (b *replicaBatch) addItem(restored []byte) {
 	var id FeedID
 	b.versions = append(b.versions, 100)
 	for _, tab := range b.tabs {
-		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), SubscribeOptions{IsPrivate: b.isPrivate, ResolveItem: buildSampledItem})
+		id = tab.subscribe(buildSampledItem(strconv.Itoa(len(b.ids))), SubscribeOptions{IsPrivate: b.isPrivate, Restored: restored, ResolveItem: buildSampledItem})
 	}
 	b.ids = append(b.ids, id)
 }
@@ -121,7 +128,7 @@ func TestQuietBatchIsLiveOnceItsOlderItemsReturn(t *testing.T) {
 
 func TestItemFirstRequestedFromALaggingReplicaDoesNotVouchForIt(t *testing.T) {
 	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
-		b.addItem()
+		b.addItem(nil)
 		b.requireLiveness(8, false, 10*time.Second)
 		b.versions[8]++
 		b.requireLiveness(3, false, 30*time.Second)
@@ -135,4 +142,28 @@ func TestItemsThatWentBackStopRefutingTheirBatchOnceAnotherAdvances(t *testing.T
 		b.run(10 * time.Second)
 		b.requireLiveness(3, true, 20*time.Second)
 	})
+}
+
+func TestRestoredItemsRefuteABatchUntilAnotherItemAdvances(t *testing.T) {
+	for _, olderCount := range []int{0, 1, 2} {
+		t.Run(fmt.Sprintf("%d older items", olderCount), func(t *testing.T) {
+			t.Parallel()
+			b := newReplicaBatch(t, 1)
+			b.run(time.Minute)
+			for index := range 8 {
+				restored := Record{Version: 100, HasContent: true}
+				if index < olderCount {
+					restored.Version++
+				}
+				restored.Content = fmt.Append(nil, restored.Version)
+				restored.Hash = sha256.Sum256(restored.Content)
+				b.addItem(restored.Encode())
+			}
+			b.run(3 * time.Second)
+			b.requireLiveness(3, olderCount < 2, 3*time.Minute)
+			b.versions[4]++
+			b.run(3 * time.Second)
+			b.requireLiveness(3, true, time.Minute)
+		})
+	}
 }

@@ -71,13 +71,15 @@ type Peer struct {
 	gets               []*pendingGet
 	getAt              Time          // When retryGets is due.
 	knownHolders       []knownHolder // The most recently heard last.
-	getStalledUntil    Time          // See noteRetry.
-	getOverdraftAt     Time          // See takeGetToken.
-	linkedAt, cutOffAt Time          // See noteCutOff.
-	lastRequestID      RequestID
-	relayBuffer        []byte
-	store              *store.Store
-	unstoredItems      unstoredItems
+	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
+	itemsBehindRestored []*feed
+	getStalledUntil     Time // See noteRetry.
+	getOverdraftAt      Time // See takeGetToken.
+	linkedAt, cutOffAt  Time // See noteCutOff.
+	lastRequestID       RequestID
+	relayBuffer         []byte
+	store               *store.Store
+	unstoredItems       unstoredItems
 	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
 	signersRevision uint32
 	recentAnswers   []recentAnswer

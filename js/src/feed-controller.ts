@@ -8,6 +8,7 @@ import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
+import type { RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
@@ -25,6 +26,7 @@ export interface FeedContext extends PollContext {
   options: MeshOptions;
   engine: Engine;
   providers: ProviderStates;
+  refusedItems: RefusedItems;
   store: ValueStore;
   emit: (event: MeshEvent) => void;
 }
@@ -185,6 +187,7 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
+    if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.noteAdvance(this);
     this.meshCandidate = { transport: 'mesh', entry, origin, isStored, lease: undefined };
     this.comparator?.addMeshEntry(entry);
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
@@ -288,6 +291,12 @@ export class FeedController<T> implements EngineSubscriber {
     const storageKey = this.getStorageKey();
     if (storageKey !== this.storageKey) this.context.engine.updateStorageKey(this);
     this.storageKey = storageKey;
+    const { feed, meshCandidate } = this;
+    if (this.mode === 'mesh' && meshCandidate && !meshCandidate.entry.asOf && feed.format.batch && feed.isVersioned && !feed.contract.hasMaxLag) {
+      this.context.refusedItems.set(this, this.display.isBehindPoll(meshCandidate));
+    } else {
+      this.context.refusedItems.remove(this);
+    }
     if (this.poller && this.display.value) this.pollJudge.noteShown(this.display.value);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
@@ -311,7 +320,7 @@ export class FeedController<T> implements EngineSubscriber {
     const { value } = this.display;
     const error = this.getError();
     if (error) return value ? { status: 'error', error, ...value } : { status: 'error', error };
-    if (value && !this.isSuspended && this.mode !== 'off' && this.display.getRemainingLeaseMs() > 0) return { status: 'live', ...value };
+    if (value && !this.isSuspended && this.mode !== 'off' && this.display.getRemainingLeaseMs() > 0 && !this.context.refusedItems.isOutdated(this)) return { status: 'live', ...value };
     const staleReason = this.getStaleReason();
     if (value) return { status: 'stale', staleReason, ...value };
     return staleReason === 'unconfirmed' || staleReason === 'expired' ? LOADING_STATE : { status: 'loading', staleReason };

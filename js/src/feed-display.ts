@@ -94,6 +94,14 @@ export class FeedDisplay<T> {
     return !this.lastEntry || this.lastEntry.record !== undefined;
   }
 
+  /** Reports whether `candidate` has an older version than a polled value, and was current after that value had been stored. */
+  isBehindPoll(candidate: Candidate<T>): boolean {
+    const { lastEntry: last, storedAt = Infinity } = this;
+    const { version, publishedAt = 0 } = candidate.entry;
+    if (!last?.content || last.record || version >= last.version || publishedAt > (last.publishedAt ?? 0)) return false;
+    return getEvidenceTime(candidate) > storedAt;
+  }
+
   /** Returns the time for which `value` stays live; zero or less if it is stale. */
   getRemainingLeaseMs(): number {
     const { direct, mesh } = this.confirmations;

@@ -8,6 +8,7 @@ import { buildValue } from './feed-display.ts';
 import { deleteOldestFloors } from './floor-store.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
+import { RefusedItems } from './refused-items.ts';
 import { checkMode } from './remote-config.ts';
 import { RequestCaps } from './request-cap.ts';
 import { RolloutController } from './rollout.ts';
@@ -78,7 +79,7 @@ class PageMesh implements Mesh {
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     client.onRedirect = (feed) => caps.chargeRedirect(feed);
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
-    this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), store: new ValueStore(reportError) };
+    this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError) };
     if (typeof document === 'undefined') return;
 
     deleteOldestFloors();

@@ -133,3 +133,18 @@ test('pages-9: versions that the mesh has delivered refute a batch after a rollb
   expect(states.at(-1)).toBe('stale expired v100 100');
   expect(listLive(states)).toEqual([]);
 });
+
+test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch if they are several, until another item advances', async (olderCount) => {
+  const { feeds } = await storeItems();
+  await advance(1000);
+  const mesh = openMesh({ mode: 'mesh' });
+  for (const feed of feeds.slice(-olderCount)) {
+    await watchFeed(mesh, feed);
+    await getWorker().display(100, 100, { leaseMs: 6000 });
+  }
+  const states = await watchFeed(mesh, feeds[0] as Feed<number>);
+  await getWorker().display(100, 100);
+  expect(listLive(states)).toEqual(olderCount < 2 ? ['live v100 100'] : []);
+  await getWorker().display(101, 101);
+  expect(states.at(-1)).toBe('live v101 101');
+});
