@@ -43,6 +43,7 @@ Cost: one write to memory per transaction, and a file outside the state director
 ## The original script
 
 It waits 60 s for a value on a peer with an empty disk, on a side that cannot reach the provider, and now ends with a timeout. That is right: every record on that side is below what the peer has shown.
+A variant that ends the partition after those 60 s passes: version 1049 after 1018. With its own directory the peer shows its last version after 0.1 s.
 
 ## What remains
 

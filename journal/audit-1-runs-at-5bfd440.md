@@ -7,14 +7,38 @@ Seed 521 with `--provider-date`, all four at once beside the test suite: timers 
 | `restart` | `lost_storage` | **Fixed.** A restored copy of a signed feed showed its old value 1 s after the start. The mesh's record was current, but had another epoch and had not yet replaced it, and a signed value did not wait for that. A copy now waits for any record. Test: `TestRestoredCopyOfASignedFeedWaitsForTheMeshsRecord`. |
 | `unreliable` | `saved` | **Fixed in the audit.** One of 20,437 had two `held` reports by its deadline, because the audit had [blocked the third holder's output](late-held-event-and-late-gets.md). |
 | all but `split` | `retrieval` | **Fixed in the audit.** It [timed 17 calls](late-held-event-and-late-gets.md) from before they were made. In `churn` the median was 7 s, the wait after a change of holders (K12). |
-| all but `churn` | `restore` | The wait for the mesh that the fix of K5 added. |
+| all but `churn` | `restore` | **Fixed.** The fix of K5 made [intact directories](K5-old-or-empty-disk.md#an-intact-directory) wait for the mesh too. |
 | `churn` | `retry_after`, `outage_backoff` | **Fixed:** [K18](K18-first-requests-of-an-outage.md). |
-| `split` | `version_rule` | After the provider's stall, a version is the time of a request that was sent up to 10 s before the publication which it returned. |
-| `split` | `small_side`, `majority_side` | A side of 3 shows `tracker_unreachable` in place of `isolated`. Feeds of the 70% side were stale for up to 39 s, against 25. Not traced. |
+| `split` | `version_rule` | **Fixed in the audit,** and a related wrong order in the product: [the version of a held request](audit-1-version-of-a-stalled-request.md). |
+| `split` | `small_side`, `majority_side` | `small_side` is **fixed:** [the reason outlasted the outage](audit-1-reason-after-a-tracker-outage.md). `majority_side` is [open](#feeds-of-the-70-side). |
 | `unreliable` | `recovery`, `progress`, `batch_item` | 8 subscriptions did not end live, among them a batched feed whose pause overlapped a split (K19). 7 deliveries beside a bad item were late. |
-| `unreliable` | `no_exit` | Two restarted clients found their directory still locked, probably by the killed process. |
+| `unreliable` | `no_exit` | **Fixed:** [the lock of a killed peer](audit-1-lock-of-a-killed-peer.md). |
 
-Only the first row has a test.
+## Later runs
+
+All had seed 521 and `--provider-date`, one at a time on 4 cores of a busy machine. `restart` needs up to 93% of those. `churn` was not run.
+
+| scenario | commit | load average | result |
+| --- | --- | --- | --- |
+| `split` | cbd1f7b | about 40 | Passed. The longest time not live on the 70% side was 22.5 s. |
+| `unreliable` | c709e13 | about 200 | Failed. `restore`, `no_exit`, `small_side` and `version_rule` passed. From the final sweep on, with 21,425 late timers in the run, `retrieval` (1,667), `no_loss` (212), `latest_content` (192), `recovery`, `survival`, `progress` and `saved` (1) failed. |
+| `restart` | 7891a7c | about 120 | Failed. `restore` passed. After all clients restarted, with 5,813 late timers in the run, one feed had no request for 75 s, and `retrieval` (59), `latest_content` (4), `recovery`, `survival`, `progress` and `version_rule` (234) failed. |
+| `restart` | e428d02, before these fixes | about 45 | Failed: `version_rule` (1,461), `restore` (28), `saved` (1). |
+| `restart` | 6241225 | about 50 | Failed: only `version_rule` (1,192). |
+
+The two overloaded runs were not traced. Their `latest_content` results are wrong answers: `Get` returned an earlier epoch's content after 7 s or more.
+
+**`version_rule` in `restart` is open.** The provider's `Date` is 13 s slow, and counts as age. After all clients restart, the first response is therefore dated before the stored version, and gets that version plus one,
+which is neither its `Date` nor a time after its publication. In the run that we traced, the feed's clock went on from there, 1.7 s ahead of the wall clock. Versions still only rose, and `version_order` passed. Only the audit shows it.
+
+## Feeds of the 70% side
+
+The violations that the log lists are of unsigned feeds with unknown timing, which are live for a third of the time. The side's share pays for about one poll per update, so a poll came every 5 to 8 s, and often found a version that was already 5 s old.
+The others had 1 or 2 s of lease left, and delivery took about 1 s, with syncs of up to 0.8 s.
+More polls would exceed the side's share, and a longer lease would be unsound, so it stays open.
+
+Only the audit has shown it. In the core's test network, with 44 tabs and 24 such feeds, the longest time not live was 14 s. With responses 1 s slower it was 32 s in a mesh that was 40 s old, and under 25 s in one of 2 minutes.
+With 1.5 s it exceeded 25 s without a split too. None of these isolates the split, so we added no test.
 
 ## The independent record
 
