@@ -85,11 +85,7 @@ export class FeedController<T> implements EngineSubscriber {
       () => this.publishState(),
       (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),
     );
-    if (feed.format.batch && feed.isVersioned) context.providers.addRestoration(feed.id, this.display.restored);
-    void this.display.restored.then(() => {
-      this.isRestored = true;
-      this.update();
-    });
+    this.awaitRestoration();
   }
 
   /** Reads the clocks, so the result is right even if timers are late. */
@@ -130,6 +126,7 @@ export class FeedController<T> implements EngineSubscriber {
     }
     // A page that returns from the back-forward cache shows its old pixels before any script runs.
     if (isSuspended || mode === 'off') this.display.revokeLeases();
+    if (this.isSuspended && !isSuspended && this.display.refreshStoredEntry()) this.awaitRestoration();
     this.isSuspended = isSuspended;
     this.update();
   }
@@ -235,6 +232,17 @@ export class FeedController<T> implements EngineSubscriber {
       this.leaveEngine();
       this.update();
     }
+  }
+
+  /** Keeps the feed out of the engine until its stored entry has been read. */
+  private awaitRestoration(): void {
+    const { feed, display: { restored } } = this;
+    this.isRestored = false;
+    if (feed.format.batch && feed.isVersioned) this.context.providers.addRestoration(feed.id, restored);
+    void restored.then(() => {
+      this.isRestored = restored === this.display.restored;
+      this.update();
+    });
   }
 
   private createPoller(): Poller<T> {

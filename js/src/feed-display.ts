@@ -5,6 +5,7 @@ import type { DirectResult } from './direct/fetch-reading.ts';
 import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
+import { isBefore } from './floor-store.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
 import { OwnerChange } from './owner-change.ts';
@@ -48,7 +49,7 @@ export function buildValue<T>({ epoch, version, content, publishedAt }: Entry, d
 export class FeedDisplay<T> {
   value: FeedValue<T> | undefined;
   /** Resolves when the stored entry has been read. */
-  readonly restored: Promise<void>;
+  restored: Promise<void>;
   /** The last entry shown. `value` lacks it if its content is not stored or no longer decodes. */
   private lastEntry: StoredEntry | undefined;
   /** The Unix millisecond at which `lastEntry` was stored, if it is known. */
@@ -80,6 +81,13 @@ export class FeedDisplay<T> {
     this.onChange = onChange;
     this.onInvalidContent = onInvalidContent;
     this.restored = this.restore();
+  }
+
+  /** Reads the stored entry again if another page may have shown a later one, and reports whether it does. */
+  refreshStoredEntry(): boolean {
+    if (!this.storage.mayHaveLaterEntry(this.lastEntry)) return false;
+    this.restored = this.restored.then(() => this.restore());
+    return true;
   }
 
   /** Returns what a new subscription of the core starts from. */
@@ -130,6 +138,9 @@ export class FeedDisplay<T> {
 
   private async restore(): Promise<void> {
     const row: (StoredEntry & { storedAt?: number }) | undefined = await this.storage.restore();
+    if (this.lastEntry && !(row && isBefore(this.lastEntry, row))) return;
+    this.value = this.contradiction = this.deliveredAt = undefined;
+    this.confirmations = {};
     this.lastEntry = row;
     this.storedAt = row?.storedAt;
     this.confirmedBy = Deadline.after(0);
@@ -145,8 +156,8 @@ export class FeedDisplay<T> {
 
   private async processCandidates(): Promise<void> {
     this.isProcessing = true;
-    await this.restored;
     while (this.needsProcessing) {
+      await this.restored;
       this.needsProcessing = false;
       for (const candidate of [...this.pending.values()]) {
         const entry = candidate.polled ? this.orderPoll(candidate, candidate.polled) : this.orderRecord(candidate);
@@ -186,7 +197,7 @@ export class FeedDisplay<T> {
     if (!last) return entry;
     const isOrderedByCore = last.record !== undefined;
     const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
-    if (!feed.isVersioned && !isOrderedByCore && this.isFromLaggingReplica(candidate, last)) return undefined;
+    if ((!feed.isVersioned || entry.version === last.version) && !isOrderedByCore && this.isFromLaggingReplica(candidate, last)) return undefined;
     if (entry.version > last.version && !isOrderedByCore && this.mayBeWithdrawn(candidate, last)) return undefined;
     // The core also counts the epochs of records that the page has refused.
     if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch === last.epoch ? entry : { ...entry, epoch: last.epoch };
@@ -206,10 +217,11 @@ export class FeedDisplay<T> {
     return { ...asLast, revision: entry.revision > last.revision ? entry.revision : last.revision + 1n };
   }
 
-  /** For a source without versions, reports whether a record was published before `last`. */
-  private isFromLaggingReplica(candidate: Candidate<T>, { content, publishedAt: lastTime = 0 }: StoredEntry): boolean {
-    const { publishedAt = Infinity } = candidate.entry;
-    return publishedAt < lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE && !(content && areBytesEqual(content, candidate.entry.content));
+  /** For a record whose version does not order it, reports whether the provider's times put it before `last`. A reorg can lower the publish time. */
+  private isFromLaggingReplica({ entry }: Candidate<T>, last: StoredEntry): boolean {
+    const name = !this.feed.isVersioned && entry.publishedAt && last.publishedAt && entry.publishedAt !== last.publishedAt ? 'publishedAt' : 'asOf';
+    const lastTime = last[name] ?? 0;
+    return (entry[name] || Infinity) < lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE && !(last.content && areBytesEqual(last.content, entry.content));
   }
 
   /** Reports whether a higher version can be from a numbering that the provider had left when it returned `last`. */
@@ -258,6 +270,8 @@ export class FeedDisplay<T> {
       return;
     }
     await this.storage.save(entry, candidate.isStored === true && entry === candidate.entry);
+    // A later entry has been restored meanwhile.
+    if (this.lastEntry !== last) return;
     this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };

@@ -50,6 +50,12 @@ export class FeedStorage {
     return entry;
   }
 
+  /** Reports whether the floor in localStorage is after `entry`, or unknown. */
+  mayHaveLaterEntry(entry: StoredEntry | undefined): boolean {
+    const floor = readFloor(this.floorKey);
+    return !floor || !entry || isBefore(entry, floor);
+  }
+
   /** Resolves when `entry` may be shown. `isInDatabase` is set if the Worker has written it. */
   async save(entry: Entry, isInDatabase: boolean): Promise<void> {
     const stored = this.isPrivate ? removePrivateData(entry) : entry;

@@ -39,6 +39,22 @@ test.for([false, true])('web-5: a record without versions that was published bef
   expect(await displayFor(2000, () => polledTime + 1)).toBe(polledTime + 1);
 });
 
+test.for([false, true])('pages-2: a record with an earlier asOf than the polled value never shows (hasReorgs: %s)', async (hasReorgs) => {
+  server.remoteConfig = { mode: 'direct' };
+  const mesh = openMesh({ remoteConfigUrl: '/mesh.json', remoteConfigIntervalMs: 500 });
+  let lagMs = 0;
+  const feed = declareClock(() => lagMs, { hasReorgs, response: { content: 'time', asOf: 'time', ...(hasReorgs && { version: 'version' }) } });
+  await watchFeed(mesh, feed);
+  const polledTime = mesh.getState(feed).data as number;
+  [lagMs, server.remoteConfig] = [30_000, { mode: 'mesh' }];
+  while (Date.now() - lagMs < polledTime + 4000) {
+    await advance(2000);
+    await getWorker().display(hasReorgs ? 7 : Date.now(), Date.now() - lagMs, { asOf: Date.now() - lagMs });
+    expect(mesh.getState(feed).data).toBeGreaterThanOrEqual(polledTime);
+  }
+  expect(mesh.getState(feed).data).toBeGreaterThan(polledTime);
+});
+
 test("web-5: polling waits for an advancing replica to pass a peer's value without versions", async () => {
   const feed = declareClock(() => 40_000, { response: { content: 'time', publishedAt: 'time' } });
   const first = await watchValues(feed, 'mesh');
