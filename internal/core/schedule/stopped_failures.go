@@ -16,10 +16,17 @@ func (l *Ledger) hasStopped(contract *record.Contract) bool {
 	})
 }
 
+// hasStoppedBefore is hasStopped for a failure at at that follows an answer which was only overdue. That can also be a skipped
+// slot or a lagging replica, so the version must have had over half of its requests.
+func (l *Ledger) hasStoppedBefore(contract *record.Contract, at wire.Time) bool {
+	return contract.Timing != record.TimingSampled && l.sampleCount > 0 && l.CountAnswers(at) > MaxRequestsPerVersion/2 &&
+		IsOverdue(contract, l.GetLastAnswerTime()-l.foundAt) && HasStopped(contract, at-l.foundAt, l.getMeanInterval())
+}
+
 // SettleFailure is Settle for a failed request of a feed that is not batched.
 func (l *Ledger) SettleFailure(contract *record.Contract, id uint32, at wire.Time) {
 	answer := Answer{Kind: AnswerFailed}
-	if l.hasStopped(contract) {
+	if l.hasStopped(contract) || l.hasStoppedBefore(contract, at) {
 		answer.Kind = AnswerSame
 	}
 	l.Settle(id, at, answer)
