@@ -10,7 +10,7 @@ K21: the audit's run was not repeated. In the core's simulation, batched feeds b
 Since the later changes to batches, none of its 30 seeds is late in a split. Seeds 5 and 28 lack a version for 26 s, against a limit of 25, in the first 45 s of the mesh. Members that started together and a probe had used five requests of a new feed's version, a lagging replica answered the last, and the backoff counted from the probe, 5 s before the version was expected.
 It now counts from the expected time (`TestBackoffStartsWhenTheVersionIsExpectedAndNotAtItsProbe`), and the 3 of 60 seeds that were late in a new mesh pass.
 
-About 1 seed in 15 is late for 29 to 70 s in the split in three, where the largest side has 64%. In those whose requests were read, wrong versions, lagging answers and duplicates had used that side's 5 requests of a version, or the group's requests were 10 to 30 s apart as in debt.
+About 1 seed in 30 is still late for 29 to 70 s, mostly in the split in three, where the largest side has 64%. One was in a new mesh, and was not traced. In those whose requests were read, wrong versions, lagging answers and duplicates had used that side's 5 requests of a version, or the group's requests were 10 to 30 s apart as in debt.
 A side that exceeds either can exceed the limits together with the others, whose requests it cannot see.
 
 ## Other schedules (simulated)

@@ -18,6 +18,8 @@ const (
 	// uploadTimePerByte allows for a slow uplink with a cold congestion window.
 	uploadTimePerByte = 60 * time.Microsecond
 	maxResendCount    = 3
+	// A transfer of under promptFragmentCount fragments goes ahead of all larger ones.
+	promptFragmentCount = 4
 	// maxDueTimeExcess is how much later than this peer computes it a fetcher may set the due time.
 	maxDueTimeExcess = 2 * time.Second
 )
@@ -274,6 +276,7 @@ func (p *Peer) awaitContent(f *feed, m *routed, received *result) {
 	if e.pending == nil || m.mode == routeToKey {
 		e.pending = m
 	}
+	e.isPendingLarge = received.contentBytes > promptFragmentCount*maxBodyBytes
 	e.ledger.RemoveReplacedRequests(&received.ledger, func(id uint32) bool { return e.isAnnouncedBy(m.origin.Peer, id) })
 	deadline := received.servedAt + p.getDeliveryTimeout(received.contentBytes)
 	e.pendingUntil, e.actAt = deadline+FreshnessBound, p.now+p.getStep()/2

@@ -42,6 +42,8 @@ type electionState struct {
 	// pending is a result whose content neither this peer nor a holder is known to have.
 	pending      *routed
 	pendingUntil Time
+	// isPendingLarge means that its content has so many fragments that a full uplink sends others first.
+	isPendingLarge bool
 	// isHolder means that members have sent this peer their messages as a holder.
 	isHolder bool
 	// observationIDs and announcedIDs name the last results and announced requests.

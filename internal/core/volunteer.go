@@ -231,11 +231,11 @@ func (p *Peer) runCalls(f *feed) Time {
 	return root.callAt
 }
 
-// lacksUploadingMember reports whether f's members send results whose content does not arrive, while a watcher could join them.
+// lacksUploadingMember reports whether f's members send results whose large content does not arrive, while a watcher could join them.
 // No update then carries the call, and a member whose uplink is full stays listed by its short messages.
 func (p *Peer) lacksUploadingMember(f *feed) bool {
 	e := f.election
-	return e.pending != nil && e.ledger.CountUnsettled() > 1 && f.isOverdue(p.now) && e.shortlist.CountAvailable(p.now) < min(election.ShortlistSize, int(f.countWatchers()))
+	return e.pending != nil && e.isPendingLarge && e.ledger.CountUnsettled() > 1 && f.isOverdue(p.now) && e.shortlist.CountAvailable(p.now) < min(election.ShortlistSize, int(f.countWatchers()))
 }
 
 // spreadCall sends a call for volunteers down the tree, separately from any update.
