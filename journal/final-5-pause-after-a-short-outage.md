@@ -20,3 +20,5 @@ A member that rebuilds its round from the tree keeps the due time of a last requ
 - A provider that hangs is requested every 32 s, and nothing shows whether its feed has stopped. After 70 s the version has had 8 requests, so if the first answer has it, none is left. `TestFeedThatStopsDuringALongHangIsRequestedEveryFiveMinutes` is expected to fail.
 
 **Failed attempt.** A retry's gap first depended on the remaining requests. A merge could then allow a request sooner (`TestMergeNeverAllowsMore`).
+
+Keeping the last request also when the provider's other feeds recovered left two feeds of `TestRandomFaults` seed 5 stale for over 3 minutes: their pauses of 17 s had ended before the outage. That recovery therefore prompts it. If the feed is still paused then, its next request waits for the limit's renewal.

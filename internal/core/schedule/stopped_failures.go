@@ -40,8 +40,7 @@ func (p *Plan) DelayRetryOfStoppedFeed(contract *record.Contract, ledger *Ledger
 	if ledger.hasStopped(contract) {
 		q := ledger.getQuota(at, contract, 1)
 		p.dueAt = max(p.dueAt, at+spreadRequests(at-ledger.foundAt, q.renewedAt-ledger.foundAt, q.remainingCount))
-		// The provider's recovery may advance any request but the last.
-		p.retryAt = max(p.retryAt, ledger.getReservedRequestTime(contract))
-		p.dueAt = max(p.dueAt, p.retryAt)
+		// The recovery of the provider's other feeds can still advance it, once.
+		p.dueAt = max(p.dueAt, ledger.getReservedRequestTime(contract))
 	}
 }
