@@ -16,7 +16,8 @@ Five attempts alone would make a burst of calls late whenever no root is caught 
 **What remains.** A caller that gets no answer from the later content's holders in five attempts has the same inputs as one whose other holders have crashed, and that one must answer within 10 s.
 `TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement` is expected to fail. Requiring a receipt for every call would narrow that to a route that ends at a false root, and make a sole survivor late whose routes are broken. We did not try it.
 
-**Cost.** An overloaded caller waits longer or fails where it returned an unconfirmed record.
+**Cost.** An overloaded caller waits longer or fails where it returned an unconfirmed record, and its retries add to the load. In one run each of that audit on 4 shared cores, wrong results fell from 192 to 6, all after over 10 s.
+Failed calls of the sweep rose from 212 of 15,386 to 2,535 of 16,810, and late or failed calls from 1,667 to 6,440. Other changes lie between the two runs.
 
 The first version counted all pending calls, also the old ones of a partition, which take no token from a new one. Its receipts changed the packets of seed 1 of `TestRandomSplits`, where a long poll then was 230 s late after the splits.
 That stall was not traced, and repeats at the commit "Document the receipt of a busy Get".
