@@ -44,7 +44,7 @@ func (i *planInput) decode(r *wire.Reader) {
 
 func (p *Peer) buildPlanInput(f *feed, result *FetchResult, current *Record, readAt Time) planInput {
 	input := planInput{freshGap: p.getFreshGap(f), age: result.Age, maxAge: result.MaxAge, hasAge: result.HasAge, terms: p.getTerms(f)}
-	if bound := p.getSlotBound(f, current); bound != 0 {
+	if bound, isCorroborated := p.getSlotBound(f, current); isCorroborated {
 		input.slotDelay = bound - readAt
 	}
 	return input

@@ -63,7 +63,8 @@ func (p *Peer) getReceiptTime(f *feed, current *Record) Time {
 
 // getSharedLeaseTime is getLeaseTime by the notices of f and its siblings.
 func (p *Peer) getSharedLeaseTime(f *feed) Time {
-	bound, maxExcess := p.getSlotBound(f, f.proof), f.descriptor.Contract.Jitter
+	bound, isCorroborated := p.getSlotBound(f, f.proof)
+	maxExcess := f.descriptor.Contract.Jitter
 	if bound == 0 {
 		return f.notice.leaseAt
 	}
@@ -71,7 +72,11 @@ func (p *Peer) getSharedLeaseTime(f *feed) Time {
 		maxExcess /= 4
 	}
 	// The siblings also overrule a feed whose requests met lagging replicas.
-	return min(max(bound, f.notice.leaseAt), bound+maxExcess)
+	leaseAt := min(f.notice.leaseAt, bound+maxExcess)
+	if isCorroborated {
+		return max(leaseAt, bound)
+	}
+	return leaseAt
 }
 
 // getSlotBound returns the earliest start of the slot after current by the evidence of f's siblings, or zero.
@@ -79,12 +84,15 @@ func (p *Peer) getSharedLeaseTime(f *feed) Time {
 // Without a provider clock, only a request that comes too early shows when slots start, and one feed
 // can afford few of those. Watched feeds of one source with the same slots share what theirs have shown.
 // The result is never passed on, so errors do not accumulate, and it needs two feeds or a fifth of all.
-func (p *Peer) getSlotBound(f *feed, current *Record) Time {
+// The siblings may all appear later than f does, so the bound can lengthen a lease or time a request only if
+// isCorroborated: it is no later than the calendar's slot, or within the jitter of f's own evidence.
+func (p *Peer) getSlotBound(f *feed, current *Record) (bound Time, isCorroborated bool) {
 	contract := &f.descriptor.Contract
 	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 || f.notice.isEarly {
-		return 0
+		return 0, false
 	}
 	existedAt := p.getReceiptTime(f, current)
+	maxBound := p.now + time.Duration(current.PublishedAt-p.getWallClock())*time.Millisecond + contract.Period
 	var buffer [32]Time
 	bounds := buffer[:0]
 	for _, entry := range p.feeds.entries {
@@ -93,6 +101,9 @@ func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 			continue
 		}
 		distance := time.Duration(current.PublishedAt-other.proof.PublishedAt) * time.Millisecond
+		if other.id == f.id {
+			maxBound = max(maxBound, other.notice.leaseAt+distance+contract.Jitter)
+		}
 		// A version whose slot would start after its arrival has a wrong publish time.
 		isRefuted := other.notice.leaseAt+distance > existedAt+contract.Period+contract.Jitter+leaseMargin
 		if !isRefuted && distance.Abs() <= 2*contract.Period && distance%contract.Period == 0 && other.descriptor.Contract == *contract && len(bounds) < len(buffer) {
@@ -100,8 +111,9 @@ func (p *Peer) getSlotBound(f *feed, current *Record) Time {
 		}
 	}
 	if len(bounds) < 2 {
-		return 0
+		return 0, false
 	}
 	slices.Sort(bounds)
-	return bounds[min(len(bounds)*4/5, len(bounds)-2)]
+	bound = bounds[min(len(bounds)*4/5, len(bounds)-2)]
+	return bound, bound <= maxBound+leaseMargin
 }
