@@ -7,54 +7,68 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// history-13: the feed "0" appears at its publish time, and its siblings 3 s after theirs.
+// history-13.
 func TestDelayedSiblingsDoNotLengthenAPunctualFeedsLease(t *testing.T) {
-	const period, siblingDelay = 6 * time.Second, 3 * time.Second
 	for _, clockError := range []time.Duration{0, 10 * time.Second} {
 		runWithAndWithoutBatches(t, fmt.Sprint("clocks ", clockError, " fast"), func(t *testing.T, batchLimit int) {
-			n := newBatchNetwork(t, 3)
-			n.respondToItem = func(name string) FetchResult {
-				slot := n.now / period
-				if name != "0" {
-					slot = (n.now - siblingDelay) / period
-				}
-				return FetchResult{Version: uint64(100 + slot), Content: fmt.Append(nil, slot), PublishedAt: testEpoch + (slot * period).Milliseconds()}
-			}
-			n.respond = func(descriptor *Descriptor) FetchResult { return n.respondToItem(descriptor.Name) }
-			buildDescriptor := func(name string) *Descriptor {
-				descriptor := &Descriptor{Source: "prices", Name: name, Contract: Contract{Timing: record.TimingDeclared, Period: period}}
-				descriptor.Batch.Limit = batchLimit
-				return descriptor
-			}
-			for _, tab := range n.tabs {
-				tab.peer.options.WallClock = tab.peer.options.WallClock.Add(clockError)
-			}
-			// The siblings have found their phase when the punctual feed is subscribed, too late in its slot to refute that.
-			var id FeedID
-			for index := 4; index >= 0; index-- {
-				n.run(time.Minute - n.now%period + siblingDelay + time.Second)
-				for _, tab := range n.tabs {
-					id = tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
-				}
-			}
-			const stepCount = 1200
-			tab, liveCount := n.tabs[0], 0
-			for range stepCount {
-				n.run(100 * time.Millisecond)
-				staleAt := tab.peer.GetStaleTime(id)
-				if staleAt == 0 {
-					continue
-				}
-				liveCount, staleAt = liveCount+1, staleAt+tab.origin
-				if nextAt := time.Duration(tab.values[id].Record.Version-99) * period; staleAt > nextAt+FreshnessBound {
-					t.Fatalf("the feed is live until %v after its next publication, expected at most %v", staleAt-nextAt, FreshnessBound)
-				}
-			}
-			if liveCount < stepCount*9/10 {
-				t.Errorf("the feed was live in %d of %d readings, expected 90%%", liveCount, stepCount)
-			}
+			checkPunctualLease(t, batchLimit, clockError)
 		})
+	}
+}
+
+func TestDelayedSiblingsDoNotLengthenALeaseOnASlowDevice(t *testing.T) {
+	knownbug.ExpectFailure(t, "history-13", "after its next publication", func(t *testing.T) {
+		for _, batchLimit := range []int{0, 6} {
+			checkPunctualLease(t, batchLimit, -10*time.Second)
+		}
+	})
+}
+
+// checkPunctualLease checks the feed "0", which appears at its publish time. Its siblings appear 3 s after theirs.
+func checkPunctualLease(t *testing.T, batchLimit int, clockError time.Duration) {
+	const period, siblingDelay = 6 * time.Second, 3 * time.Second
+	n := newBatchNetwork(t, 3)
+	n.respondToItem = func(name string) FetchResult {
+		slot := n.now / period
+		if name != "0" {
+			slot = (n.now - siblingDelay) / period
+		}
+		return FetchResult{Version: uint64(100 + slot), Content: fmt.Append(nil, slot), PublishedAt: testEpoch + (slot * period).Milliseconds()}
+	}
+	n.respond = func(descriptor *Descriptor) FetchResult { return n.respondToItem(descriptor.Name) }
+	buildDescriptor := func(name string) *Descriptor {
+		descriptor := &Descriptor{Source: "prices", Name: name, Contract: Contract{Timing: record.TimingDeclared, Period: period}}
+		descriptor.Batch.Limit = batchLimit
+		return descriptor
+	}
+	for _, tab := range n.tabs {
+		tab.peer.options.WallClock = tab.peer.options.WallClock.Add(clockError)
+	}
+	// The siblings have found their phase when the punctual feed is subscribed, too late in its slot to refute that.
+	var id FeedID
+	for index := 4; index >= 0; index-- {
+		n.run(time.Minute - n.now%period + siblingDelay + time.Second)
+		for _, tab := range n.tabs {
+			id = tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
+		}
+	}
+	const stepCount = 1200
+	tab, liveCount := n.tabs[0], 0
+	for range stepCount {
+		n.run(100 * time.Millisecond)
+		staleAt := tab.peer.GetStaleTime(id)
+		if staleAt == 0 {
+			continue
+		}
+		liveCount, staleAt = liveCount+1, staleAt+tab.origin
+		if nextAt := time.Duration(tab.values[id].Record.Version-99) * period; staleAt > nextAt+FreshnessBound {
+			t.Fatalf("the feed is live until %v after its next publication, expected at most %v", staleAt-nextAt, FreshnessBound)
+		}
+	}
+	if liveCount < stepCount*9/10 {
+		t.Errorf("the feed was live in %d of %d readings, expected 90%%", liveCount, stepCount)
 	}
 }

@@ -148,3 +148,21 @@ test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch
   await getWorker().display(101, 101);
   expect(states.at(-1)).toBe('live v101 101');
 });
+
+test.fails('pages-9: stored versions still refute a batch after its lagging replica has advanced', async () => {
+  const { versions, feeds } = await storeItems();
+  versions.fill(100);
+  const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
+  await advance(10_000);
+  versions[1] = 101;
+  await advance(10_000);
+  expect(listLive(states)).toEqual([]);
+});
+
+test.fails('pages-8: overdue content of a private feed without versions or times is not live after a reload', async () => {
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', response: { content: 'price' }, timing: { mode: 'declared', periodMs: 4000 } })];
+  await watchFeed(mesh, feed);
+  await advance(15_000);
+  mesh.close();
+  expect(listLive(await watchFeed(openMesh({ mode: 'direct' }), feed))).toEqual([]);
+});
