@@ -41,13 +41,16 @@ func verifyChecksums(transaction *bbolt.Tx) error {
 	if bucket == nil {
 		return nil
 	}
-	return bucket.ForEach(func(key, entry []byte) error {
-		if len(key) == 8 && len(entry) >= checksumBytes {
-			feed := core.FeedID(binary.BigEndian.Uint64(key))
-			if isRewritten(transaction, feed) || bytes.Equal(entry[:checksumBytes], computeChecksum(transaction, feed)) {
-				return nil
-			}
+	return bucket.ForEach(func(key, entry []byte) error { return verifyChecksum(transaction, key, entry) })
+}
+
+// verifyChecksum is verifyChecksums for the one entry of checksumsBucket with key.
+func verifyChecksum(transaction *bbolt.Tx, key, entry []byte) error {
+	if len(key) == 8 && len(entry) >= checksumBytes {
+		feed := core.FeedID(binary.BigEndian.Uint64(key))
+		if isRewritten(transaction, feed) || bytes.Equal(entry[:checksumBytes], computeChecksum(transaction, feed)) {
+			return nil
 		}
-		return fmt.Errorf("%s: %w: the record of feed %x does not match its checksum", databaseName, boltfile.ErrDamaged, key)
-	})
+	}
+	return fmt.Errorf("%s: %w: the record of feed %x does not match its checksum", databaseName, boltfile.ErrDamaged, key)
 }

@@ -92,6 +92,16 @@ func (d *database) Close() error {
 	return d.bolt.Close()
 }
 
+// isDeleted reports whether the open file has no name any more. Some file systems report no links for every file, so its path must not lead to it either.
+func (d *database) isDeleted() bool {
+	opened, err := d.file.Stat()
+	if err != nil || hasLinks(opened) {
+		return false
+	}
+	named, err := os.Stat(d.file.Name())
+	return err != nil || !os.SameFile(opened, named)
+}
+
 // runGuarded covers damage that arises while the file is mapped, such as a truncation or an unreadable sector.
 func (d *database) runGuarded(run func(func(*bbolt.Tx) error) error, body func(*bbolt.Tx) error) (err error) {
 	if damage := d.damage.Load(); damage != nil {

@@ -2,7 +2,10 @@
 
 package node
 
-import "os"
+import (
+	"io/fs"
+	"os"
+)
 
 func readFileIdentity(path string) (fileIdentity, error) {
 	info, err := os.Stat(path)
@@ -11,3 +14,6 @@ func readFileIdentity(path string) (fileIdentity, error) {
 	}
 	return fileIdentity{changedAt: info.ModTime()}, nil
 }
+
+// hasLinks is true, because an open database cannot be deleted on Windows.
+func hasLinks(fs.FileInfo) bool { return true }

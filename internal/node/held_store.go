@@ -21,6 +21,8 @@ import (
 // the displayed values, so that neither waits for the other's writes. The number is its format.
 const heldDatabaseName = "held-1.db"
 
+var errFileDeleted = errors.New("the file was deleted or replaced while it was open, so no write to it survives a restart")
+
 // heldStore implements core.Storage in the state directory.
 type heldStore struct {
 	// database is nil while the file in directory is unreadable, or is damaged and could not be rebuilt.
@@ -213,7 +215,7 @@ func (s *heldStore) apply(batch *held.Batch) (err error) {
 			return err
 		}
 	}
-	return s.database.Update(func(transaction *bbolt.Tx) error {
+	err = s.database.Update(func(transaction *bbolt.Tx) error {
 		bucket, err := transaction.CreateBucketIfNotExists(s.bucket)
 		for index := 0; err == nil && index < len(batch.Deletes); index++ {
 			err = bucket.Delete(batch.Deletes[index][:])
@@ -223,6 +225,10 @@ func (s *heldStore) apply(batch *held.Batch) (err error) {
 		}
 		return err
 	})
+	if err == nil && s.database.isDeleted() {
+		return errFileDeleted
+	}
+	return err
 }
 
 // writeHeldBatches applies the core's batches until the node is closed.

@@ -241,6 +241,10 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		value, needsMigration = readValue(transaction, feed), hasFormat1Record(transaction, feed, format1ID)
 		value.isIntact = !value.isFromCopy && s.database.marker.isIntact(getEntry(transaction, savedBucket, feed))
+		// The file can have changed since openDatabase verified it.
+		if entry := getEntry(transaction, checksumsBucket, feed); entry != nil {
+			return verifyChecksum(transaction, encodeKey(feed), entry)
+		}
 		return nil
 	})
 	if err != nil || !needsMigration {
