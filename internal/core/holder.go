@@ -47,6 +47,7 @@ func (p *Peer) openHolding(f *feed) *holding {
 	if f.holding == nil {
 		f.holding = &holding{history: p.store.Open(f.id, f.descriptor), openedAt: p.now, maintainAt: p.now + p.addJitter(holderWatchInterval/4)}
 		f.holding.token, f.holding.unsettledAt = uint64(p.id)^uint64(p.now), p.now
+		f.holding.history.SetOpenWallClock(p.getWallClock())
 	}
 	return f.holding
 }

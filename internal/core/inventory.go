@@ -173,7 +173,8 @@ func (p *Peer) handleInventory(m *routed) {
 	var requested, replaced []store.ID
 	for _, id := range received.Added {
 		switch v := h.history.Get(id); {
-		case v == nil && !h.history.HasExpired(id, p.now):
+		case v == nil && (!h.history.HasExpired(id, p.now) || (id == received.Last && !received.isSuperseded)):
+			// Only the provider's times in a holder's last record can show that this root's revisions are from a fast clock.
 			requested = append(requested, id)
 		case v != nil && store.GetID(v.Record).GetDigest() != id.GetDigest():
 			replaced = append(replaced, id)
@@ -280,6 +281,9 @@ func (p *Peer) handleCopy(m *routed, r *wire.Reader) {
 	received := p.verifyRecord(f, m.record, m.origin.Peer)
 	if received == nil {
 		p.reportUnverified(f, m)
+	} else if f.holding.history.HasExpired(store.GetID(received), p.now) {
+		// A holder's last record stays only if it is a candidate for the latest.
+		age = p.options.Config.Retention + retentionSlack
 	}
 	if received == nil || !received.HasContent || !p.storeRecord(f, received, m.stamp-age) {
 		return

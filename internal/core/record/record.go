@@ -263,7 +263,7 @@ func (r *Record) IsServedAfter(other *Record) bool {
 	if r == nil || other == nil || r.Hash == other.Hash {
 		return r.Compare(other) > 0
 	}
-	byTime := cmp.Or(compareNonzero(r.PublishedAt, other.PublishedAt), compareNonzero(r.AsOf, other.AsOf))
+	byTime := r.CompareProviderTimes(other)
 	byEpoch, byRequest := cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.Revision, other.Revision)
 	switch {
 	case !r.HasTimedRevision() && !other.HasTimedRevision():
@@ -278,8 +278,16 @@ func (r *Record) IsServedAfter(other *Record) bool {
 	return cmp.Or(byTime, byRequest, r.Compare(other)) > 0
 }
 
+// CompareProviderTimes orders r and other by PublishedAt and then by AsOf, each only if both records have it.
+func (r *Record) CompareProviderTimes(other *Record) int {
+	return cmp.Or(compareNonzero(r.PublishedAt, other.PublishedAt), compareNonzero(r.AsOf, other.AsOf))
+}
+
+// MinTimedRevision is the lowest Revision that is a time.
+const MinTimedRevision = 1 << 24
+
 // HasTimedRevision reports whether r.Revision is a time. Release 0.2.0 counted a version's contents instead, and its epochs show no overruled time.
-func (r *Record) HasTimedRevision() bool { return r.Revision >= 1<<24 }
+func (r *Record) HasTimedRevision() bool { return r.Revision >= MinTimedRevision }
 
 // compareNonzero returns zero if either value is.
 func compareNonzero(a, b int64) int {

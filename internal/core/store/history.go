@@ -41,8 +41,9 @@ type Version struct {
 	// Holders is kept by the caller, for the other peers that have acknowledged this record.
 	Holders []wire.PeerID
 	state   writeState
-	// isLastServed marks the record of History.lastServed, and supersededAt is when another took its place, or zero.
+	// isLastServed and isCandidate mark the records of History.lastServed and History.candidates. supersededAt is when another took its place, or zero.
 	isLastServed bool
+	isCandidate  bool
 	supersededAt wire.Time
 	// sequence is the value of Store.sequence after the record was added.
 	sequence uint64
@@ -64,6 +65,9 @@ type History struct {
 	size       int
 	// lastServed has the highest revision so far. That is the last version, unless the disks have the epochs of several meshes.
 	lastServed ID
+	// candidates has the records that no other is known to have been served after.
+	candidates    []*record.Record
+	openWallClock uint64
 	// supersededAt is when the peer learned of a version after the last one, or zero.
 	supersededAt wire.Time
 	isDirty      bool // The history is in Store.dirty.
@@ -169,6 +173,7 @@ func (h *History) insert(v Version) bool {
 		v.IsSettled = old.IsSettled && old.Record.Hash == v.Record.Hash
 		v.outranked, v.isLastServed = old.outranked, old.isLastServed
 		v.addOutranked(GetID(old.Record))
+		h.removeCandidate(&old)
 		h.versions[index] = v
 		h.addSize(-len(old.Record.Encoded))
 	}
@@ -182,7 +187,8 @@ func (h *History) insert(v Version) bool {
 		}
 		h.lastServed, h.versions[index].isLastServed = id, true
 	}
-	if !isFound && (index == len(h.versions)-1 || h.versions[index].isLastServed) {
+	h.updateCandidates(index)
+	if !isFound && (h.versions[index].isCandidate || h.versions[index].isLastServed) {
 		h.supersededAt = 0
 	}
 	h.dropOldest(max(len(h.versions)-MaxVersionCount, 0))
@@ -198,6 +204,7 @@ func (h *History) addSize(size int) {
 
 // releaseVersion precedes the removal of v from h.versions.
 func (h *History) releaseVersion(v *Version) {
+	h.removeCandidate(v)
 	h.addSize(-len(v.Record.Encoded))
 	h.store.queueDeletes(v.replaced...)
 	h.store.queueDeletes(buildKey(h.feed, GetID(v.Record)))
@@ -220,7 +227,7 @@ func (h *History) IsSuperseded() bool { return h.supersededAt != 0 }
 // GetExpiry returns when the version at index may be dropped.
 func (h *History) GetExpiry(index int) wire.Time {
 	v, supersededAt := &h.versions[index], h.supersededAt
-	if index+1 < len(h.versions) && !v.isLastServed {
+	if index+1 < len(h.versions) && !v.isLastServed && !v.isCandidate {
 		supersededAt = max(h.versions[index+1].StoredAt, v.supersededAt)
 	} else if supersededAt == 0 {
 		return wire.Never
@@ -246,17 +253,20 @@ func (h *History) DropExpired(now wire.Time) {
 }
 
 // HasExpired reports whether the retention of id has ended, held here or not. Epochs and version
-// numbers of different meshes have no order in time, so only a signed time or a revision shows that.
+// numbers of different meshes have no order in time, so only a signed time or a timed revision shows that.
 func (h *History) HasExpired(id ID, now wire.Time) bool {
 	if len(h.versions) == 0 || now < h.versions[0].StoredAt+h.store.retention {
 		return false
 	}
 	first := GetID(h.versions[0].Record)
-	return id.CompareVersion(first) < 0 && id.getTime() < first.getTime()
+	return id.CompareVersion(first) < 0 && id.getTime() >= record.MinTimedRevision && id.getTime() < first.getTime()
 }
 
-// Supersedes reports whether h has a version after all those of other, both by their ids and by their revisions.
+// Supersedes reports whether h has a version after all those of other, by their ids, their revisions and its own record of other.Last.
 func (h *History) Supersedes(other *Inventory) bool {
+	if v := h.GetAnyRevision(other.Last); v != nil && v.isCandidate {
+		return false
+	}
 	return len(h.versions) > 0 && other.Last.CompareVersion(GetID(h.GetLatest())) < 0 && other.MaxRevision <= h.lastServed[revisionIndex]
 }
 

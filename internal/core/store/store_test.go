@@ -276,8 +276,9 @@ func TestLatestVersionExpiresOnlyOnceItIsSuperseded(t *testing.T) {
 func TestOnlyVersionsThatPrecedeAFullHistoryInTimeHaveExpired(t *testing.T) {
 	p := newTestPeer()
 	h := p.getHistory(1)
-	h.Add(newRecord(testID{Epoch: 1, Version: 20, Revision: 500}, 0), p.now)
+	h.Add(newRecord(testID{Epoch: 1, Version: 20, Revision: record.MinTimedRevision + 500}, 0), p.now)
 	for id, expected := range map[testID]bool{{1, 19, 400}: true, {0, 90, 300}: true, {0, 90, 600}: false, {1, 3, 600}: false, {1, 21, 499}: false} {
+		id.Revision += record.MinTimedRevision
 		if h.HasExpired(id.toID(), p.now+testRetention-1) || h.HasExpired(id.toID(), p.now+testRetention) != expected {
 			t.Errorf("HasExpired(%v) is true within the retention, or not %t after it", id, expected)
 		}

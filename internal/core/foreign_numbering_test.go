@@ -1,0 +1,128 @@
+package core
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// writeDiskEntries returns the storage of a run that received last and the two versions before it, with interval between them.
+func (s *orderedSource) writeDiskEntries(run uint64, last Record, interval time.Duration) []store.Entry {
+	versions, signer := store.New(store.Options{HasStorage: true, Run: run}), s.network.tabs[0].peer
+	history := versions.Open(s.id, s.descriptor)
+	for distance := range uint64(3) {
+		held := last
+		held.Version, held.HasContent, held.Content = last.Version-distance, true, fmt.Append(nil, "run ", run)
+		held.Revision -= min(held.Revision, distance)
+		held.Hash = sha256.Sum256(held.Content)
+		signer.signRecord(&feed{id: s.id}, &held)
+		verified, err := signer.options.VerifyRecord(s.id, s.descriptor, held.Encode())
+		if err != nil {
+			s.network.t.Fatal(err)
+		}
+		history.Add(verified, time.Hour-time.Duration(distance)*interval)
+	}
+	return versions.StartWrite(0).Puts
+}
+
+const earlierMeshTime, laterMeshTime = testEpoch - 7_200_000, testEpoch - 3_600_000
+
+// requireLatestBesideOldDisk starts a disk per character of layout, closest to the feed first: 'o' has old, 'l' has latest and '-' is empty.
+func requireLatestBesideOldDisk(t *testing.T, batchLimit int, layout string, old, latest Record) {
+	n := newTestNetwork(t, 0)
+	s := newOrderedSource(n, Contract{}, batchLimit)
+	for range layout {
+		(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+	}
+	n.run(10 * time.Second)
+	for index, tab := range n.listClosestTabs(s.id) {
+		switch layout[index] {
+		case 'o':
+			getDisk(tab).restoreEntries(s.writeDiskEntries(1, old, 6*time.Minute))
+		case 'l':
+			getDisk(tab).restoreEntries(s.writeDiskEntries(2, latest, time.Second))
+		}
+	}
+	n.run(2 * (n.config.Retention + retentionSlack))
+	s.requireRetrievedContent(latest.Version, "run 2")
+	s.requireStoredContent(latest.Version, "run 2")
+
+	// A version that is fetched now supersedes both numberings.
+	s.publishedAt = latest.PublishedAt
+	s.publish(1100)
+	s.subscribe(n.tabs[:1])
+	n.run(time.Minute)
+	s.publish(1101)
+	n.run(30 * time.Second)
+	n.tabs[0].call(func(now Time) { n.tabs[0].peer.Unsubscribe(now, s.id) })
+	n.run(n.config.Retention + 2*retentionSlack)
+	for _, tab := range n.tabs {
+		if f := tab.peer.feeds.getPublic(s.id); f.findVersion(latest.Version) != nil || f.findVersion(old.Version) != nil {
+			t.Errorf("layout %s: tab %d holds version %d or %d after its retention", layout, tab.index, latest.Version, old.Version)
+		}
+	}
+}
+
+// Release 0.2.0 wrote the records without a revision.
+func TestDiskWithAnEarlierNumberingDoesNotExpireTheLatestVersion(t *testing.T) {
+	const earlier, later = earlierMeshTime, laterMeshTime
+	for name, test := range map[string]struct{ old, latest Record }{
+		"higher epoch":                 {Record{Epoch: 1, Version: 510, PublishedAt: earlier}, Record{Version: 520, PublishedAt: later}},
+		"higher epoch without times":   {Record{Epoch: 1, Version: 510}, Record{Version: 520}},
+		"higher version":               {Record{Version: 1010, AsOf: earlier}, Record{Version: 520, AsOf: later}},
+		"higher version without times": {Record{Version: 1010}, Record{Version: 520}},
+		"rollback":                     {Record{Epoch: 1, Version: 510, Revision: uint64(earlier), PublishedAt: earlier}, Record{Version: 520, PublishedAt: later}},
+		"rollback without times":       {Record{Epoch: 1, Version: 510, Revision: uint64(earlier)}, Record{Version: 520}},
+		"fast clock": {
+			Record{Epoch: 1, Version: 510, Revision: uint64(later + 1000), PublishedAt: earlier}, Record{Version: 520, Revision: uint64(later), PublishedAt: later},
+		},
+	} {
+		runWithAndWithoutBatches(t, name, func(t *testing.T, batchLimit int) {
+			for _, layout := range []string{"lllo", "olll", "o--lll"} {
+				requireLatestBesideOldDisk(t, batchLimit, layout, test.old, test.latest)
+			}
+		})
+	}
+}
+
+// A mesh with correct clocks writes the same records if the provider lowers its numbering after version 520.
+func TestDiskOfAFastClockDoesNotExpireTheLatestVersionWithoutTimes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "upgrade-10", "Get of version 520 returned no record", func(t *testing.T) {
+		requireLatestBesideOldDisk(t, 0, "olll", Record{Epoch: 1, Version: 510, Revision: uint64(laterMeshTime + 1000)}, Record{Version: 520, Revision: uint64(laterMeshTime)})
+	})
+}
+
+// restoreEntries passes entries to the running tab as those of an earlier run.
+func (d *testDisk) restoreEntries(entries []store.Entry) {
+	for _, entry := range entries {
+		d.entries[entry.Key] = entry.Value
+	}
+	d.tab.call(func(now Time) { d.tab.peer.RestoreHeld(now, entries) })
+}
+
+func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 0)
+	s := newOrderedSource(n, Contract{}, 0)
+	for range HolderCount + 1 {
+		(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+	}
+	n.run(10 * time.Second)
+	tabs := n.listClosestTabs(s.id)
+	getDisk(tabs[0]).restoreEntries(s.writeDiskEntries(2, Record{Version: 520, Revision: uint64(laterMeshTime), PublishedAt: laterMeshTime}, 6*time.Minute))
+	getDisk(tabs[HolderCount]).restoreEntries(s.writeDiskEntries(1, Record{Version: 100, Revision: uint64(earlierMeshTime), PublishedAt: earlierMeshTime}, time.Second))
+	n.run(30 * time.Second)
+	for _, tab := range tabs[:HolderCount] {
+		if first := tab.peer.feeds.getPublic(s.id).holding.history.Versions()[0].Record; first.Version <= 100 {
+			t.Errorf("tab %d holds the expired version %d", tab.index, first.Version)
+		}
+	}
+	if h := tabs[HolderCount].peer.feeds.getPublic(s.id).holding; !h.history.IsSuperseded() || h.confirmedRoot == 0 {
+		t.Error("the returning holder has no confirmed inventory, or is not superseded")
+	}
+}
