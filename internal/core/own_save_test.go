@@ -76,6 +76,34 @@ func TestVersionsOfAnOutdatedRootAreSavedOnThreeDisksAndRetrieved(t *testing.T) 
 	}
 }
 
+// disks-9. Only the root and the two tabs that are furthest from the feed have the new signers.
+func TestOracleIsSavedAlthoughTheRootsClosestNeighborsLackTheSigners(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			n := newSeededTestNetwork(t, seed, 10)
+			n.run(30 * time.Second)
+			descriptor := n.serveOracle(0)
+			id := descriptor.ComputeID("test")
+			tabs := n.listClosestTabs(id)
+			updated := []*testTab{tabs[0], tabs[8], tabs[9]}
+			for _, tab := range updated {
+				tab.subscribe(descriptor, SubscribeOptions{})
+			}
+			n.run(30 * time.Second)
+			n.rotateOracle(descriptor, updated)
+			n.run(40 * time.Second)
+			for _, tab := range n.tabs {
+				tab.events = nil
+			}
+			n.run(time.Minute)
+			if count := n.countSavedSince(id, 0); count < 28 {
+				t.Errorf("%d of 30 versions were saved, expected at least 28", count)
+			}
+		})
+	}
+}
+
 func TestOutdatedRootReportsNothingSavedWhileOnlyTwoDisksWork(t *testing.T) {
 	t.Parallel()
 	n, _, watchers := startOutdatedRoot(t, 1, false)

@@ -247,7 +247,7 @@ func (p *Peer) reviewSpares(f *feed) {
 		// Such spares stay for good, so a lost one must not count.
 		h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
 	}
-	replicas, spareLimit := f.listReplicas(), maxSpareCount+volatileCount
+	replicas, spareLimit := f.listReplicas(), maxSpareCount+volatileCount+p.countRefusingSpares(f)
 	isStalled := volatileCount > 0 || p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
 	overdue := p.listOverdue(h, func(v *store.Version) bool {
 		return (isStalled || (!v.IsSaved && !v.IsRestored && p.now-v.StoredAt < savedReportWindow)) && p.countDurableHolders(v, replicas) < HolderCount
@@ -274,6 +274,15 @@ func (p *Peer) reviewSpares(f *feed) {
 	if len(links) == 0 && len(h.spares) < volatileCount {
 		p.findStorage(f)
 	}
+}
+
+// countRefusingSpares counts the spares of an oracle's feed that store nothing although their storage works, as one without its signers does.
+func (p *Peer) countRefusingSpares(f *feed) (count int) {
+	for _, r := range f.holding.spares {
+		isSilent := !r.hasAnswered && p.now-r.selectedAt >= saveTimeout
+		count += compareBools(f.descriptor.Proof != nil && !r.hasFailedWrite && (isSilent || r.queryDelay >= stalledQueryDelay), false)
+	}
+	return count
 }
 
 func (p *Peer) handleStore(l *link, r *wire.Reader) {
