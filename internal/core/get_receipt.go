@@ -40,10 +40,12 @@ func (p *Peer) hasCompetingGets() bool {
 }
 
 // awaitsReceipt reports whether get may lack a later content only because of the caller's load.
+// After a mass failure the root may be gone, and the first attempts have reached all remaining neighbors without tokens.
 func (p *Peer) awaitsReceipt(get *pendingGet) bool {
 	hasRootContent := get.hasReceipt && (get.rootDigest == 0 || slices.Contains(get.seenDigests, get.rootDigest))
 	f := p.feeds.get(get.feed)
-	return get.needsReceipt && !hasRootContent && get.attemptCount < settleAttemptCount && p.hasWorkingLink() && (f == nil || !f.isPrivate)
+	return get.needsReceipt && !hasRootContent && get.attemptCount < settleAttemptCount && p.hasWorkingLink() && (f == nil || !f.isPrivate) &&
+		len(p.listRemainingLinks()) == 0
 }
 
 // sendReceipt answers with a confirmation that has no witness.

@@ -268,13 +268,20 @@ func (p *Peer) sendGet(get *pendingGet) {
 // askRemainingNeighbors passes an early attempt to every neighbor of a peer that has lost all but a few. Its routes
 // still lead to the others, and its dials and the calls for lost versions may leave no token for a later attempt.
 func (p *Peer) askRemainingNeighbors(m routed) {
+	for _, l := range p.listRemainingLinks() {
+		p.forwardGet(m, address{Peer: l.peer, Gateway: l.peer})
+	}
+}
+
+// listRemainingLinks returns the working links of a peer that has lost all but a few, and otherwise nil.
+func (p *Peer) listRemainingLinks() []*link {
 	if !p.hasLostLinks() {
-		return
+		return nil
 	}
-	links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() || l.IsSilent() })
-	for index := 0; index < len(links) && len(links) <= sweepCount; index++ {
-		p.forwardGet(m, address{Peer: links[index].peer, Gateway: links[index].peer})
+	if links := slices.DeleteFunc(slices.Clone(p.links.all), func(l *link) bool { return !l.isUsable() || l.IsSilent() }); len(links) <= sweepCount {
+		return links
 	}
+	return nil
 }
 
 // selectProxy returns a random neighbor that can route and that get has not used yet, or nil if none can route.
