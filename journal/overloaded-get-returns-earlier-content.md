@@ -21,3 +21,6 @@ Failed calls of the sweep rose from 212 of 15,386 to 2,535 of 16,810, and late o
 
 The first version counted all pending calls, also the old ones of a partition, which take no token from a new one. Its receipts changed the packets of seed 1 of `TestRandomSplits`, where a long poll then was 230 s late after the splits.
 That stall was not traced, and repeats at the commit "Document the receipt of a busy Get".
+
+**A regression from the receipt.** CI showed that the three survivors of `many-splits` at 30 tabs were busy with calls for lost versions, and waited for the receipt of a crashed root: 1 to 12 calls were late or failed on each of 8 seeds, and none before.
+A caller that has lost all but six neighbors sends its first attempts to all of them without tokens, so it no longer waits for a receipt. All 8 seeds pass again. Such a caller can still miss a replacement whose holder is overloaded.
