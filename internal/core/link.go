@@ -80,6 +80,8 @@ type link struct {
 	// subscriptionCount is the number of placed subscriptions in both directions, and requeryAt when the neighbor is next asked for more.
 	subscriptionCount int
 	requeryAt         Time
+	// directDialAt is the earliest time of the next dial that could make a relayed link direct.
+	directDialAt Time
 	// isForSlot marks a link that was dialed for a tree.
 	isForSlot bool
 	// distrustedUntil is set when the neighbor sent an invalid record.
@@ -103,6 +105,8 @@ type linkSetup struct {
 	candidate *linkCandidate
 	// relayTargets are the peers to link to through this link, once it is ready.
 	relayTargets []PeerID
+	// relayedLink takes over this link's connection when it opens. Until then this link has no peer.
+	relayedLink *link
 }
 
 // linkSet holds all links in creation order, with the keys in parallel slices
@@ -245,6 +249,10 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 }
 
 func (p *Peer) openLink(l *link) {
+	if l.setup.relayedLink != nil {
+		p.adoptConnection(l)
+		return
+	}
 	l.state = linkOpen
 	p.transport.OpenLink(&l.Link)
 	l.setup.expiresAt = p.now + p.getConnectTimeout()

@@ -30,6 +30,7 @@ func (p *Peer) maintainTable() {
 		p.releaseSpareLinks()
 		p.advertiseLoad()
 		p.seekLinks()
+		p.dialRelayedRouters()
 		p.inviteNewcomers()
 	}
 }

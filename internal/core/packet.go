@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -82,6 +83,8 @@ func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
 		p.transport.NoteArrival()
 		if l.state == linkConnecting {
 			p.openLink(l)
+			// A relayed link may have taken over the connection.
+			l = cmp.Or(p.links.getByID(id), l)
 		}
 		if l.state >= linkOpen {
 			p.transport.Receive(&l.Link, packet)

@@ -73,7 +73,7 @@ func (p *Peer) makeRoom(reserve int) bool {
 // noteFailedDial remembers a peer that could not be linked to. If it is
 // essential, its neighbors are asked again, so that one of them relays.
 func (p *Peer) noteFailedDial(l *link) {
-	if l.state == linkConnecting && !l.isFromTracker {
+	if l.state == linkConnecting && !l.isFromTracker && l.setup.relayedLink == nil {
 		p.roles.setupCount++
 		p.roles.failedSetupCount++
 	}
@@ -126,6 +126,8 @@ const (
 	purposeSlot
 	// purposeAttachment asks any router to take a leaf.
 	purposeAttachment
+	// purposeDirect asks the other end of a relayed link for a connection that replaces the relay.
+	purposeDirect
 )
 
 // offerTerms precedes the description in an offer.
@@ -242,7 +244,14 @@ func (p *Peer) newAnswer(offer *routed, terms offerTerms) *routed {
 func (p *Peer) handleOffer(m *routed, r *wire.Reader) {
 	terms := decodeOfferTerms(r)
 	peer, reserve := terms.getOfferer(m), terms.reserve
-	if r.HasFailed || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes || peer == p.id || !p.resolveGlare(peer) {
+	if r.HasFailed || len(r.Bytes) == 0 || len(r.Bytes) > MaxDescriptionBytes || peer == p.id {
+		return
+	}
+	if terms.purpose == purposeDirect {
+		p.handleDirectOffer(m, terms, r.Bytes)
+		return
+	}
+	if !p.resolveGlare(peer) {
 		return
 	}
 	answer := p.newAnswer(m, terms)
@@ -273,6 +282,8 @@ func (p *Peer) handleAnswer(m *routed, r *wire.Reader) {
 	case newcomer != 0:
 		p.returnTrackerAnswer(newcomer, id, peer, r.Bytes)
 	case l == nil || l.state != linkAwaitingAnswer || l.isFromTracker:
+	case l.setup.relayedLink != nil:
+		p.handleDirectAnswer(l, peer, r.Bytes)
 	case l.peer == 0 && len(r.Bytes) == 0:
 		p.closeLink(l)
 	case l.peer == peer || (l.peer == 0 && p.assignPeer(l, peer)):

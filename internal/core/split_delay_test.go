@@ -7,14 +7,19 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
-// The audit's failure is not traced, so this may have another cause. About 1 seed in 30 fails. It stops at the first seed that fails.
+// The audit's failure is not traced, so this may have another cause. About 1 seed in 10 fails. It stops at the first seed with a late version.
 func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K21", "lacked a version for", func(t *testing.T) {
-		for seed := uint64(50); seed < 250 && !t.Failed(); seed++ {
+		for seed := uint64(50); seed < 250; seed++ {
 			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true})
 			n.runFaults()
 			n.requireLimits(deliveryLimit)
+			for _, f := range n.feeds {
+				if f.maxDelay > deliveryLimit {
+					return
+				}
+			}
 		}
 	})
 }

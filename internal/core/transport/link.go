@@ -65,6 +65,9 @@ type Link struct {
 // MarkReady lets l carry all messages, and starts its failure detection.
 func (l *Link) MarkReady() { l.state = stateReady }
 
+// RemoveEnvelope notes that the handler no longer adds bytes to the packets of l.
+func (l *Link) RemoveEnvelope() { l.envelopeBytes = 0 }
+
 // RequireVerification makes l time out as soon as it is unresponsive, unless it first acknowledges a new message.
 // After a long pause, what the neighbor sent before it closed the link may still be in the driver's buffer.
 func (l *Link) RequireVerification() { l.isUnverified = true }
