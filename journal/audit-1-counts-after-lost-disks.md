@@ -18,6 +18,6 @@ The estimate now keeps the times of the updates that the watcher has seen.
 
 **What no fix can close.** If no running peer has the count, they have the same inputs as the first watchers of a new feed, which must request it.
 
-**Open.** A batched feed's count is stored only by its watchers, and only once the version is overdue, because otherwise each would write for every request. A blind one that stops seconds before all peers restart had 11 requests.
+**Open.** A batched feed's count is stored only by its watchers. They [no longer wait](history-14-history-15-frequent-restarts.md) until the version is overdue.
 
-**Tests.** `restored_report_test.go` and `TestRestoredRequestsAreCountedOnce`. Expected to fail: `TestCountOfAStoppedFeedOutlivesTheLossOfAllDisks`, `TestCountOfABatchedVersionThatIsNotOverdueOutlivesARestart`.
+**Tests.** `restored_report_test.go` and `TestRestoredRequestsAreCountedOnce`. Expected to fail: `TestCountOfAStoppedFeedOutlivesTheLossOfAllDisks`.

@@ -138,16 +138,32 @@ func TestCountOfAVersionThatIsOverTenMinutesOldOutlivesARestart(t *testing.T) {
 	})
 }
 
-// No peer stores the count of a batched version before it is overdue.
 func TestCountOfABatchedVersionThatIsNotOverdueOutlivesARestart(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "audit-1 (batch)", versionLimitFailure, func(t *testing.T) {
-		for stopAge := 4 * time.Second; stopAge <= 10*time.Second; stopAge += 2 * time.Second {
-			checkCountAfterRestart(t, stopAge, func(n *testNetwork) *stoppableSource {
-				s := newStoppableSource(n, countedContracts["blind"], 4*time.Second)
-				s.makeBatched()
-				return s
-			})
+	for stopAge := 4 * time.Second; stopAge <= 10*time.Second; stopAge += 2 * time.Second {
+		checkCountAfterRestart(t, stopAge, func(n *testNetwork) *stoppableSource {
+			s := newStoppableSource(n, countedContracts["blind"], 4*time.Second)
+			s.makeBatched()
+			return s
+		})
+	}
+}
+
+// history-15. No run lasts until the version is overdue.
+func TestCountOfAStoppedFeedOutlivesFrequentRestarts(t *testing.T) {
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		for seed := range uint64(4) {
+			n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(3)
+			s := newSource(n)
+			n.restartAll(disks, s.descriptor)
+			n.run(35*time.Second + time.Duration(seed)*time.Second)
+			s.stoppedAt = n.now
+			for range 16 {
+				n.run(12 * time.Second)
+				n.restartAll(disks, s.descriptor)
+			}
+			n.run(time.Minute)
+			s.checkVersionLimit(t)
 		}
 	})
 }

@@ -163,12 +163,11 @@ func (s *storedLedger) listTimesBefore(f *feed, versionKey uint64) []Time {
 
 // isCountWorthStoring leaves out the counts of a healthy feed, which would take a write of each watcher for most versions.
 func (p *Peer) isCountWorthStoring(f *feed, count int) bool {
-	isOverdue := count > 1 && schedule.IsOverdue(&f.descriptor.Contract, f.notice.checkedAt-f.displayedAt)
-	if !f.descriptor.IsBatched() {
-		return isOverdue || count >= resumedRequestCount
+	if f.descriptor.IsBatched() {
+		// No fetcher stores it, so each repeated request is written, and a first one in a run that has seen only a few versions.
+		return count > 1 || (count > 0 && f.publications.sampleCount < shortRunIntervalCount)
 	}
-	// No fetcher stores it, so a run that sees only a few versions must. A blind one has many requests in any case.
-	return isOverdue || (count > 0 && f.publications.sampleCount < shortRunIntervalCount) || (count >= resumedRequestCount && f.descriptor.Contract.MaxInterval == 0)
+	return count >= resumedRequestCount || (count > 1 && schedule.IsOverdue(&f.descriptor.Contract, f.notice.checkedAt-f.displayedAt))
 }
 
 // restoreLedger takes in entry if it is a ledger, and reports whether it is.
