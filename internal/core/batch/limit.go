@@ -112,12 +112,11 @@ func (t *Table) CountUnseenRequests(a *Answer) {
 		}
 		overdueAt := i.Plan.GetOverdueTime()
 		isOverdue := !i.hasFailed && overdueAt != 0 && i.Evidence.CheckedAt > overdueAt
-		isPaused := isOverdue && i.Evidence.CheckedAt > overdueAt+i.getLongestInterval()
 		if a.Share < 1 {
 			// However small the other side is, it can make a request before it has noticed the split.
 			i.unseenCount = max(i.unseenCount, uint8(i.Ledger.CountOtherSidesRequests(a.At, &i.Contract, a.Share)))
 		}
-		if i.unseenCount > i.addedCount && (isPaused || (isOverdue && i.countRemainingRequests(a.At, 1) <= spareCount)) {
+		if i.unseenCount > i.addedCount && isOverdue && i.isChargeable(a.At) {
 			count := min(i.CountRequests(a.At)+i.unseenCount-i.addedCount, schedule.MaxRequestsPerVersion)
 			i.inherited, i.addedCount = Count{RequestCount: count, At: a.ServedAt + TimeTolerance}, i.unseenCount
 			if dueAt := i.Plan.GetDueTime(); i.requestID == a.RequestID {

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -15,8 +16,10 @@ func (i *Item) isPaused() bool {
 }
 
 // isChargeable reports whether a version that isPaused is more overdue than a lagging replica or a missed slot explains, or has few requests left.
-func (i *Item) isChargeable() bool {
-	return i.Evidence.CheckedAt > i.Plan.GetOverdueTime()+i.getLongestInterval() || i.countRemainingRequests(i.answeredAt, 1) <= spareCount
+// The requests that have returned a lower version, as after a reorg, do not count.
+func (i *Item) isChargeable(at wire.Time) bool {
+	return i.Evidence.CheckedAt > i.Plan.GetOverdueTime()+i.getLongestInterval() ||
+		i.getLedger().CountCurrentRequests(at, &i.Contract) >= schedule.MaxRequestsPerVersion-spareCount
 }
 
 // getPauseEnd returns the time from which a paused version may have another request, whatever has become of the earlier ones.
@@ -26,7 +29,7 @@ func (i *Item) getPauseEnd() wire.Time {
 		return -wire.Never
 	}
 	ledger := *i.getLedger()
-	if i.unseenCount > i.addedCount && i.isChargeable() {
+	if i.unseenCount > i.addedCount && i.isChargeable(i.answeredAt) {
 		ledger.AddMissingRequests(int(i.CountRequests(i.answeredAt)+i.unseenCount-i.addedCount), i.answeredAt, 0)
 	}
 	return max(ledger.GetLastRequestTime(&i.Contract), i.Ledger.GetStoppedRetryTime(&i.Contract))
@@ -38,7 +41,7 @@ func (t *Table) NoteShare(arrivesAt wire.Time, share float64) {
 		return
 	}
 	for _, i := range t.items {
-		if i.isPaused() && i.isChargeable() && i.getDueTime(share) <= arrivesAt+TimeTolerance {
+		if i.isPaused() && i.isChargeable(i.answeredAt) && i.getDueTime(share) <= arrivesAt+TimeTolerance {
 			i.unseenCount = max(i.unseenCount, uint8(i.Ledger.CountOtherSidesRequests(arrivesAt, &i.Contract, share)))
 		}
 	}

@@ -97,6 +97,13 @@ func (l *Ledger) CountRemainingRequests(now wire.Time, contract *record.Contract
 	return l.getQuota(now, contract, l.getVersionShare(contract, share)).remainingCount
 }
 
+// CountCurrentRequests is CountRequests without the requests that have returned an older or a held version.
+func (l *Ledger) CountCurrentRequests(now wire.Time, contract *record.Contract) int {
+	current, _ := l.listVersionExpiries(contract, MaxRequestsPerVersion, 0)
+	expiredCount, _ := slices.BinarySearch(current.times[:current.count], now)
+	return current.count - expiredCount
+}
+
 // GetQuotaRenewal returns how many more requests may return the current version before renewedAt, with the whole share.
 func (l *Ledger) GetQuotaRenewal(now wire.Time, contract *record.Contract) (remainingCount int, renewedAt wire.Time) {
 	q := l.getQuota(now, contract, 1)

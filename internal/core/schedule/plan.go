@@ -154,6 +154,10 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	q := ledger.getQuota(o.ServedAt, contract, o.Share)
 	q.isNewFeed = q.isNewFeed || (isFirstVersion && !ledger.HasExcess())
 	p.dueAt = p.chooseDueTime(contract, o, q)
+	if o.Verdict == record.VerdictAmended && o.Current.PublishedAt == 0 && contract.Timing == record.TimingDeclared {
+		// The version's number has not advanced the phase, but the reorg may have used the slot. One request tests the phase, and a miss is no pause.
+		p.overdueAt = max(p.overdueAt, o.ServedAt+getLongestInterval(contract))
+	}
 	if isOverdueAfterOutage {
 		if o.isNew() && o.ServedAt >= p.overdueAt && q.remainingCount <= q.limit/2 && contract.Timing != record.TimingLongPoll {
 			p.dueAt = p.backOff(contract, o, q)

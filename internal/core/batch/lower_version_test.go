@@ -1,0 +1,51 @@
+package batch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// checkDueTimeAfterBurst makes a request that is slightly too early for the next version, on one half of a split.
+// requestCount further requests, as from a merge with the other half, have answers of kind. The feed must be due within a period.
+func checkDueTimeAfterBurst(t *testing.T, kind schedule.AnswerKind, requestCount int) {
+	const period = 12 * time.Second
+	contract := record.Contract{Timing: record.TimingDeclared, Period: period, HasReorgs: true}
+	m := newModel(1, contract, func(_, version int) time.Duration {
+		if version == observedVersion-1 {
+			return time.Hour
+		}
+		return period
+	})
+	item := m.table.ListItems()[0]
+	for item.known == nil || item.known.Version < observedVersion {
+		m.run(50*time.Millisecond, nil)
+	}
+	m.share, m.now = 0.5, item.Plan.GetOverdueTime()+10*time.Millisecond
+	m.duplicate(item)
+	for range requestCount {
+		m.requestCount, m.now = m.requestCount+1, m.now+300*time.Millisecond
+		item.Ledger.Settle(uint32(m.requestCount), m.now, schedule.Answer{Kind: kind})
+	}
+	m.table.CountUnseenRequests(&Answer{At: m.now, ServedAt: m.now, Share: m.share})
+	if delay := item.getDueTime(1) - m.now; delay > period {
+		t.Errorf("the next request is due in %v, expected at most %v", delay, period)
+	}
+}
+
+func TestRequestsForALowerVersionDoNotChargeTheKnownOneForASplit(t *testing.T) {
+	for requestCount := 1; requestCount <= 6; requestCount++ {
+		checkDueTimeAfterBurst(t, schedule.AnswerOlder, requestCount)
+	}
+}
+
+func TestSevenRequestsForALowerVersionLeaveOneToFindTheNext(t *testing.T) {
+	knownbug.ExpectFailure(t, "K21 (reorg)", "the next request is due in", func(t *testing.T) { checkDueTimeAfterBurst(t, schedule.AnswerOlder, 7) })
+}
+
+func TestMergedRequestsOfAnotherSideAreNotChargedAgain(t *testing.T) {
+	knownbug.ExpectFailure(t, "K21 (merge)", "the next request is due in", func(t *testing.T) { checkDueTimeAfterBurst(t, schedule.AnswerSame, 4) })
+}

@@ -1,0 +1,63 @@
+package core
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// checkReorgInASplit publishes three batched feeds without times. One slot has a reorg of depth versions, shortly after the mesh has split in halves.
+func checkReorgInASplit(t *testing.T, seed, depth uint64) {
+	const period, reorgSlot = 12 * time.Second, 8
+	n := newSeededTestNetwork(t, seed, 6)
+	n.allowsNewEpochs = true
+	buildDescriptor := func(name string) *Descriptor {
+		descriptor := &Descriptor{Source: "chain", Name: name, Contract: Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond, HasReorgs: true}}
+		descriptor.Batch.Limit = 100
+		return descriptor
+	}
+	requestedAt := map[string]Time{}
+	n.respondToBatch = func(items []FetchItem) (result FetchResult) {
+		for _, item := range items {
+			// The feeds' phases differ, so a request for one is early for the next.
+			index, _ := strconv.Atoi(item.Parameter)
+			slot := uint64((n.now - time.Duration(index)*400*time.Millisecond) / period)
+			version := 1000 + slot
+			if slot >= reorgSlot {
+				version -= depth
+			}
+			requestedAt[item.Parameter] = n.now
+			result.Items = append(result.Items, FetchResult{Version: version, Content: fmt.Append(nil, slot)})
+		}
+		return result
+	}
+	for _, tab := range n.tabs {
+		for index := range 3 {
+			tab.subscribe(buildDescriptor(strconv.Itoa(index)), SubscribeOptions{ResolveItem: buildDescriptor})
+		}
+	}
+	n.run(reorgSlot*period - 3*time.Second - n.now)
+	n.partition(func(tab *testTab) int { return tab.index % 2 })
+	n.run(25 * time.Second)
+	n.isCut = nil
+	n.run(90 * time.Second)
+	for index := range 3 {
+		if at := requestedAt[strconv.Itoa(index)]; n.now-at > 2*period {
+			t.Errorf("feed %d had no request from %v to %v, expected one in each period", index, at, n.now)
+		}
+	}
+}
+
+func TestAReorgInASplitDoesNotStopABatchedFeed(t *testing.T) {
+	for depth := uint64(1); depth <= 2; depth++ {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint("depth ", depth, " seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				checkReorgInASplit(t, seed, depth)
+			})
+		}
+	}
+}
