@@ -13,6 +13,9 @@ It now counts from the expected time (`TestBackoffStartsWhenTheVersionIsExpected
 About 1 seed in 30 is still late for 29 to 70 s, mostly in the split in three, where the largest side has 64%. One was in a new mesh, and was not traced. In those whose requests were read, wrong versions, lagging answers and duplicates had used that side's 5 requests of a version, or the group's requests were 10 to 30 s apart as in debt.
 A side that exceeds either can exceed the limits together with the others, whose requests it cannot see.
 
+Seeds 50 to 199 were compared when [relayed links began to become direct](history-relayed-links-after-a-split.md): 11 failed without that, and 17 with it, by up to 49 s in both. The further failures are all in the last splits, and were not traced.
+In seed 51 every version arrives in time, but one feed is not live for the last 36 s.
+
 ## Other schedules (simulated)
 
 | run | what failed | cause |

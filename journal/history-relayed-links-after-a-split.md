@@ -15,6 +15,6 @@ Closing the relayed link first would interrupt peers behind symmetric NATs at ev
 
 **Tests.** `TestAMeshHasOnlyDirectLinksAfterASplit`, `TestARelayedLinkStaysUsableWhileItBecomesDirect`.
 
-**Cost.** A pair that cannot connect makes about six failed dials in its first 5 minutes, and then one every 5 minutes. Offers have a new purpose on the wire.
+**Cost.** A pair that cannot connect makes about six failed dials in its first 5 minutes, and then one every 5 minutes. Offers have a new purpose on the wire. [K21](K21-K28-late-after-splits.md) shows in more seeds.
 
 **What stays.** Where a relay is the only path, its capacity still limits what is saved (K13).
