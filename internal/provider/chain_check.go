@@ -174,7 +174,7 @@ func (f *Feed) parseChainCall(response Response) (core.FetchResult, error) {
 	c := format.chain
 	if !isSuccess || !failure.isAbsent() || !isValid {
 		// Nodes have no common code for a creation or an opcode that they lack. -32603 is an internal error.
-		isRefused := isUnsupportedMethod(failure, response.Status) || slices.Contains([]int{400, 403, 405}, response.Status) || isSuccess && !document.find("result").isAbsent() ||
+		isRefused := isUnsupportedMethod(failure, response.Status) || response.Status/100 == 4 && !isTransientStatus(response.Status) || isSuccess && !document.find("result").isAbsent() ||
 			isSuccess && !failure.isAbsent() && failure.findText("code") != "-32603" && classifyRPCError(failure) != core.OutcomeThrottled
 		if isRefused && c.refuseCall() {
 			return core.FetchResult{}, nil
@@ -235,8 +235,13 @@ func isUnsupportedMethod(failure *node, status int) bool {
 	}
 	isDescribed := containsAny("method", "eth_chainid") && containsAny("allow", "support", "whitelist", "permit", "found", "exist") &&
 		containsAny("not ", "n't", "only", "unsupported", "disallowed", "whitelist")
-	isTransient := status >= 500 || slices.Contains([]int{408, 418, 425, 429}, status) || code == "-32603" || classifyRPCError(failure) == core.OutcomeThrottled
+	isTransient := isTransientStatus(status) || code == "-32603" || classifyRPCError(failure) == core.OutcomeThrottled
 	return code == "-32601" || code == "-32004" || isDescribed && !isTransient
+}
+
+// isTransientStatus reports whether the HTTP status of a failure says nothing about the request itself.
+func isTransientStatus(status int) bool {
+	return status >= 500 || slices.Contains([]int{408, 418, 425, 429}, status)
 }
 
 func (f *ethereumFormat) buildChainError(chainID uint64) error {

@@ -31,6 +31,8 @@ const BATCH_LACKS_GAS = 'a call of the batch may have run out of gas';
 const urlsWithoutOverrides = new Set<string>();
 /** The statuses with which a proxy denies a method, but also a key. */
 const DENIED_STATUSES = [403, 405];
+/** The statuses below 500 that say nothing about the request itself. */
+const TRANSIENT_STATUSES = [408, 418, 425, 429];
 const UNSUPPORTED_WORDS = /allow|support|whitelist|permit|found|exist/i;
 const NEGATION_WORDS = /not |n't|only|unsupported|disallowed|whitelist/i;
 
@@ -41,7 +43,7 @@ function isUnsupportedMethod(body: Uint8Array, status: number): boolean {
     const [code = '', message = ''] = ['code', 'message'].map((key) => findNode(document, ['error', key])?.text);
     const isDescribed = /method|eth_chainid/i.test(message) && UNSUPPORTED_WORDS.test(message) && NEGATION_WORDS.test(message);
     // The message of a throttle or of an internal error can have the same words.
-    const isTransient = status >= 500 || [408, 418, 425, 429].includes(status) || code === '-32603';
+    const isTransient = status >= 500 || TRANSIENT_STATUSES.includes(status) || code === '-32603';
     return ['-32601', '-32004'].includes(code) || (isDescribed && !isTransient && classifyRpcError(findNode(document, ['error']) as JsonNode) !== 'throttled');
   } catch {
     return false; // The caller reports invalid JSON.
@@ -50,7 +52,7 @@ function isUnsupportedMethod(body: Uint8Array, status: number): boolean {
 
 /** Reports whether a response without valid output refuses the `eth_call` that checks the chain. */
 function isCallRefused(body: Uint8Array, { ok, status }: Response): boolean {
-  if (isUnsupportedMethod(body, status) || status === 400 || DENIED_STATUSES.includes(status)) return true;
+  if (isUnsupportedMethod(body, status) || (status >= 400 && status < 500 && !TRANSIENT_STATUSES.includes(status))) return true;
   try {
     const document = parseTree(new TextDecoder().decode(body));
     const failure = findNode(document, ['error']);
