@@ -6,7 +6,7 @@
 That now holds only if the stored value is from a peer, or is a private one of an unknown user. The sequence's rate is measured over the time in which it advanced. Test: `js/test/withdrawn-content.test.ts`.
 For a private feed of an unknown user, web-9 has the same inputs and needs the lower version, so that case is expected to fail.
 A replica that was stuck from the first response replaced the stored version after 20 s. A tab now follows a lower numbering than its own poll's only once that advances, as a running tab and a native peer do.
-Cost: a numbering that has restarted and rests is stale until its next version.
+Cost: a numbering that has restarted and rests is stale until its next version, which may come between two page loads (tabs-1).
 
 **lag-4.** The responses that precede a stored value never reach the feed's evidence, so the replica was live from when it reached the stored version until the next one.
 If they have lasted for 5 s, a polling tab now gives that version no lease for a minute, unless it has `as_of`. Test: `js/test/lag-episodes.test.ts`. Cost: a quiet feed is stale for that minute.

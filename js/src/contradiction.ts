@@ -1,5 +1,6 @@
 import { getMaxInterval, type Contract, type Sample } from './lease/contract.ts';
 import { CONTRADICTION_COUNT, CONTRADICTION_TIME, isOfHigherMagnitude, isWithinReplicaLag, WALL_CLOCK_TOLERANCE } from './lease/history.ts';
+import type { RefusedVersions } from './refused-versions.ts';
 
 /** A sequence that will reach the shown version within this time is a lagging replica, even if a peer may have forged that version. */
 const MAX_CATCH_UP_MS = 60_000;
@@ -16,10 +17,12 @@ export class Contradiction {
   /** The last sample's position, and since when the samples have had it. */
   private last: { version: bigint; publishedAt: number; time: number } | undefined;
   private readonly contract: Contract;
+  private readonly refusedVersions: RefusedVersions | undefined;
   private readonly mayHaveOtherOwner: boolean;
 
   /** `mayHaveOtherOwner` means that the shown value is private, and may be another user's. */
-  constructor(contract: Contract, mayHaveOtherOwner = false) {
+  constructor(contract: Contract, refusedVersions: RefusedVersions | undefined, mayHaveOtherOwner = false) {
+    this.refusedVersions = refusedVersions;
     this.mayHaveOtherOwner = mayHaveOtherOwner;
     this.contract = contract;
   }
@@ -46,13 +49,15 @@ export class Contradiction {
     }
     // An earlier time that advances will pass the shown one.
     if (hasTimes && !isShownFromPeer) return false;
+    const mayBeStuckReplica = !this.contract.isUnversioned && current.version < shown.version && !isShownFromPeer && !this.mayHaveOtherOwner;
+    const refusedRate = (mayBeStuckReplica && this.refusedVersions?.add(shown, current.version)) || 0;
     // A sequence that has stopped will not reach the shown version. If the provider gave that version to this user, the sequence is a stuck replica's.
     const hasStopped = unchangedMs >= MAX_CATCH_UP_MS && (isShownFromPeer || this.mayHaveOtherOwner);
     const growth = hasStopped ? 0 : Number(current.version - first.version);
     if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / Math.max(elapsedMs - unchangedMs, 1))) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;
-    // A replica that is stuck from its first response looks like a numbering that has restarted and rests. Only the latter advances again.
-    if (!this.contract.isUnversioned && current.version < shown.version && !isShownFromPeer && !this.mayHaveOtherOwner) return false;
+    // A replica that is stuck from its first response looks like a numbering that has restarted and rests. Only the latter advances again, possibly between page loads.
+    if (mayBeStuckReplica && (refusedRate === 0 || isWithinReplicaLag(shown, current, refusedRate))) return false;
     // Without versions, only its publish times show that a replica advances.
     const quietMs = this.contract.isUnversioned ? unchangedMs : elapsedMs;
     return isRepeated && !(hasLostTime && !isShownFromPeer) && quietMs >= QUIET_TIME_MS && (maxInterval === 0 || maxInterval > quietMs);

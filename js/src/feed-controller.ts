@@ -77,7 +77,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.decode = (content, batchedValue) => feed.decode(content, batchedValue);
     this.context = context;
     this.storage = new FeedStorage(feed, context.store, context.options.namespace);
-    this.pollJudge = new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease));
+    this.pollJudge = new PollJudge(feed, context.providers, (lease) => this.poller?.pollBefore(lease), this.storage.refusedVersions);
     this.display = new FeedDisplay(
       feed,
       this.storage,

@@ -202,7 +202,7 @@ export class FeedDisplay<T> {
     // The core also counts the epochs of records that the page has refused.
     if (entry.version > last.version && this.isVersionReliable(candidate, last)) return entry.epoch === last.epoch ? entry : { ...entry, epoch: last.epoch };
     if (entry.version < last.version && feed.isVersioned) {
-      this.contradiction ??= new Contradiction(feed.contract);
+      this.contradiction ??= new Contradiction(feed.contract, this.storage.refusedVersions);
       const isAbandoned = (isOrderedByCore && entry.epoch > this.coreEpoch) || (isPreferred && !this.mayBeReplay(entry, last) && this.contradiction.add(toSample(last), toSample(entry), isOrderedByCore));
       return isAbandoned ? { ...entry, epoch: Math.max(entry.epoch, last.epoch + 1) } : undefined;
     }
@@ -251,6 +251,7 @@ export class FeedDisplay<T> {
   private async show(candidate: Candidate<T>, entry: Entry): Promise<void> {
     const { lastEntry: last, feed } = this;
     this.contradiction = undefined;
+    this.storage.refusedVersions.clear();
     const isShown = this.value && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
     const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
     const confirmedBy = candidate.polled?.sendTime;

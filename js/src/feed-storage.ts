@@ -1,5 +1,6 @@
 import { withTimeout } from './errors.ts';
 import { getFloorKey, isBefore, raiseFloor, readFloor } from './floor-store.ts';
+import { RefusedVersions } from './refused-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { hashStorageKey, STORAGE_TIMEOUT_MS, type Entry, type StoredEntry, type ValueStore } from './value-store.ts';
 
@@ -22,6 +23,7 @@ function removePrivateData({ epoch, version, revision, publishedAt, asOf }: Stor
 /** The last shown entry of one feed: whole in IndexedDB, and its position in localStorage too. */
 export class FeedStorage {
   readonly key: string;
+  readonly refusedVersions: RefusedVersions;
   /** The pairs of a key and its key in release 0.1.0. A private feed's rows may still be under plain keys, which are read first because they are being moved. */
   private readonly readKeys: [string, string][];
   private readonly floorKey: string;
@@ -36,6 +38,7 @@ export class FeedStorage {
     this.readKeys = [[key, format1Key]];
     if (this.isPrivate) this.readKeys.push([this.key, hashStorageKey(format1Key)]);
     this.floorKey = getFloorKey(this.key);
+    this.refusedVersions = new RefusedVersions(this.floorKey);
     this.store = store;
   }
 

@@ -1,6 +1,6 @@
 // @vitest-environment happy-dom
-import { expect, test } from 'vitest';
-import { advance, declarePrices, openMesh, watchFeed } from './page.ts';
+import { expect, test, vi } from 'vitest';
+import { advance, declarePrices, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 const TIMING = { mode: 'sampled', periodMs: 2000 } as const;
 
@@ -118,6 +118,46 @@ test('after a reload, a numbering that has restarted and rested is followed once
   version++;
   await advance(5000);
   expect(states.at(-1)).toMatch(/^live .*90001$/);
+});
+
+/** Polls the version 500, and returns the last state of each later visit. A visit is an hour after the last, and has each of its versions for `durationMs`. */
+async function listStatesOfVisits(mode: 'direct' | 'mesh', visits: number[][], durationMs = 30_000): Promise<(string | undefined)[]> {
+  const feed = declarePrices({ timing: TIMING });
+  server.version = 500;
+  let mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  const lastStates = [];
+  for (const versions of visits) {
+    mesh.close();
+    vi.setSystemTime(Date.now() + 3_600_000);
+    server.version = versions[0] ?? 0;
+    const states = await watchFeed((mesh = openMesh({ mode })), feed);
+    for (const version of versions) {
+      server.version = version;
+      for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 2000) {
+        if (mode === 'mesh') await getWorker().display(version, 100);
+        await advance(2000);
+      }
+    }
+    lastStates.push(states.at(-1)?.replace(/^stale \w+/, 'stale'));
+  }
+  return lastStates;
+}
+
+test.for(['direct', 'mesh'] as const)('tabs-1: a numbering that has restarted and advances only between visits is followed in %s mode', async (mode) => {
+  expect(await listStatesOfVisits(mode, [[1], [1], [2]])).toEqual(['stale v500 100', 'stale v500 100', 'live e1 v2 100']);
+});
+
+test('tabs-1: so is one whose first visit met a lagging replica of the old numbering', async () => {
+  expect(await listStatesOfVisits('direct', [[499], [1], [2]])).toEqual(['stale v500 100', 'stale v500 100', 'live e1 v2 100']);
+});
+
+test('a replica that has advanced in one visit and is stuck in the next does not lower the version', async () => {
+  expect(await listStatesOfVisits('direct', [[480, 485], [485]])).toEqual(['stale v500 100', 'stale v500 100']);
+});
+
+test('two stuck replicas are no numbering that advances if the shown version was confirmed between them', async () => {
+  expect(await listStatesOfVisits('direct', [[480], [500], [485]])).toEqual(['stale v500 100', 'live v500 100', 'stale v500 100']);
 });
 
 // The test of web-9 has the same inputs from another user, and needs the lower version.

@@ -5,6 +5,7 @@ import { Clock } from '../lease/clock.ts';
 import type { Contract, Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
 import { hasSameContent, isAccepted, isOfHigherMagnitude } from '../lease/history.ts';
+import type { RefusedVersions } from '../refused-versions.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { FeedValue } from '../types.ts';
 import { STORAGE_TIMEOUT_MS, type StoredEntry } from '../value-store.ts';
@@ -89,9 +90,11 @@ export class PollJudge {
   private readonly feed: FeedDefinition;
   private readonly providers: ProviderStates;
   private readonly onDoubt: ((lease: Deadline) => void) | undefined;
+  private readonly refusedVersions: RefusedVersions | undefined;
 
   /** `onDoubt` is called with a lease that is short because a newer version is due. */
-  constructor(feed: FeedDefinition, providers: ProviderStates, onDoubt?: (lease: Deadline) => void) {
+  constructor(feed: FeedDefinition, providers: ProviderStates, onDoubt?: (lease: Deadline) => void, refusedVersions?: RefusedVersions) {
+    this.refusedVersions = refusedVersions;
     this.onDoubt = onDoubt;
     this.feed = feed;
     this.providers = providers;
@@ -116,7 +119,7 @@ export class PollJudge {
     const provider = this.providers.get(feed);
     if (!isAtSamePosition(this.known, shown) || provider !== this.provider) {
       this.known = shown && toSample(shown);
-      this.contradiction = shown && new Contradiction(contract, feed.options.scope === 'private' && shown.content === undefined);
+      this.contradiction = shown && new Contradiction(contract, this.refusedVersions, feed.options.scope === 'private' && shown.content === undefined);
       this.provider = provider;
       this.evidence = this.refusals = undefined;
       this.mayBeStuck = false;
