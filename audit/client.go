@@ -132,8 +132,9 @@ func runClient(configPath string) error {
 
 // printGetResult calls Get, and reports the time of the call and whether the peer was joined just before it.
 func printGetResult(mesh *fetchmesh.Mesh, requestedFeed *fetchmesh.Feed[[]byte], command clientLine) {
-	line := clientLine{Event: "get_result", GetID: command.GetID, Source: command.Source, Feed: command.Feed, IsJoined: mesh.Stats().IsJoined}
-	line.CalledAt = convertToMilliseconds(time.Now())
+	// Stats waits for the same mutex as Get, so CalledAt must precede it.
+	line := clientLine{Event: "get_result", GetID: command.GetID, Source: command.Source, Feed: command.Feed, CalledAt: convertToMilliseconds(time.Now())}
+	line.IsJoined = mesh.Stats().IsJoined
 	if value, err := fetchmesh.Get(context.Background(), mesh, requestedFeed, command.Version); err != nil {
 		line.Status, line.Error = "failed", err.Error()
 	} else {

@@ -11,6 +11,16 @@ import (
 // The longer delay makes the root take the links of live winners for failed.
 func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
+	checkCostOfUnresponsiveWinners(t, electionLifetime)
+}
+
+func TestEightUnresponsiveWinnersAreReplacedWithin150Seconds(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K15 (cost)", "winners left, expected at least 8", func(t *testing.T) { checkCostOfUnresponsiveWinners(t, 0) })
+}
+
+// checkCostOfUnresponsiveWinners runs for 150 s, and then until 8 winners have left or timeout has passed since the start.
+func checkCostOfUnresponsiveWinners(t *testing.T, timeout time.Duration) {
 	for seed := range uint64(16) {
 		n := newSeededTestNetwork(t, seed, 30)
 		descriptor := newTestDescriptor("eth")
@@ -32,7 +42,7 @@ func TestWinnersThatAreDroppedAsUnresponsiveBuyAVersionAtMostEightTimes(t *testi
 			return n.buildResponse(descriptor)
 		}
 		// After seven lost requests in a row, the next waits until the first answer has left the window.
-		deadline := n.now + electionLifetime
+		deadline := n.now + timeout
 		for n.run(150 * time.Second); leaveCount < 8 && n.now < deadline; {
 			n.run(10 * time.Second)
 		}
@@ -76,22 +86,29 @@ func TestWinnersThatCrashBeforeTheDueTimeDoNotDelayTheNextVersion(t *testing.T) 
 
 func TestWinnersThatCrashInARowBuyAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfLostWinners(t, 2*time.Minute+electionLifetime, crashTab)
+	checkCostOfLostWinners(t, 12*time.Minute, crashTab)
 }
 
 func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCrashInARow(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K15 (cost)", "winners crashed, expected 12", func(t *testing.T) { checkCostOfLostWinners(t, 2*time.Minute, crashTab) })
+	knownbug.ExpectFailure(t, "K15 (cost)", "expected live version", func(t *testing.T) { checkCostOfLostWinners(t, 2*time.Minute, crashTab) })
 }
 
 func crashTab(tab *testTab) { tab.isStopped = true }
 
 func TestWinnersThatCloseInARowBuyAVersionAtMostEightTimes(t *testing.T) {
 	t.Parallel()
-	checkCostOfLostWinners(t, 2*time.Minute+electionLifetime, func(tab *testTab) {
-		tab.call(tab.peer.Close)
-		tab.isStopped = true
-	})
+	checkCostOfLostWinners(t, 12*time.Minute, closeTab)
+}
+
+func TestFeedIsLiveTwoMinutesAfterTwelveWinnersCloseInARow(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K15 (cost)", "expected live version", func(t *testing.T) { checkCostOfLostWinners(t, 2*time.Minute, closeTab) })
+}
+
+func closeTab(tab *testTab) {
+	tab.call(tab.peer.Close)
+	tab.isStopped = true
 }
 
 // checkCostOfLostWinners calls stopTab for 12 successive winners, each during its request, and requires the feed to be live after duration.

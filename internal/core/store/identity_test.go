@@ -101,14 +101,14 @@ func TestEntriesOfAnEarlierReleaseAreRestoredAndExpire(t *testing.T) {
 	}
 	// The records of feed 2 have no times, so only a dated one shows that neither is the latest.
 	dated := decodeWithContent(record.Record{Epoch: 1, Version: 6, Revision: record.MinTimedRevision, Signer: []byte{1}}, "dated")
-	for _, expected := range []string{"old 7,old 8,new 1,format 1,format 2", "new 1,dated"} {
+	for index, expected := range []string{"old 7,old 8,new 1,format 1,format 2", "new 1,format 1,format 2", "new 1,dated"} {
 		p.restart(time.Hour)
 		var contents []string
 		for _, h := range []*History{p.getHistory(1), p.getHistory(2)} {
 			for _, v := range h.Versions() {
 				contents = append(contents, string(v.Record.Content))
 			}
-			if h.Feed() == 2 {
+			if h.Feed() == 2 && index > 0 {
 				h.Add(dated, p.now)
 			}
 			h.DropExpired(p.now + testRetention)
