@@ -12,3 +12,5 @@ a lower block has a later timestamp, the floor's own feed has begun an epoch, or
 **Test.** `pages-1` in `js/test/viem.test.ts`.
 
 **Cost.** After a reorg to a lower block with an earlier timestamp, a tab that has just changed its set of calls waits for the next block. The floor is in memory, so a reload has only the floor of each feed.
+
+**tabs-4** (the tabs tester, a model). On a device that was 2 minutes slow every floor was "ahead", and so withdrawn. It must now be over a minute ahead of the lower block too. A lag of over a minute on such a device still passes.

@@ -1,3 +1,4 @@
+import { ProviderError } from './direct/provider-error.ts';
 import { toError } from './errors.ts';
 import { RedirectMemory } from './redirects.ts';
 import type { HttpRequest } from './sources/feed-definition.ts';
@@ -25,19 +26,23 @@ function moveUserInfo(request: UncachedRequest): UncachedRequest {
 }
 
 /** Reports whether the browser's HTTP cache may reuse `response`, if it came from the network or that cache. CORS exposes all three headers. */
-function isReusable({ url, headers }: Response): boolean {
+function isReusable({ url, headers }: Response, isCachePreferred: boolean): boolean {
   const directives = headers.get('Cache-Control') ?? '';
   if (!url || /no-store/i.test(directives)) return false;
   // A revalidation by `Last-Modified` tells neither users nor the changes of one second apart.
-  if (headers.has('Last-Modified')) return true;
+  if (isCachePreferred || headers.has('Last-Modified')) return true;
   if (/no-cache(?!=)/i.test(directives)) return false;
   if (/(max-age|stale-while-revalidate)="?0*[1-9]/i.test(directives)) return true;
   // Any date can lie ahead by the provider's clock. `0` and `-1` mean that the response has expired.
   return !/max-age=/i.test(directives) && /\d:\d/.test(headers.get('Expires') ?? '');
 }
 
+function isHistoryNavigation(): boolean {
+  return performance.getEntriesByType('navigation').some((entry) => (entry as PerformanceNavigationTiming).type === 'back_forward');
+}
+
 /** Calls the application's `fetch` with the cache mode `no-store`. Rejects if it has not read that mode and the cache may have answered. */
-async function sendThroughOption(send: NonNullable<UncachedRequest['fetch']>, url: string, init: RequestInit): Promise<Response> {
+async function sendThroughOption(send: NonNullable<UncachedRequest['fetch']>, url: string, init: RequestInit, isCachePreferred: boolean): Promise<Response> {
   let cache: RequestCache | undefined;
   const response = await send(url, {
     ...init,
@@ -48,9 +53,10 @@ async function sendThroughOption(send: NonNullable<UncachedRequest['fetch']>, ur
       cache = mode;
     },
   });
-  if (['no-store', 'reload'].includes(cache ?? '') || !isReusable(response)) return response;
+  if (['no-store', 'reload'].includes(cache ?? '') || !isReusable(response, isCachePreferred)) return response;
   response.body?.cancel().catch(() => undefined);
-  throw new Error("the source's fetch must pass on init.cache, because the browser's HTTP cache can answer with an outdated or another user's response");
+  const message = "the source's fetch must pass on init.cache, because the browser's HTTP cache can answer with an outdated or another user's response";
+  throw new ProviderError(message, isReusable(response, false) ? 'rejected' : 'failed');
 }
 
 /**
@@ -96,7 +102,7 @@ export class UncachedFetcher {
     // Browsers do not cache the response to a POST.
     if (method === 'POST') return sendWith({ cache: 'default' });
     // That function may replace the headers, and so drop `Cache-Control`.
-    if (request.fetch) return sendThroughOption(request.fetch, url, { method, headers, body, signal });
+    if (request.fetch) return sendThroughOption(request.fetch, url, { method, headers, body, signal }, this.isLoading && isHistoryNavigation());
     const hasPreflight = !url.startsWith('/') && headers.some(([name]) => !SAFELISTED_HEADER.test(name));
     // An open stream would hold the cache's lock on its URL.
     if (request.isStream || !hasPreflight) return sendWith({ cache: 'no-store' });

@@ -244,6 +244,24 @@ test.fails('hooks-4: items that go back do not refute a quiet batch that was upd
   expect(await takeBackUpdates(0)).toBe('live');
 });
 
+test('tabs-5: a batch stays outdated when its older items are unsubscribed, until an item advances', async () => {
+  const source = declareCoins({ response: { content: '{id}.price', version: '{id}.version' } });
+  const [mesh, ids, versions] = [openMesh({ mode: 'direct' }), listIds(8), Array<number>(8).fill(100)];
+  respond = () => Response.json(Object.fromEntries(ids.map((id, index) => [id, { price: id, version: versions[index] }])));
+  const unsubscribers = subscribeAll(mesh, source, ids);
+  await advance(10_100);
+  versions.fill(101, 0, 2);
+  await advance(8000);
+  versions.fill(100, 0, 2);
+  await advance(8000);
+  for (const unsubscribe of unsubscribers.slice(0, 2)) unsubscribe();
+  await advance(60_000);
+  expect(mesh.getState(source.withParameters({ id: 'coin7' })).status).toBe('stale');
+  versions[2] = 101;
+  await advance(8000);
+  expectLive(mesh, source, ids.slice(2));
+});
+
 test('pages-10: a feed that fails every batch, and alone fails only as an item, is isolated once', async () => {
   const [mesh, source, ids] = [openMesh({ mode: 'direct' }), declareCoins(), listIds(16)];
   respond = (requested) => (requested.includes('unknown') && requested.length > 1 ? new Response('', { status: 400 }) : undefined);

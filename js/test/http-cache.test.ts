@@ -97,6 +97,16 @@ test.for<Record<string, string>>([
   expect(await sendAsSecondUser((init) => Object.assign(init, { cache: 'default' }), headers)).toContain('must pass on init.cache');
 });
 
+test('tabs-8: while a page loads after Back, a fetch option that drops init.cache gets no response that the cache may keep', async () => {
+  vi.stubGlobal('document', { readyState: 'loading', addEventListener: () => undefined });
+  vi.spyOn(performance, 'getEntriesByType').mockReturnValueOnce([{ type: 'back_forward' } as never]);
+  const fetch: FetchOption = (url) => Promise.resolve(Object.defineProperty(new Response('alice', { headers: { 'Cache-Control': 'no-cache' } }), 'url', { value: url }));
+  const request = { method: 'GET', url: '/account', headers: [], body: undefined, isStream: false, isPrivate: true, fetch };
+  const sending = new UncachedFetcher().send(request, new AbortController().signal);
+  vi.unstubAllGlobals();
+  await expect(sending).rejects.toThrow('must pass on init.cache');
+});
+
 test('web-8: a fetch option that replaces the headers still bypasses the cache', async () => {
   expect(await sendAsSecondUser((init, user) => ({ ...init, headers: { Authorization: user } }), CACHEABLE)).toBe('bob');
 });

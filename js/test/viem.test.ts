@@ -414,12 +414,16 @@ test('connectors-18: after reads that went to the provider, no shared read comes
   expect(await settle(read)).toBe(101n);
 });
 
-test.for(['a block watcher', 'nothing'])('pages-1: a new set of calls, kept by %s, does not take the reads back to a lagging node', async (keeper) => {
+test.for([
+  ['a block watcher', 0],
+  ['nothing', 0],
+  ['a block watcher', 120_000],
+] as const)('pages-1, tabs-4: a new set of calls, kept by %s, does not take the reads back to a lagging node (the device is %d ms slow)', async ([keeper, clockLagMs]) => {
   let lagBlockCount = 0;
   const fetch = (_url: unknown, init?: RequestInit): Promise<Response> => {
     const { params } = JSON.parse(init?.body as string) as { params: [{ data: Hex }] };
     const head = getHead() - BigInt(lagBlockCount);
-    const chainState: Record<string, number> = { '0x0f28c97d': (node.startTime + Number(head - 100n) * BLOCK_TIME_MS) / 1000, '0x3408e470': 1 };
+    const chainState: Record<string, number> = { '0x0f28c97d': (node.startTime + clockLagMs + Number(head - 100n) * BLOCK_TIME_MS) / 1000, '0x3408e470': 1 };
     return Promise.resolve(Response.json({ result: answerAggregate(params[0].data, (data) => chainState[data] ?? head) }));
   };
   const { client, reads } = openReads({ fetch });

@@ -19,6 +19,8 @@ interface KnownVersion {
   preceding: Acceptance | undefined;
   /** Unset if no poll has returned `version`, which may then have been replaced long ago. */
   isPolled: boolean;
+  /** When a response last had an older version, unless one has been accepted since. */
+  olderAt?: number;
 }
 
 type Acceptance = Pick<KnownVersion, 'acceptedAt' | 'batchIds'>;
@@ -62,7 +64,10 @@ export class BatchVersions {
     let olderCount = 0;
     for (const [id, known] of this.known) {
       const { version, publishedAt = 0 } = batch.get(id) ?? {};
-      const isOlder = version !== undefined && version < known.version && publishedAt <= known.publishedAt;
+      // An item that has left the batch while it was older still refutes the items that it was polled with.
+      const wasOlder = now - (known.olderAt ?? -Infinity) <= VERSION_MEMORY_MS && [...known.batchIds].some((otherId) => batch.has(otherId));
+      const isOlder = version === undefined ? wasOlder : version < known.version && publishedAt <= known.publishedAt;
+      if (isOlder && version !== undefined) known.olderAt = now;
       const hasKnownVersion = ({ acceptedAt, batchIds }: Acceptance): boolean => batchIds.has(id) && known.changedAt <= acceptedAt;
       if (isOlder && !aheadIds.some((aheadId) => known.batchIds.has(aheadId)) && !earlierResponses.some(hasKnownVersion)) olderCount++;
       else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.remove(id);

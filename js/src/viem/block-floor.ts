@@ -32,6 +32,6 @@ export class BlockFloor {
 
 /** `blocks` are all lower than `floor`. */
 function isWithdrawn(floor: LiveBlock, blocks: LiveBlock[]): boolean {
-  const isInFuture = floor.timestamp * 1000 > Date.now() + WALL_CLOCK_TOLERANCE;
+  const isInFuture = floor.timestamp * 1000 > Math.max(Date.now(), ...blocks.map(({ timestamp }) => timestamp * 1000)) + WALL_CLOCK_TOLERANCE;
   return isInFuture || blocks.some(({ timestamp, feedId, epoch }) => timestamp > floor.timestamp || (feedId === floor.feedId && epoch > floor.epoch));
 }
