@@ -11,3 +11,6 @@
 **Test.** `js/test/resumed-page.test.ts`.
 
 **What remains.** The page returns with its own last value, marked stale, until that read has ended. The browser shows those pixels before any script runs.
+
+**tabs-7** (the tabs tester, a model), a regression from this fix. After a freeze, a private feed took the floor that another tab had stored for another account, and lost its value.
+A private feed now reads the floor again only after `pagehide`, which is like a reload. Test: `tabs-7` in the same file.

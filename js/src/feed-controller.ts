@@ -28,6 +28,8 @@ export interface FeedContext extends PollContext {
   providers: ProviderStates;
   refusedItems: RefusedItems;
   store: ValueStore;
+  /** Set from `pagehide` until the feeds have resumed. */
+  hasLeftPage?: boolean;
   emit: (event: MeshEvent) => void;
 }
 
@@ -126,7 +128,9 @@ export class FeedController<T> implements EngineSubscriber {
     }
     // A page that returns from the back-forward cache shows its old pixels before any script runs.
     if (isSuspended || mode === 'off') this.display.revokeLeases();
-    if (this.isSuspended && !isSuspended && this.display.refreshStoredEntry()) this.awaitRestoration();
+    // Another tab's row of a private feed may be another account's. This tab's next page is like a reload.
+    const sharesFloor = this.feed.options.scope === 'public' || this.context.hasLeftPage;
+    if (this.isSuspended && !isSuspended && sharesFloor && this.display.refreshStoredEntry()) this.awaitRestoration();
     this.isSuspended = isSuspended;
     this.update();
   }
@@ -185,7 +189,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
     if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.noteAdvance(this);
-    this.meshCandidate = { transport: 'mesh', entry, origin, isStored, lease: undefined };
+    this.meshCandidate = { transport: 'mesh', entry, origin, isStored, receivedAt: Date.now(), lease: undefined };
     this.comparator?.addMeshEntry(entry);
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
   }

@@ -24,6 +24,8 @@ export interface Candidate<T> {
   readonly polled?: DirectResult<T>;
   /** Set if the Worker has stored `entry`, which saves the main thread almost half of its time per update. */
   readonly isStored?: boolean;
+  /** The Unix millisecond at which the mesh delivered `entry`. */
+  readonly receivedAt?: number;
   /** Until when this version may be shown as live. The transport renews or revokes it. */
   lease: Deadline | undefined;
   isInvalid?: boolean;
@@ -218,10 +220,13 @@ export class FeedDisplay<T> {
   }
 
   /** For a record whose version does not order it, reports whether the provider's times put it before `last`. A reorg can lower the publish time. */
-  private isFromLaggingReplica({ entry }: Candidate<T>, last: StoredEntry): boolean {
+  private isFromLaggingReplica(candidate: Candidate<T>, last: StoredEntry): boolean {
+    const { entry, receivedAt = Infinity } = candidate;
     const name = !this.feed.isVersioned && entry.publishedAt && last.publishedAt && entry.publishedAt !== last.publishedAt ? 'publishedAt' : 'asOf';
     const lastTime = last[name] ?? 0;
-    return (entry[name] || Infinity) < lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE && !(last.content && areBytesEqual(last.content, entry.content));
+    // Later responses with the same content advance `asOf`, but reach the page only as leases.
+    const renewedMs = name === 'asOf' ? Math.max(Math.min(getEvidenceTime(candidate), Date.now()) - receivedAt - FRESHNESS_BOUND_MS, 0) : 0;
+    return (entry[name] || Infinity) + renewedMs < lastTime && lastTime <= Date.now() + WALL_CLOCK_TOLERANCE && !(last.content && areBytesEqual(last.content, entry.content));
   }
 
   /** Reports whether a higher version can be from a numbering that the provider had left when it returned `last`. */

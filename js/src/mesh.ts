@@ -86,7 +86,10 @@ class PageMesh implements Mesh {
     this.rollout = new RolloutController(options, () => this.applyModes(), reportError);
     watchLifecycle(
       {
-        onSuspend: () => this.setSuspended(true),
+        onSuspend: (isLeavingPage) => {
+          this.context.hasLeftPage ||= isLeavingPage;
+          this.setSuspended(true);
+        },
         onResume: () => this.setSuspended(false),
         onVisibilityChange: () => {
           engine.reportVisibility();
@@ -263,6 +266,7 @@ class PageMesh implements Mesh {
     this.isSuspended = isSuspended;
     this.applyModes();
     if (isSuspended) this.context.store.close();
+    else this.context.hasLeftPage = false;
   }
 
   private handleConnectivityChange(): void {

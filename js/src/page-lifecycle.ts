@@ -1,6 +1,6 @@
 export interface LifecycleHandlers {
   /** The page is about to unload, enter the back-forward cache or be frozen. May be called twice in a row. */
-  onSuspend(): void;
+  onSuspend(isLeavingPage: boolean): void;
   /** The page runs again. May be called twice in a row. */
   onResume(): void;
   onVisibilityChange(): void;
@@ -12,10 +12,10 @@ export function watchLifecycle(handlers: LifecycleHandlers, signal: AbortSignal)
   const listen = (target: EventTarget, types: string[], handler: () => void): void => {
     for (const type of types) target.addEventListener(type, handler, { signal });
   };
-  listen(window, ['pagehide'], () => handlers.onSuspend());
+  listen(window, ['pagehide'], () => handlers.onSuspend(true));
   listen(window, ['pageshow'], () => handlers.onResume());
   // Only Chromium fires these two. Elsewhere a frozen page is noticed by its expired deadlines.
-  listen(document, ['freeze'], () => handlers.onSuspend());
+  listen(document, ['freeze'], () => handlers.onSuspend(false));
   listen(document, ['resume'], () => handlers.onResume());
   listen(document, ['visibilitychange'], () => handlers.onVisibilityChange());
   listen(window, ['online', 'offline'], () => handlers.onConnectivityChange());

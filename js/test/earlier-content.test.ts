@@ -55,6 +55,23 @@ test.for([false, true])('pages-2: a record with an earlier asOf than the polled 
   expect(mesh.getState(feed).data).toBeGreaterThan(polledTime);
 });
 
+test('tabs-3: a record with an earlier asOf shows once the mesh has confirmed it beyond the polled value', async () => {
+  const feed = declareClock(() => 0, { response: { content: 'time', asOf: 'time' } });
+  const first = await watchValues(feed, 'direct');
+  first.close();
+  const mesh = openMesh({ mode: 'mesh' });
+  await watchFeed(mesh, feed);
+  await advance(100);
+  await getWorker().display(Date.now() - 3000, 1, { asOf: Date.now() - 3000 });
+  expect(mesh.getState(feed).data).toBe(first.values.at(-1));
+  for (let index = 0; index < 5; index++) {
+    await advance(2000);
+    getWorker().send({ type: 'freshness', handle: getWorker().getHandle(), status: 'live', leaseMs: 5000, sentAtWallMs: Date.now() });
+  }
+  await advance(1);
+  expect(mesh.getState(feed)).toMatchObject({ status: 'live', data: 1 });
+});
+
 test("web-5: polling waits for an advancing replica to pass a peer's value without versions", async () => {
   const feed = declareClock(() => 40_000, { response: { content: 'time', publishedAt: 'time' } });
   const first = await watchValues(feed, 'mesh');

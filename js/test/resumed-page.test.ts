@@ -1,5 +1,6 @@
 // @vitest-environment happy-dom
 import { expect, test } from 'vitest';
+import type { Feed } from '../src/index.ts';
 import { advance, declarePrices, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 test.for([
@@ -32,4 +33,18 @@ test.for([
   for (const version of [1040, 1042, 1045]) await publish(version);
   expect(states.filter((state) => /v104[02]/.test(state))).toEqual([]);
   expect(mesh.getState(feed)).toMatchObject({ epoch: 0, version: 1045n });
+});
+
+test("tabs-7: a frozen page keeps its private value although another tab has stored another account's higher version", async () => {
+  const declareAccount = (user: string, version: number): Feed<number> =>
+    declarePrices({ scope: 'private', trust: undefined, pollIntervalMs: 1000, headers: { Authorization: user }, fetch: () => Promise.resolve(Response.json({ version, price: version })) });
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declareAccount('alice', 5)];
+  await watchFeed(mesh, feed);
+  await advance(2000);
+  document.dispatchEvent(new Event('freeze'));
+  await watchFeed(openMesh({ mode: 'direct' }), declareAccount('bob', 105));
+  await advance(2000);
+  document.dispatchEvent(new Event('resume'));
+  await advance(2000);
+  expect(mesh.getState(feed)).toMatchObject({ status: 'live', data: 5 });
 });
