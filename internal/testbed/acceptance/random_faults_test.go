@@ -81,6 +81,12 @@ func newJoinCheck(t *testing.T) func(sim.Snapshot) {
 // checkConvergence checks the timeline from convergedSeconds on. A mesh that stays split fails the cost limit.
 func checkConvergence(t *testing.T, report *check.Report) {
 	t.Helper()
+	checkAtLeast(t, "on_time_fraction after the faults", checkStaleTimeAndCost(t, report), minOnTimeFraction)
+}
+
+// checkStaleTimeAndCost checks the time from convergedSeconds on, and returns its on-time fraction.
+func checkStaleTimeAndCost(t *testing.T, report *check.Report) (onTimeFraction float64) {
+	t.Helper()
 	var intervalCount, staleFractionSum, pairCount, onTimeCount, requestCount, updateCount float64
 	for _, interval := range report.Timeline {
 		if interval.StartSeconds >= convergedSeconds && interval.StartSeconds < randomSeconds {
@@ -93,8 +99,8 @@ func checkConvergence(t *testing.T, report *check.Report) {
 		}
 	}
 	checkAtMost(t, "stale_time_fraction after the faults", staleFractionSum/intervalCount, maxStaleFraction)
-	checkAtLeast(t, "on_time_fraction after the faults", onTimeCount/pairCount, minOnTimeFraction)
 	checkAtMost(t, "fetches_per_update after the faults", requestCount/updateCount, check.MaxFetchesPerUpdate)
+	return onTimeCount / pairCount
 }
 
 func TestDefaultSeedsCoverEveryFault(t *testing.T) {
