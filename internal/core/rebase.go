@@ -49,7 +49,22 @@ func (p *Peer) rebaseOnStorage(f *feed, published *Record, n *notice) *Record {
 		s.held, s.history = held.GetPosition(), record.History{}
 	}
 	response := record.Response{GeneratedAfter: n.checkedAt, ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
-	return p.signRebased(f, s.history.Rebase(&f.descriptor.Contract, held, published, &response), content)
+	rebased := s.history.Rebase(&f.descriptor.Contract, held, published, &response)
+	if rebased != nil && f.descriptor.Contract.IsUnversioned {
+		n.redateRebased(rebased, published, held)
+	}
+	return p.signRebased(f, rebased, content)
+}
+
+// redateRebased follows the renumbering of original, a record of an unversioned feed, at or above stored. It dates new content by the
+// request of n, and makes n.recordAge refer to rebased. The fetchers' clock would otherwise advance by the difference of the versions.
+func (n *notice) redateRebased(rebased, original, stored *Record) {
+	requestTime := min(original.Version, record.MaxClockReading) + uint64(max(n.recordAge.Milliseconds(), 0))
+	if rebased.Hash != stored.Hash {
+		rebased.Version = max(rebased.Version, requestTime)
+	}
+	age := requestTime - min(rebased.Version, requestTime)
+	n.recordAge = time.Duration(min(age, uint64(max(n.recordAge.Milliseconds(), 0)))) * time.Millisecond
 }
 
 // advanceClock returns an unsigned copy of published with a revision after all stored ones, or nil unless the fetchers' clock is behind

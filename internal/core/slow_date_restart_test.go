@@ -1,0 +1,65 @@
+package core
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// audit-1. The first response after the restart is dated by Date, and so precedes the stored version.
+func TestUnversionedFeedWithASlowDateIsDatedByItsRequestsAfterARestartOfAllPeers(t *testing.T) {
+	t.Parallel()
+	for _, downtime := range []time.Duration{0, 2 * time.Second, 5 * time.Second} {
+		t.Run(downtime.String(), func(t *testing.T) {
+			for seed := range uint64(3) {
+				checkVersionsAfterRestart(newSeededTestNetwork(t, seed, 0), downtime)
+			}
+		})
+	}
+}
+
+// checkVersionsAfterRestart restarts all watchers of an unversioned feed whose provider's Date is 13 s slow.
+// Each version that they then display must be within 250 ms of a request for its content, or be that request's Date.
+func checkVersionsAfterRestart(n *testNetwork, downtime time.Duration) {
+	const dateLag, tolerance = 13 * time.Second, 250 * time.Millisecond
+	s := newStoppableSource(n, Contract{Timing: record.TimingDeclared, Period: 4 * time.Second, IsUnversioned: true}, 4*time.Second)
+	id, respond, disks := s.descriptor.ComputeID("test"), n.respond, newTestDisks(4)
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		result := respond(descriptor)
+		result.AsOf, result.Date = 0, testEpoch+(n.now-dateLag).Truncate(time.Second).Milliseconds()
+		return result
+	}
+	n.restartAll(disks, s.descriptor)
+	n.run(time.Minute)
+	for _, disk := range disks {
+		disk.tab.call(disk.tab.peer.Close)
+		disk.tab.isStopped = true
+	}
+	n.run(downtime)
+	for _, disk := range disks {
+		options := SubscribeOptions{Restored: disk.tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true}
+		disk.start(n, Options{})
+		disk.tab.subscribe(s.descriptor, options)
+		n.run(200 * time.Millisecond)
+	}
+	var number uint64
+	for range 200 {
+		n.run(200 * time.Millisecond)
+		for _, disk := range disks {
+			shown := disk.tab.values[id].Record
+			number, _ = strconv.ParseUint(string(shown.Content), 10, 64)
+			datedAt := time.Duration(int64(shown.Version)-testEpoch) * time.Millisecond
+			if !slices.ContainsFunc(s.requestTimes[number], func(at Time) bool {
+				return (datedAt-at).Abs() <= tolerance || datedAt == (at-dateLag).Truncate(time.Second)
+			}) {
+				n.t.Fatalf("a version is dated %v, expected within %v of a request at %v", datedAt, tolerance, s.requestTimes[number])
+			}
+		}
+	}
+	if number+1 < s.getVersion() {
+		n.t.Errorf("content %d is displayed, expected %d or later", number, s.getVersion()-1)
+	}
+}
