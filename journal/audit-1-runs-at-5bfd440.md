@@ -28,8 +28,7 @@ All had seed 521 and `--provider-date`, one at a time on 4 cores of a busy machi
 
 The two overloaded runs were not traced. Their `latest_content` results are wrong answers: `Get` returned an earlier epoch's content after 7 s or more.
 
-**`version_rule` in `restart` is open.** The provider's `Date` is 13 s slow, and counts as age. After all clients restart, the first response is therefore dated before the stored version, and gets that version plus one,
-which is neither its `Date` nor a time after its publication. In the run that we traced, the feed's clock went on from there, 1.7 s ahead of the wall clock. Versions still only rose, and `version_order` passed. Only the audit shows it.
+`version_rule` in `restart` had [a cause that is fixed](audit-1-version-after-a-slow-date.md).
 
 ## Feeds of the 70% side
 
@@ -37,8 +36,8 @@ The violations that the log lists are of unsigned feeds with unknown timing, whi
 The others had 1 or 2 s of lease left, and delivery took about 1 s, with syncs of up to 0.8 s.
 More polls would exceed the side's share, and a longer lease would be unsound, so it stays open.
 
-Only the audit has shown it. In the core's test network, with 44 tabs and 24 such feeds, the longest time not live was 14 s. With responses 1 s slower it was 32 s in a mesh that was 40 s old, and under 25 s in one of 2 minutes.
-With 1.5 s it exceeded 25 s without a split too. None of these isolates the split, so we added no test.
+`TestBlindFeedWithoutAsOfStaysLiveOnTheLargerSideOfASplit` shows it in the core's test network, and is expected to fail. With 10 tabs and 10 such feeds, the longest time not live in 3 minutes was 26 to 35 s on the 70% side, and 11 to 20 s without a split (4 seeds each).
+It needs no overloaded machine. With responses 0.5 or 1 s slower it reached 33 and 44 s without a split too. With neither a publish time nor `Date` in the responses it stayed under 11 s.
 
 ## The independent record
 

@@ -1,0 +1,51 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// The polls before the hang use three requests, and the unanswered ones stop counting because no answer has shown the pause.
+func TestBlindFeedKeepsItsLimitIfAHangStartsEarlyInItsPause(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "final-6 (limit)", versionLimitFailure, func(t *testing.T) {
+		for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
+			n := newSeededTestNetwork(t, seed, 3)
+			s := newStoppableSource(n, countedContracts["blind"], 4*time.Second)
+			n.subscribeAll(s.descriptor)
+			n.run(time.Minute)
+			outageInPause{10 * time.Second, 40 * time.Second, true}.start(s)
+			n.run(11 * time.Minute)
+			s.checkVersionLimit(t)
+		}
+	})
+}
+
+// The recovery of the provider's other feed prompts the last request of the paused version.
+func TestPausedFeedIsRequestedEveryFiveMinutesAfterItsProviderRecovers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "final-6 (recovery)", "no request was made for", func(t *testing.T) {
+		for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
+			n := newSeededTestNetwork(t, seed, 3)
+			s := newFastDeclaredSource(n)
+			healthy, respondPaused := *s.descriptor, n.respond
+			healthy.Name = "healthy"
+			n.respond = func(descriptor *Descriptor) FetchResult {
+				if descriptor.Name != healthy.Name {
+					return respondPaused(descriptor)
+				}
+				version := n.getVersion(descriptor)
+				return FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
+			}
+			n.subscribeAll(s.descriptor)
+			n.subscribeAll(&healthy)
+			n.run(time.Minute)
+			recoveredAt := outageInPause{70 * time.Second, 100 * time.Second, false}.start(s)
+			n.run(9 * time.Minute)
+			s.checkRequestGaps(t, recoveredAt)
+		}
+	})
+}
