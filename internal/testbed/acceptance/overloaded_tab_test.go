@@ -15,8 +15,8 @@ func TestMeshWithAnOverloadedTabConvergesAfterItsFaults(t *testing.T) {
 // The mean of the last 40 s is within 0.005 of the limit, so any change can move it across. The single intervals miss it in either case.
 func TestMeshWithAnOverloadedTabIsOnTimeAfterItsFaults(t *testing.T) {
 	t.Parallel()
-	// The schedule's faults end after 80 s.
-	const recoveredSeconds = 150
+	// The schedule's faults end after 80 s, and convergedSeconds allows 95 s.
+	const recoveredSeconds = 180
 	knownbug.ExpectFailure(t, "K28", "on_time_fraction .* expected at least", func(t *testing.T) {
 		report := runScenarioText(t, drawSplitScenario(385), nil)
 		checkConvergence(t, report)
