@@ -7,8 +7,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -23,6 +25,9 @@ const heldDatabaseName = "held-1.db"
 
 var errFileDeleted = errors.New("the file was deleted or replaced while it was open, so no write to it survives a restart")
 
+// rereadInterval is the time between two attempts to read a file that was not read whole at the start, unless a write comes first.
+const rereadInterval = 10 * time.Second
+
 // heldStore implements core.Storage in the state directory.
 type heldStore struct {
 	// database is nil while the file in directory is unreadable, or is damaged and could not be rebuilt.
@@ -30,6 +35,8 @@ type heldStore struct {
 	directory string
 	logger    *slog.Logger
 	bucket    []byte
+	// restoredKeys has the entries that the core got from a file that could not be opened. It is nil once the core has all of them.
+	restoredKeys map[held.Key]bool
 	// rebuild is rebuildHeldDatabase, except in tests.
 	rebuild func(directory string, defaultBucket []byte) (*database, error)
 	// batches has room for the one write that the core keeps in progress.
@@ -68,6 +75,14 @@ func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.
 	} else if err != nil {
 		return nil, err
 	}
+	if entries, err = s.readEntries(); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	return entries, nil
+}
+
+// readEntries returns the entries of the open database.
+func (s *heldStore) readEntries() (entries []held.Entry, err error) {
 	var misplaced []misplacedEntry
 	err = s.database.View(func(transaction *bbolt.Tx) error {
 		return transaction.ForEach(func(bucketName []byte, bucket *bbolt.Bucket) error {
@@ -82,10 +97,10 @@ func (s *heldStore) open(directory string, logger *slog.Logger) (entries []held.
 		})
 	})
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read %s: %w", heldDatabaseName, err), s.close())
+		return nil, fmt.Errorf("read %s: %w", heldDatabaseName, err)
 	}
 	if len(misplaced) > 0 {
-		logger.Error("held versions are moved from a bucket with a damaged name", "file", heldDatabaseName, "entry_count", len(misplaced), "error", s.moveEntries(misplaced))
+		s.logger.Error("held versions are moved from a bucket with a damaged name", "file", heldDatabaseName, "entry_count", len(misplaced), "error", s.moveEntries(misplaced))
 	}
 	return entries, nil
 }
@@ -165,10 +180,10 @@ func salvageHeldEntries(directory string, defaultBucket []byte, visit boltfile.V
 
 // readDamagedEntries returns the entries on the pages that are readable and intact.
 func (s *heldStore) readDamagedEntries() (entries []held.Entry, err error) {
-	isRead := map[held.Key]bool{}
+	s.restoredKeys = map[held.Key]bool{}
 	err = salvageHeldEntries(s.directory, s.bucket, func(bucketName, key, value []byte) {
-		if entry, isOwn := s.copyOwnEntry(bucketName, key, value); isOwn && !isRead[entry.Key] {
-			entries, isRead[entry.Key] = append(entries, entry), true
+		if entry, isOwn := s.copyOwnEntry(bucketName, key, value); isOwn && !s.restoredKeys[entry.Key] {
+			entries, s.restoredKeys[entry.Key] = append(entries, entry), true
 		}
 	})
 	if errors.Is(err, boltfile.ErrUnreadable) {
@@ -231,14 +246,45 @@ func (s *heldStore) apply(batch *held.Batch) (err error) {
 	return err
 }
 
+// restoreUnreadEntries passes the peer the entries that open could not read, if there may be any.
+func (n *Node) restoreUnreadEntries() (err error) {
+	s := n.heldStore
+	if s.restoredKeys == nil {
+		return nil
+	}
+	if s.database == nil {
+		if s.database, err = s.openFile(); err != nil {
+			return err
+		}
+	}
+	entries, err := s.readEntries()
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry held.Entry) bool { return s.restoredKeys[entry.Key] })
+	s.restoredKeys = nil
+	n.call(func(now core.Time) { n.peer.RestoreHeld(now, entries) })
+	return nil
+}
+
 // writeHeldBatches applies the core's batches until the node is closed.
 func (n *Node) writeHeldBatches() {
 	for {
+		var reread <-chan time.Time
+		if n.heldStore.restoredKeys != nil {
+			reread = time.After(rereadInterval)
+		}
 		select {
 		case <-n.ctx.Done():
 			return
+		case <-reread:
+			// open has logged the error.
+			_ = n.restoreUnreadEntries()
 		case batch := <-n.heldStore.batches:
-			err := n.heldStore.apply(batch)
+			err := n.restoreUnreadEntries()
+			if err == nil {
+				err = n.heldStore.apply(batch)
+			}
 			if err != nil {
 				n.options.Logger.Error("this peer does not count as a holder of new versions", "file", heldDatabaseName, "error", err)
 			}

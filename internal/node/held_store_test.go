@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	held "github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/provider"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
 // buildVersionBatch returns the write of count versions of a feed of namespace.
@@ -195,4 +198,29 @@ func TestCloseUnlocksADatabaseThatWasDamagedWhileOpen(t *testing.T) {
 		t.Fatal("a write or the close of a truncated file gave no error")
 	}
 	updateHeldStore(t, directory, "test", buildVersionBatch(t, "test", 1))
+}
+
+// disks-6. No write prompts the second read.
+func TestVersionsThatWereUnreadableAtTheStartAreRestoredLater(t *testing.T) {
+	directory := t.TempDir()
+	updateHeldStore(t, directory, "test", buildVersionBatch(t, "test", 20))
+	var isFailing atomic.Bool
+	failReads(t, func(int64) bool { return isFailing.Load() })
+	// failReads cannot tell the two files apart.
+	wrapFailing := wrapInspectedFile
+	wrapInspectedFile = func(file *os.File) io.ReaderAt {
+		if filepath.Base(file.Name()) == databaseName {
+			return file
+		}
+		return wrapFailing(file)
+	}
+	isFailing.Store(true)
+	var heldCount atomic.Int64
+	startNode(t, meshtest.StartTracker(t), Options{StateDirectory: directory, Logger: slog.New(slog.DiscardHandler), ObserveEvent: func(event core.Event, _ *provider.Feed) {
+		if event.Kind == core.EventHeld {
+			heldCount.Add(1)
+		}
+	}})
+	isFailing.Store(false)
+	meshtest.WaitUntil(t, "the peer holds the 20 stored versions", func() bool { return heldCount.Load() == 20 })
 }
