@@ -23,8 +23,8 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 	}
 	mesh := startMesh(t, Options{StateDirectory: directory, MaxRequestsPerMinute: new(0.0)})
 	feeds, subscriptions := map[string]*Feed[[]byte]{}, map[string]*Subscription[[]byte]{}
-	for _, scope := range []string{"public", "private"} {
-		// The cap forbids every request. A private feed with Fetch would wait for one.
+	for _, scope := range []string{"private", "public"} {
+		// The cap forbids every request.
 		feeds[scope] = parseFeed(t, buildStoredSource(scope), FeedOptions[[]byte]{})
 		subscriptions[scope] = subscribeFeed(t, mesh, feeds[scope])
 	}
@@ -37,11 +37,13 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 		})
 	}
 	calls.Wait()
-	for scope, subscription := range subscriptions {
-		meshtest.WaitUntil(t, "the stored "+scope+" value shows", func() bool { return subscription.State().HasValue })
-		if state := subscription.State(); state.Version != 5 || state.Status == StatusLive {
-			t.Errorf("%s: got %+v, expected the stored version 5, not live", scope, state)
-		}
+	meshtest.WaitUntil(t, "the stored public value shows", func() bool { return subscriptions["public"].State().HasValue })
+	if state := subscriptions["public"].State(); state.Version != 5 || state.Status == StatusLive {
+		t.Errorf("got %+v, expected the stored version 5, not live", state)
+	}
+	// disks-5. The private value may have been fetched with credentials. The next test shows that it is the floor.
+	if state := subscriptions["private"].State(); state.HasValue {
+		t.Errorf("got the private value %s before a response has confirmed it", state.Data)
 	}
 }
 

@@ -4,11 +4,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"go.etcd.io/bbolt"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -53,16 +57,24 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 		}
 		mesh.Close()
 	}
-	mesh := startMesh(t, Options{StateDirectory: directory, MaxRequestsPerMinute: new(0.0)})
-	for index, document := range documents {
-		if !strings.Contains(string(document), `"private"`) {
-			continue
-		}
-		subscription := subscribeFeed(t, mesh, parseFeed(t, string(document), FeedOptions[[]byte]{}))
-		meshtest.WaitUntil(t, "the stored value shows to a feed without credentials", func() bool { return subscription.State().HasValue })
-		if state := subscription.State(); state.Version != 1079 || state.Origin != OriginStorage || state.Status != StatusStale {
-			t.Errorf("source %d: got %+v, expected the stored version 1079, stale", index, state)
-		}
+	// disks-5. No subscriber gets the private value unconfirmed, so the file has to show that it is kept.
+	database, err := bbolt.Open(filepath.Join(directory, "state.db"), 0o600, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	keptCount := 0
+	err = database.View(func(transaction *bbolt.Tx) error {
+		return transaction.Bucket([]byte("records")).ForEach(func(_, encoded []byte) error {
+			stored, err := record.Decode(encoded)
+			if err == nil && stored.Version == 1079 && stored.HasContent {
+				keptCount++
+			}
+			return err
+		})
+	})
+	if err != nil || keptCount != len(documents) {
+		t.Errorf("got %d records of version 1079 with error %v, expected %d", keptCount, err, len(documents))
 	}
 }
 

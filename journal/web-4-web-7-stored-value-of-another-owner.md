@@ -9,8 +9,8 @@
 **Fix of web-7.** Every record has a tag, and every subscription compares it. Test: `TestStoredValueStaysInItsScope`.
 
 **Fix of web-4.** The released formats name no owner. If a private feed has headers, secrets, user information, an `endpointGroup` or `Fetch`, such a record is its version floor, and shows only once the feed's own response
-has confirmed it. Any other private feed has its user in its id, and shows it at once. The floor is left, in a new epoch, after 40 s of responses that will not reach it within 10 minutes.
-Tests: `TestPrivateValueOfRelease020WaitsForTheSubscribersOwnResponse` on the files of 002b095, `TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials`, `TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt`.
+has confirmed it. Since disks-5, every other private feed also waits for that confirmation. The floor is left, in a new epoch, after 40 s of responses that will not reach it within 10 minutes.
+Tests: `TestPrivateValueOfRelease020WaitsForTheSubscribersOwnResponse` on the files of 002b095, `TestRecordOfAnEarlierReleaseIsHiddenFromEveryPrivateFeed`, `TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt`.
 In the tester's script Bob is `loading` and then live with his own value, after 40 s.
 
 **Cost.** Bob on Alice's directory, and Alice behind a failing provider or a stuck replica, have the same file and the same responses. So in the first run after the upgrade Alice has no value while the provider fails,

@@ -130,7 +130,7 @@ func TestRecordOfARollbackWithoutTimesThatMayPrecedeAnEpochIsHidden(t *testing.T
 			stored := f.requireVersion(testFeedID, 1110)
 			floor := separateForeignValue(o, &stored)
 			state := State{Record: &core.Record{}, Origin: core.OriginStorage, Status: core.StatusUnconfirmed}
-			if floor.hideRestored(&state, false); (state.Record == nil) != (epoch > 0) || stored.record == nil {
+			if floor.hideRestored(&state, false); (state.Record == nil) != (epoch > 0 || o != nil) || stored.record == nil {
 				t.Errorf("epoch %d, owner %+v: got the shown record %v and the floor %q", epoch, o, state.Record, stored.record)
 			}
 		}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -93,6 +94,11 @@ type foreignFloor struct {
 	isRestoredHidden bool
 	// lastChecked is the core's latest record when limitHiddenValue last ran.
 	lastChecked *core.Record
+	// firstChecked is the first such record, and checkCount is the number of runs since.
+	firstChecked *core.Record
+	checkCount   int
+	// isFloorPermanent keeps limitHiddenValue from running, so that only the core's rules replace the hidden value.
+	isFloorPermanent bool
 }
 
 // separateForeignValue removes the record from stored if it is another owner's, or of the other scope.
@@ -102,8 +108,8 @@ func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 	case stored.record == nil || bytes.Equal(stored.ownerTag, tag):
 		return foreignFloor{}
 	case stored.ownerTag == nil:
-		// An earlier release has written it, and named no owner.
-		return foreignFloor{isRestoredHidden: o != nil && !o.isAnonymous}
+		// An earlier release has written it, and named no owner. Its writer may have had credentials even if o has none.
+		return foreignFloor{isRestoredHidden: o != nil, isFloorPermanent: o != nil && o.isAnonymous}
 	case bytes.Equal(stored.ownerTag, unconfirmedOwnerTag):
 		return foreignFloor{isRestoredHidden: true}
 	}
@@ -117,7 +123,7 @@ func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 		}
 	}
 	floor := buildForeignFloor(*stored)
-	*stored = storedValue{}
+	*stored = storedValue{isFromCopy: stored.isFromCopy}
 	return floor
 }
 
@@ -142,7 +148,7 @@ func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, ti
 			n.peer.Unsubscribe(now, id)
 			w.shown, w.foreignFloor = core.Value{}, buildForeignFloor(stored)
 			options := w.feed.BuildSubscribeOptions(nil)
-			options.CredentialsID = w.credentialsID
+			options.CredentialsID, options.IsRestoredFromCopy = w.credentialsID, stored.isFromCopy
 			_, w.storeErr = n.peer.Subscribe(now, w.feed.Descriptor, options)
 		})
 	})
@@ -152,16 +158,42 @@ func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, ti
 // It is called once in each hiddenValueTimeout.
 func (f *foreignFloor) checkCatchUp(latest *core.Record, stored storedValue) bool {
 	previous := f.lastChecked
-	f.lastChecked = latest
+	f.lastChecked, f.firstChecked = latest, cmp.Or(f.firstChecked, latest)
 	target, err := record.Decode(stored.record)
 	if previous == nil || latest == nil || err != nil {
 		return err == nil
+	}
+	if f.checkCount++; f.mayBeSlowReplica(latest, target) {
+		return true
 	}
 	progress, distance := float64(latest.PublishedAt-previous.PublishedAt), float64(target.PublishedAt-latest.PublishedAt)
 	if latest.PublishedAt == 0 || target.PublishedAt == 0 {
 		progress, distance = float64(latest.Version)-float64(previous.Version), float64(target.Version)-float64(latest.Version)
 	}
 	return progress > 0 && distance/progress <= float64(maxCatchUpTime/hiddenValueTimeout)
+}
+
+// mayBeSlowReplica reports whether a replica of a feed that changes less often than once in hiddenValueTimeout can still get from latest to target within maxCatchUpTime.
+func (f *foreignFloor) mayBeSlowReplica(latest, target *core.Record) bool {
+	elapsed := time.Duration(f.checkCount) * hiddenValueTimeout
+	if elapsed >= maxCatchUpTime || latest.Version >= target.Version {
+		return false
+	}
+	progress := max(float64(latest.Version)-float64(f.firstChecked.Version), 0)
+	if latest.PublishedAt != 0 && target.PublishedAt != 0 {
+		if distance := target.PublishedAt - latest.PublishedAt; distance <= maxCatchUpTime.Milliseconds() || progress > 0 {
+			return distance > 0 && distance <= maxCatchUpTime.Milliseconds()
+		}
+	}
+	// The highest rate that the responses allow is that of a next version which is about to arrive.
+	return float64(target.Version-latest.Version)*elapsed.Seconds() <= (progress+1)*maxCatchUpTime.Seconds()
+}
+
+// confirmRestored ends the hiding of restored if response, the latest one of a private feed, has its version and content. It need not be live.
+func (f *foreignFloor) confirmRestored(restored, response *core.Record) {
+	if restored != nil && response != nil && response.Version == restored.Version && response.Hash == restored.Hash {
+		f.isRestoredHidden = false
+	}
 }
 
 // hideRestored removes a restored value of an unknown owner from state, until the provider has returned the same.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -58,8 +59,8 @@ func TestHiddenValueThatTheProviderContradictsIsLeftInANewEpoch(t *testing.T) {
 	}
 }
 
-// web-4.
-func TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials(t *testing.T) {
+// web-4, disks-5. Only a feed that may have credentials leaves the floor after a timeout.
+func TestRecordOfAnEarlierReleaseIsHiddenFromEveryPrivateFeed(t *testing.T) {
 	for members, expected := range map[string]bool{
 		`"url":"http://api.test/alice"`:                           false,
 		`"url":"http://api.test","headers":{"Authorization":"b"}`: true,
@@ -72,8 +73,8 @@ func TestRecordOfAnEarlierReleaseIsHiddenFromAFeedWithCredentials(t *testing.T) 
 		feed, err := source.NewFeed(nil)
 		requireSuccess(t, err)
 		stored := storedValue{record: []byte("record")}
-		if floor := separateForeignValue(selectOwner(1, &Feed{Feed: feed}), &stored); floor.isRestoredHidden != expected || stored.record == nil {
-			t.Errorf("%s: got %+v and the record %q, expected the record with isRestoredHidden %t", members, floor, stored.record, expected)
+		if floor := separateForeignValue(selectOwner(1, &Feed{Feed: feed}), &stored); !floor.isRestoredHidden || floor.isFloorPermanent == expected || stored.record == nil {
+			t.Errorf("%s: got %+v and the record %q, expected the record hidden, with isFloorPermanent %t", members, floor, stored.record, !expected)
 		}
 	}
 }
@@ -129,5 +130,49 @@ func TestPrivateRecordWithoutItsContentStaysTheFloor(t *testing.T) {
 	stored := storedValue{record: record.CutAnnouncement(whole), ownerTag: computeOwnerTag(alice, whole)}
 	if floor := separateForeignValue(alice, &stored); !floor.isRestoredHidden || stored.record == nil {
 		t.Errorf("got %+v and the record %q, expected the announcement, hidden", floor, stored.record)
+	}
+}
+
+// disks-4.
+func TestHiddenValueStaysTheFloorWhileAReplicaOfASlowFeedIsOneVersionBehind(t *testing.T) {
+	for _, periodMs := range []int64{0, 60_000, 3_600_000} {
+		stored := storedValue{record: (&core.Record{Version: 1010, PublishedAt: 10 * periodMs}).Encode()}
+		var floor foreignFloor
+		checkCount := 0
+		for checkCount < 100 && floor.checkCatchUp(&core.Record{Version: 1009, PublishedAt: 9 * periodMs}, stored) {
+			checkCount++
+		}
+		if expected := int(maxCatchUpTime / hiddenValueTimeout); checkCount != expected {
+			t.Errorf("period of %d ms: the floor lasted for %d checks, expected %d", periodMs, checkCount, expected)
+		}
+	}
+}
+
+// disks-7.
+func TestValueOfAnotherOwnerKeepsTheMarkOfACopy(t *testing.T) {
+	encoded := (&core.Record{Version: 7, HasContent: true, Content: []byte("balance")}).Encode()
+	stored := storedValue{record: encoded, ownerTag: computeOwnerTag(&owner{credentials: []byte("old token")}, encoded), isFromCopy: true}
+	if separateForeignValue(&owner{credentials: []byte("new token")}, &stored); stored.record != nil || !stored.isFromCopy {
+		t.Errorf("got %+v, expected isFromCopy and no record", stored)
+	}
+}
+
+// disks-10. Without a timeout on the floor, only the confirmation can show the value.
+func TestResponseThatIsNotLiveConfirmsAHiddenValue(t *testing.T) {
+	t.Parallel()
+	body := fmt.Sprintf(`{"v":7,"t":%d}`, time.Now().Add(-time.Hour).UnixMilli())
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }))
+	document := `{"key":"k","scope":"private","url":"` + url + `","response":{"version":"v","publishedAt":"t"},"timing":{"mode":"declared","periodMs":500}}`
+	n := startNode(t, meshtest.StartTracker(t), Options{StateDirectory: t.TempDir()})
+	first, _ := subscribeDocument(t, n, document)
+	meshtest.WaitUntil(t, "the response shows", func() bool { return first.GetState().Record != nil })
+	first.Close()
+	requireSuccess(t, n.store.(diskStore).database.Update(func(transaction *bbolt.Tx) error {
+		return errors.Join(deleteEntry(transaction, ownersBucket, first.id), putChecksum(transaction, first.id))
+	}))
+	second, _ := subscribeDocument(t, n, document)
+	meshtest.WaitUntil(t, "the confirmed value shows", func() bool { return second.GetState().Record != nil })
+	if state := second.GetState(); state.Record.Version != 7 || state.Epoch != 0 || state.Status == core.StatusLive {
+		t.Errorf("got %+v, expected version 7 in epoch 0, not live", state)
 	}
 }

@@ -90,6 +90,9 @@ func (n *Node) refreshWatches() core.Time {
 			deadline = min(deadline, w.liveUntil)
 		}
 		state := State{Record: w.shown.Record, Epoch: w.shown.Epoch, Origin: w.shown.Origin, Stored: w.stored, Rejection: w.published.rejection, Status: w.status, Err: w.storeErr, sequence: w.state.sequence}
+		if w.foreignFloor.isRestoredHidden && w.owner != nil {
+			w.foreignFloor.confirmRestored(w.shown.Record, n.peer.GetLatestRecord(id))
+		}
 		w.foreignFloor.hideRestored(&state, w.pending != nil)
 		switch {
 		case w.status >= core.StatusProviderThrottled && state.Err == nil:
@@ -219,7 +222,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				delete(n.watches, id)
 				return
 			}
-			if w.foreignFloor.isRestoredHidden && w.owner != nil {
+			if w.foreignFloor.isRestoredHidden && w.owner != nil && !w.foreignFloor.isFloorPermanent {
 				n.limitHiddenValue(id, w, restored, hiddenValueTimeout)
 			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {

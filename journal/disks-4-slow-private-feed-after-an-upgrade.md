@@ -1,0 +1,13 @@
+# disks-4: after an upgrade, a slow private feed's version fell
+
+**Found by** the disks tester (a model), on real processes. **Fixed.**
+
+**Symptom.** With a version every 60 s and a replica one version behind, (1, 1009) followed (0, 1010) after 40 s. The fix of web-4 caused this.
+
+**Cause.** `checkCatchUp` required progress in every 20 s.
+
+**Fix.** For up to 10 minutes the floor also stays while the publish times are at most 10 minutes apart, or the versions could still reach it if the next one arrived now.
+
+**Test.** `TestHiddenValueStaysTheFloorWhileAReplicaOfASlowFeedIsOneVersionBehind`.
+
+**Cost.** Another user whose version is just below the stored one can be `loading` for up to 10 minutes, in the first run after the upgrade.
