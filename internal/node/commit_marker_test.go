@@ -22,10 +22,10 @@ func saveInNewRun(t *testing.T, directory string, feed core.FeedID) string {
 	requireSuccess(t, err)
 	requireSuccess(t, errors.Join(s.save(map[core.FeedID]storedValue{feed: {record: []byte("record")}}), s.close()))
 	disk, _ := s.(diskStore)
-	if disk.database.marker.path == "" {
+	if len(disk.database.marker.files) == 0 {
 		t.Skip("the platform has no directory for commit markers")
 	}
-	return disk.database.marker.path
+	return disk.database.marker.files[0].path
 }
 
 func TestCommitMarkerSeparatesIntactFromRolledBackValues(t *testing.T) {
@@ -65,7 +65,7 @@ func TestCommitMarkerSeparatesIntactFromRolledBackValues(t *testing.T) {
 				requireSuccess(t, os.WriteFile(path, snapshot, 0o600))
 			}
 			if test.hasReboot {
-				requireSuccess(t, os.Remove(markerPath))
+				requireSuccess(t, errors.Join(os.Remove(markerPath), os.Remove(filepath.Join(filepath.Dir(markerPath), computeMarkerName(path)))))
 			}
 			for range test.unmarkedCommitCount {
 				unmarked, err := bbolt.Open(path, 0o600, nil)
@@ -95,7 +95,66 @@ func TestMarkerOfADeletedDatabaseIsRemoved(t *testing.T) {
 	markerPath := saveInNewRun(t, directory, 1)
 	requireSuccess(t, os.RemoveAll(directory))
 	saveInNewRun(t, t.TempDir(), 1)
+	// disks-8. The marker must still exist, because the volume may only be unmounted.
+	requireSuccess(t, os.Chtimes(markerPath, time.Time{}, time.Now().Add(-orphanRetention)))
+	saveInNewRun(t, t.TempDir(), 1)
 	if _, err := os.Stat(markerPath); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got error %v for the marker, expected it to be absent", err)
 	}
+}
+
+func requireCopyVerdict(t *testing.T, directory string, expected bool) {
+	t.Helper()
+	s, err := openStore(directory)
+	requireSuccess(t, err)
+	defer s.close()
+	if value, err := s.load(1, 0); err != nil || value.isFromCopy != expected {
+		t.Errorf("got %+v with error %v, expected isFromCopy %t", value, err, expected)
+	}
+}
+
+// disks-3.
+func TestMarkerCoversARunUnderAnotherSymbolicLink(t *testing.T) {
+	t.Parallel()
+	directory, first, second := t.TempDir(), filepath.Join(t.TempDir(), "state"), filepath.Join(t.TempDir(), "state")
+	requireSuccess(t, errors.Join(os.Symlink(directory, first), os.Symlink(directory, second)))
+	saveInNewRun(t, first, 1)
+	snapshot := readDatabase(t, directory, databaseName)
+	saveInNewRun(t, second, 1)
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, databaseName), snapshot, 0o600))
+	requireCopyVerdict(t, first, true)
+}
+
+// disks-8.
+func TestRollbackToALaterSnapshotAfterAnEarlierOneIsACopy(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	var snapshots [][]byte
+	for range 6 {
+		saveInNewRun(t, directory, 1)
+		snapshots = append(snapshots, readDatabase(t, directory, databaseName))
+	}
+	for _, snapshot := range [][]byte{snapshots[0], snapshots[4]} {
+		requireSuccess(t, os.WriteFile(filepath.Join(directory, databaseName), snapshot, 0o600))
+		requireCopyVerdict(t, directory, true)
+	}
+}
+
+// disks-2. The same change time without a commit of this program is that of a restore.
+func TestFailedCommitDoesNotMakeTheDatabaseACopy(t *testing.T) {
+	t.Parallel()
+	failed, restored := t.TempDir(), t.TempDir()
+	saveInNewRun(t, failed, 1)
+	saveInNewRun(t, restored, 1)
+	time.Sleep(maxCommitTime + 100*time.Millisecond)
+	s, err := openStore(failed)
+	requireSuccess(t, err)
+	database := s.(diskStore).database
+	transaction, err := database.bolt.Begin(true)
+	requireSuccess(t, err)
+	// chmod moves the change time as the data pages of a commit do.
+	moveChangeTime := func(directory string) error { return os.Chmod(filepath.Join(directory, databaseName), 0o600) }
+	requireSuccess(t, errors.Join(database.beforeCommit(transaction), moveChangeTime(failed), transaction.Rollback(), s.close(), moveChangeTime(restored)))
+	requireCopyVerdict(t, failed, false)
+	requireCopyVerdict(t, restored, true)
 }

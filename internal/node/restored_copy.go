@@ -34,37 +34,47 @@ func detectCopy(database *database) error {
 		return err
 	}
 	database.marker = openCommitMarker(database.bolt.Path())
+	// An attempt to set copiedKey must not explain the change time that has revealed the copy.
+	var isVerdictStored bool
 	database.beforeCommit = func(transaction *bbolt.Tx) error {
-		transactionID := uint64(transaction.ID())
-		transaction.OnCommit(func() { database.marker.recordCommit(transactionID) })
-		written := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.inode), uint64(time.Now().UnixMilli()))
+		transactionID, writtenAt := uint64(transaction.ID()), time.Now().UnixMilli()
+		if isVerdictStored {
+			database.marker.recordAttempt()
+		}
+		transaction.OnCommit(func() { database.marker.recordCommit(transactionID, writtenAt) })
+		written := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, identity.inode), uint64(writtenAt))
 		return transaction.Bucket(metaBucket).Put(writtenKey, binary.BigEndian.AppendUint64(written, transactionID))
 	}
 	var copiedAt int64
 	err = database.View(func(transaction *bbolt.Tx) error {
 		savedAt := getLastSaveTime(transaction)
-		if database.marker.compareDatabase(identity.inode, uint64(transaction.ID()), savedAt) {
+		written := transaction.Bucket(metaBucket).Get(writtenKey)
+		var recordedAt int64
+		if len(written) == 24 {
+			recordedAt = decodeTime(written[8:16])
+		}
+		isRolledBack, attemptedAt := database.marker.compareDatabase(commitState{identity.inode, uint64(transaction.ID()), savedAt, recordedAt})
+		if isRolledBack {
 			copiedAt = savedAt
 		}
-		written := transaction.Bucket(metaBucket).Get(writtenKey)
 		if len(written) != 24 {
 			return nil
 		}
 		// An earlier release may have saved values since. 0.1.0 records no time, so its writes explain any change time.
-		recordedAt := decodeTime(written[8:16])
 		writtenAt := max(recordedAt, savedAt)
 		hasUndatedWrite := binary.BigEndian.Uint64(written[16:]) != uint64(transaction.ID()) && savedAt <= recordedAt
-		if binary.BigEndian.Uint64(written) != identity.inode || !hasUndatedWrite && identity.changedAt.After(time.UnixMilli(writtenAt).Add(maxCommitTime)) {
+		if binary.BigEndian.Uint64(written) != identity.inode || !hasUndatedWrite && identity.changedAt.After(time.UnixMilli(max(writtenAt, attemptedAt.UnixMilli())).Add(maxCommitTime)) {
 			copiedAt = writtenAt
 		}
 		return nil
 	})
-	if err != nil || copiedAt == 0 {
-		return err
+	if err == nil && copiedAt != 0 {
+		err = database.Update(func(transaction *bbolt.Tx) error {
+			return transaction.Bucket(metaBucket).Put(copiedKey, binary.BigEndian.AppendUint64(nil, uint64(copiedAt)))
+		})
 	}
-	return database.Update(func(transaction *bbolt.Tx) error {
-		return transaction.Bucket(metaBucket).Put(copiedKey, binary.BigEndian.AppendUint64(nil, uint64(copiedAt)))
-	})
+	isVerdictStored = err == nil
+	return err
 }
 
 // decodeTime returns big-endian Unix milliseconds, or zero unless encoded has 8 bytes.
