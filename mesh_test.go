@@ -185,8 +185,10 @@ func TestRestartShowsTheLastValueStaleAndNoOlderOne(t *testing.T) {
 	version.Store(99)
 	requestCount.Store(0)
 	subscription := subscribeFeed(t, startMesh(t, options), feed)
+	// The wait for the lock has made the value over 5 s old, so it first waits for the mesh.
+	meshtest.WaitUntil(t, "the restarted peer has a value", func() bool { return subscription.State().HasValue })
 	if state := subscription.State(); state.Status != StatusStale || state.Data != 100 || state.Origin != OriginStorage {
-		t.Errorf("got %+v right after the restart", state)
+		t.Errorf("got %+v as the first value after the restart", state)
 	}
 	meshtest.WaitUntil(t, "the older version has been fetched twice", func() bool { return requestCount.Load() >= 2 })
 	if state := subscription.State(); state.Data != 100 {

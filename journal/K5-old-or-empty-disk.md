@@ -37,7 +37,7 @@ Only values that were saved under the marker are intact, so one run on a rolled-
 
 Rejected: showing every value that is not from a detected copy after 5 s, which is K5 again for snapshots; the boot id, because a file system can be rolled back without a reboot; the mount's unique id, which needs Linux 6.8 and misses `zfs rollback`.
 
-Tests: `TestCommitMarkerSeparatesIntactFromRolledBackValues`, `TestIntactValueIsShownAtOnceOnASideThatCannotFetch`. The audit's check is unchanged.
+Tests: `TestCommitMarkerSeparatesIntactFromRolledBackValues`, `TestIntactValueIsShownWithinFourSecondsOnASideThatCannotFetch`. The audit's check is unchanged.
 Cost: one write to memory per transaction, and a file outside the state directory. Two containers that share `/dev/shm` and use one path for different directories take each other's marker for a rollback, which delays their stored values.
 
 ## The original script

@@ -9,7 +9,7 @@
 | upgrade-3 | A response that was 12 s behind became the first value. | Only the due time decided whether a record was current. | For a copy its lease must also begin after the peer's start. | `TestCopyDoesNotShowTheResponseOfALaggingReplica` |
 | upgrade-4 | Epoch 0 followed epoch 1, for good. | The displayed epoch is a count in `state.db`. | A copy adds the epochs that the mesh has begun since its record. | `TestCopyCountsTheEpochsThatItHasMissed` |
 
-**Cost.** After a restore, a feed that has stopped or lags stays `loading` until a response is known to be from after the start. A lag that no response reveals is not covered.
+**Cost.** After a restore, a feed that has stopped or lags stays `loading` until a response is known to be from after the start; disks-1 has since limited that. A lag that no response reveals is not covered.
 
 ## What remains of upgrade-4
 

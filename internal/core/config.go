@@ -114,7 +114,7 @@ type SubscribeOptions struct {
 	RestoredAge time.Duration
 	// IsRestoredFromCopy means that the storage is a copy, so this peer may have shown later values than Restored. None is displayed until the feed has a current record.
 	IsRestoredFromCopy bool
-	// IsRestoredIntact means that this peer has shown no later value than Restored, which is then displayed at once, whatever its age.
+	// IsRestoredIntact means that the driver knows of no run that has shown a later value than Restored, which then waits at most intactWaitTime for the mesh.
 	IsRestoredIntact bool
 	// MaxRequestsPerMinute caps this peer's requests for all feeds of the same
 	// CapKey, which defaults to Descriptor.Source. It may be a fraction. Zero means no cap.

@@ -15,6 +15,8 @@ const (
 	leaseMargin = 130 * time.Millisecond
 	// catchUpTimeout is how long a new subscription waits in an undivided mesh before it shows an outdated value. No peer is fetching the feed then.
 	catchUpTimeout = requestTimeout + FreshnessBound
+	// intactWaitTime is how long an old value of intact storage waits for the mesh. The driver cannot see a run of another release or container.
+	intactWaitTime = 4 * time.Second
 	// floorReviewInterval is the time between two comparisons of a live record with a restored one that outranks it.
 	floorReviewInterval = 2 * time.Second
 	// overlapMargin keeps the errors of link offsets from making consecutive requests seem to overlap.
@@ -37,6 +39,8 @@ type display struct {
 	floor        *floor
 	forks        *displayedForks
 	restoredLag  *restoredLag
+	// isCopyWithoutRecord means that the storage is a copy that has no usable record of the feed.
+	isCopyWithoutRecord bool
 }
 
 // floor exists while display.displayed is the restored record. Its origin is unknown, so the mesh may overrule it.
@@ -44,6 +48,10 @@ type floor struct {
 	restoredAt, reviewedAt Time
 	// isOld means that the record's times or its age in storage show it to be out of date, and that the storage may have been rolled back.
 	isOld bool
+	// releaseAt is when an old value is displayed at the latest, or never.
+	releaseAt Time
+	// copyEvidence is used only if isFromCopy.
+	copyEvidence copyEvidence
 	// isFromCopy is SubscribeOptions.IsRestoredFromCopy.
 	isFromCopy bool
 	// isSigned means that the record has a valid signature of the provider, so that its position is certain.
@@ -60,7 +68,12 @@ func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 	f.display = display{epoch: options.RestoredEpoch, status: StatusUnconfirmed, displayedAt: p.now, catchUpUntil: p.now + catchUpTimeout}
 	if restored, err := record.Decode(options.Restored); err == nil && (!restored.HasContent || sha256.Sum256(restored.Content) == restored.Hash) {
 		isOld := options.IsRestoredFromCopy || options.RestoredAge > FreshnessBound || lease.IsExpiredAt(&f.descriptor.Contract, restored, p.getWallClock())
-		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld && !options.IsRestoredIntact, isFromCopy: options.IsRestoredFromCopy}
+		f.displayed, f.floor = restored, &floor{restoredAt: p.now, isOld: isOld, releaseAt: never, isFromCopy: options.IsRestoredFromCopy}
+		f.floor.copyEvidence.storedDelay = p.measureDelay(restored, options.RestoredAge)
+		if options.IsRestoredIntact {
+			// No other run fits after a write of this run, or after one that is so recent.
+			f.floor.isOld, f.floor.releaseAt = options.RestoredAge > max(FreshnessBound, p.now-p.startedAt), p.now+intactWaitTime
+		}
 		if options.RestoredAge > 0 {
 			f.servedBefore = max(p.now-options.RestoredAge, 0)
 		}
@@ -68,6 +81,8 @@ func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 			_, err := p.options.VerifyRecord(f.id, f.descriptor, options.Restored)
 			f.floor.isSigned = err == nil
 		}
+	} else if options.IsRestoredFromCopy {
+		f.isCopyWithoutRecord, f.catchUpUntil = true, max(f.catchUpUntil, p.startedAt+lagDoubtTime)
 	}
 	p.updateDisplay(f, OriginPeer)
 }
@@ -94,10 +109,11 @@ func (p *Peer) updateDisplay(f *feed, origin Origin) {
 func (p *Peer) showRecordOrStatus(f *feed, origin Origin) {
 	previousStatus := f.status
 	p.compareWithRestored(f)
+	p.updateCopyEvidence(f)
 	status, changeAt := p.evaluateLease(f)
 	isLive, isShown := status == StatusLive, false
 	if f.catchUpUntil != 0 && (p.mayMissResults(f) || f.isRestoredFromCopy()) {
-		f.catchUpUntil = p.now + catchUpTimeout
+		f.catchUpUntil = max(f.catchUpUntil, p.now+catchUpTimeout)
 	}
 	if f.catchUpUntil == 0 || !p.isOutdated(f) || p.now >= f.catchUpUntil {
 		if isShown = p.advanceDisplay(f, isLive); isShown {
@@ -141,11 +157,7 @@ func (p *Peer) isOutdated(f *feed) bool {
 		// The due time is only that of this side.
 		return true
 	}
-	if f.isRestoredFromCopy() && f.notice.leaseAt < p.startedAt {
-		// The response may be from a replica that is behind what an earlier run has shown.
-		return true
-	}
-	return f.proof == nil || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
+	return f.proof == nil || p.mayPrecedeLostRun(f) || dueAt < p.startedAt || p.now > max(f.notice.leaseAt, dueAt)+FreshnessBound
 }
 
 // isRestoredFromCopy reports whether the restored value may be below one that this peer has shown. Nothing is shown before a current record then.
@@ -158,11 +170,14 @@ func (p *Peer) releaseRestored(f *feed) bool {
 	isUnreachable := !f.isRestoredFromCopy() && p.join.joinedAt == 0 && (p.join.tracker.IsUnreachable() || p.join.joinFailureCount > 0)
 	// A current record that has not replaced the restored one may yet prove a restarted numbering, unless it was published earlier. A copy waits for any.
 	isWaiting := p.now < f.catchUpUntil && !isUnreachable && (p.isOutdated(f) || f.isRestoredFromCopy() || (f.floor != nil && !f.floor.isSigned && !p.isPublishedBeforeDisplayed(f)))
-	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld) {
+	if f.floor != nil && f.displayed.HasContent && (!isWaiting || !f.floor.isOld || p.now >= f.floor.releaseAt) {
 		return true
 	}
 	if p.now < f.catchUpUntil {
 		f.staleAt = min(cmp.Or(f.staleAt, never), f.catchUpUntil, p.now+floorReviewInterval)
+		if f.floor != nil && p.now < f.floor.releaseAt {
+			f.staleAt = min(f.staleAt, f.floor.releaseAt)
+		}
 	}
 	return false
 }

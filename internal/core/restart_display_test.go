@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestIntactValueIsShownAtOnceOnASideThatCannotFetch(t *testing.T) {
+func TestIntactValueIsShownWithinFourSecondsOnASideThatCannotFetch(t *testing.T) {
 	t.Parallel()
 	n, descriptor := newTestNetwork(t, 20), newTestDescriptor("eth")
 	id := n.subscribeAll(descriptor)
@@ -25,6 +25,7 @@ func TestIntactValueIsShownAtOnceOnASideThatCannotFetch(t *testing.T) {
 	restarted := n.addTab(Options{})
 	restarted.alterResponse = failRequest
 	restarted.subscribe(descriptor, SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second, IsRestoredIntact: true})
+	n.run(4*time.Second + time.Millisecond)
 	for end := n.now + time.Minute; n.now < end; n.run(sampleInterval) {
 		if value := restarted.values[id]; value.Record.Compare(stored) != 0 || value.Status == StatusLive {
 			t.Fatalf("the peer shows %+v, expected stale version %d", value, stored.Version)

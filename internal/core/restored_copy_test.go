@@ -103,3 +103,138 @@ func TestCopyCountsTheEpochsThatItHasMissed(t *testing.T) {
 func TestCopyOfASignedFeedCountsTheEpochsThatItHasMissed(t *testing.T) {
 	knownbug.ExpectFailure(t, "upgrade-4", "shows epoch 0 after epoch 2", func(t *testing.T) { requireEpochAfterRestore(t, "signed") })
 }
+
+// disks-3. A run of another release or container has not updated the driver's evidence.
+func TestOldValueThatSeemsIntactWaitsForTheMesh(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 3)
+	s := newTestSource(n, 2*time.Second, "times")
+	id := n.subscribeAll(s.descriptor)
+	n.run(20 * time.Second)
+	snapshot := n.tabs[0].values[id]
+	n.run(20 * time.Second)
+	shownVersion, tab := n.tabs[0].values[id].Record.Version, n.addTab(Options{})
+	tab.subscribe(s.descriptor, SubscribeOptions{Restored: snapshot.Record.Encoded, RestoredAge: 20 * time.Second, IsRestoredIntact: true})
+	if first := s.runUntilFirstValue(tab, time.Minute); first.Record == nil || first.Record.Version < shownVersion {
+		t.Errorf("the first value is %+v, expected at least version %d", first.Record, shownVersion)
+	}
+}
+
+func TestIntactValueOfTheLastFiveSecondsOrOfThisRunIsShownAtOnce(t *testing.T) {
+	t.Parallel()
+	n := newTestNetwork(t, 1)
+	s := newTestSource(n, 2*time.Second, "times")
+	id := n.subscribeAll(s.descriptor)
+	n.run(20 * time.Second)
+	stored, running := n.tabs[0].values[id].Record, n.addTab(Options{})
+	n.run(time.Minute)
+	for age, tab := range map[time.Duration]*testTab{FreshnessBound: n.addTab(Options{}), 50 * time.Second: running} {
+		tab.subscribe(s.descriptor, SubscribeOptions{IsPrivate: true, Restored: stored.Encoded, RestoredAge: age, IsRestoredIntact: true})
+		if value := tab.values[id]; value.Record == nil || value.Origin != OriginStorage {
+			t.Errorf("age %v: got %+v, expected the stored value", age, value)
+		}
+	}
+}
+
+func TestSnapshotThatSeemsIntactIsNotShownWithoutTheMesh(t *testing.T) {
+	knownbug.ExpectFailure(t, "disks-3", "shows the snapshot's version", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		s := newTestSource(n, 2*time.Second, "times")
+		id := n.subscribeAll(s.descriptor)
+		n.run(20 * time.Second)
+		snapshot := n.tabs[0].values[id]
+		n.run(20 * time.Second)
+		n.respond = func(*Descriptor) FetchResult { return FetchResult{Outcome: OutcomeFailed} }
+		for _, tab := range n.tabs {
+			tab.isStopped, tab.isOnTracker = true, false
+		}
+		tab := n.addTab(Options{})
+		tab.subscribe(s.descriptor, SubscribeOptions{Restored: snapshot.Record.Encoded, RestoredAge: 20 * time.Second, IsRestoredIntact: true})
+		if first := s.runUntilFirstValue(tab, 10*time.Second); first.Record != nil {
+			t.Errorf("the peer shows the snapshot's version %d", first.Record.Version)
+		}
+	})
+}
+
+// respondWithLag makes the provider's data and times lag behind its Date header.
+func (s *testSource) respondWithLag(lag time.Duration) {
+	n := s.network
+	n.respond = func(*Descriptor) FetchResult {
+		result := n.buildEarlier(lag, s.build)
+		result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
+		return result
+	}
+}
+
+// disks-1.
+func TestCopyShowsADelayedOrRestingFeed(t *testing.T) {
+	for name, timeout := range map[string]time.Duration{"delayed": 30 * time.Second, "resting": 70 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 3)
+			s := newTestSource(n, 2*time.Second, "times")
+			n.run(6 * time.Minute)
+			if s.respondWithLag(5 * time.Minute); name == "resting" {
+				resting := n.respond(s.descriptor)
+				resting.AsOf, resting.Date = 0, 0
+				n.respond = func(*Descriptor) FetchResult { return resting }
+			}
+			id := n.subscribeAll(s.descriptor)
+			n.run(30 * time.Second)
+			backup := n.tabs[0].values[id]
+			n.run(time.Minute)
+			shownVersion := n.tabs[0].values[id].Record.Version
+			if first := s.runUntilFirstValue(s.subscribeFromCopy(backup), timeout); first.Record == nil || first.Record.Version < shownVersion {
+				t.Errorf("the first value within %v is %+v, expected at least version %d", timeout, first.Record, shownVersion)
+			}
+		})
+	}
+}
+
+// disks-7, and the limit of the fix of disks-1.
+func TestCopyWaitsForALaggingReplicaToPassTheStart(t *testing.T) {
+	for name, lag := range map[string]time.Duration{"without a record": 20 * time.Second, "with a record": 3 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newTestNetwork(t, 3)
+			s := newTestSource(n, 2*time.Second, "times")
+			id := n.subscribeAll(s.descriptor)
+			n.run(20 * time.Second)
+			options := SubscribeOptions{IsRestoredFromCopy: true}
+			if name == "with a record" {
+				options.Restored, options.RestoredAge = n.tabs[0].values[id].Record.Encoded, 4*time.Minute
+			}
+			n.run(4 * time.Minute)
+			shownVersion := n.tabs[0].values[id].Record.Version
+			for _, tab := range n.tabs {
+				tab.isStopped, tab.isOnTracker = true, false
+			}
+			s.respondWithLag(lag)
+			tab := n.addTab(Options{})
+			tab.subscribe(s.descriptor, options)
+			if first := s.runUntilFirstValue(tab, lag+time.Minute); first.Record == nil || first.Record.Version < shownVersion {
+				t.Errorf("the first value is %+v, expected at least version %d", first.Record, shownVersion)
+			}
+		})
+	}
+}
+
+// A private feed's round starts at epoch 0, and no other peer has counted its epochs.
+func TestCopyOfAPrivateFeedCountsTheEpochsThatItHasMissed(t *testing.T) {
+	knownbug.ExpectFailure(t, "disks-11", "shows epoch 0 after epoch 1", func(t *testing.T) {
+		n := newTestNetwork(t, 1)
+		s := newTestSource(n, 2*time.Second, "times")
+		id := s.descriptor.ComputeID("test")
+		n.tabs[0].subscribe(s.descriptor, SubscribeOptions{IsPrivate: true})
+		n.run(time.Minute)
+		backup := n.tabs[0].values[id]
+		n.run(time.Minute)
+		s.shift -= 20
+		s.requireRecovery(time.Minute)
+		tab := n.addTab(Options{})
+		tab.subscribe(s.descriptor, SubscribeOptions{IsPrivate: true, Restored: backup.Record.Encoded, RestoredAge: time.Minute, IsRestoredFromCopy: true})
+		if first, shownEpoch := s.runUntilFirstValue(tab, time.Minute), n.tabs[0].values[id].Epoch; first.Record != nil && first.Epoch < shownEpoch {
+			t.Errorf("the peer shows epoch %d after epoch %d", first.Epoch, shownEpoch)
+		}
+	})
+}

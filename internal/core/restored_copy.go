@@ -1,0 +1,56 @@
+package core
+
+import (
+	"cmp"
+	"time"
+)
+
+// The run that followed a backup can have shown whatever the provider had served before this peer started. A response whose lease
+// ends before the start may therefore be a lagging replica's. Delayed data and a feed that rests have such leases too.
+
+// delayTolerance is how much the delay of a feed with delayed data varies between responses.
+const delayTolerance = 20 * time.Second
+
+// copyEvidence tells a delayed or resting feed from a lagging replica while the restored record is from a copy.
+type copyEvidence struct {
+	// storedDelay is the result of measureDelay for the restored record.
+	storedDelay time.Duration
+	// latest has been the feed's content since unchangedSince.
+	latest         *Record
+	unchangedSince Time
+}
+
+// measureDelay returns how far the provider's time in r was behind the wall clock age ago. It is zero or less if that is unknown.
+func (p *Peer) measureDelay(r *Record, age time.Duration) time.Duration {
+	providerTime := cmp.Or(r.AsOf, r.PublishedAt)
+	if providerTime == 0 {
+		return 0
+	}
+	return time.Duration(max(p.getWallClock()-age.Milliseconds()-providerTime, 0)) * time.Millisecond
+}
+
+func (p *Peer) updateCopyEvidence(f *feed) {
+	if !f.isRestoredFromCopy() || f.proof == nil {
+		return
+	}
+	if e := &f.floor.copyEvidence; e.latest == nil || e.latest.Hash != f.proof.Hash || e.latest.PublishedAt != f.proof.PublishedAt {
+		e.latest, e.unchangedSince = f.proof, p.now
+	}
+}
+
+// mayPrecedeLostRun reports whether the storage is a copy, and f.proof, which must not be nil, may be behind what a run after the backup has shown.
+func (p *Peer) mayPrecedeLostRun(f *feed) bool {
+	if f.notice.leaseAt >= p.startedAt {
+		return false
+	}
+	if !f.isRestoredFromCopy() {
+		// Without a record nothing shows the feed's usual delay, so the wait is bounded.
+		return f.isCopyWithoutRecord && p.now < p.startedAt+lagDoubtTime
+	}
+	e := &f.floor.copyEvidence
+	hasUsualDelay := e.storedDelay > lagDoubtTime && f.notice.checkedAt >= p.startedAt+delayTolerance &&
+		(p.measureDelay(f.proof, p.now-f.notice.checkedAt)-e.storedDelay).Abs() <= delayTolerance
+	// Only as_of tells a stuck replica from a feed that rests.
+	isResting := f.proof.AsOf == 0 && e.latest != nil && p.now-e.unchangedSince >= lagDoubtTime
+	return !hasUsualDelay && !isResting
+}
