@@ -6,7 +6,7 @@
 
 **Cause.** `checkCatchUp` required progress in every 20 s.
 
-**Fix.** For up to 10 minutes the floor also stays while the publish times are at most 10 minutes apart, or the versions could still reach it if the next one arrived now.
+**Fix.** For up to 10 minutes the floor also stays while the responses could reach it in 10 minutes if the next version arrived now. The publish times give the rate, or else the progress so far.
 
 **Test.** `TestHiddenValueStaysTheFloorWhileAReplicaOfASlowFeedIsOneVersionBehind`.
 

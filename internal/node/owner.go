@@ -179,14 +179,14 @@ func (f *foreignFloor) mayBeSlowReplica(latest, target *core.Record) bool {
 	if elapsed >= maxCatchUpTime || latest.Version >= target.Version {
 		return false
 	}
-	progress := max(float64(latest.Version)-float64(f.firstChecked.Version), 0)
+	progress, distance := max(float64(latest.Version)-float64(f.firstChecked.Version), 0), float64(target.Version-latest.Version)
 	if latest.PublishedAt != 0 && target.PublishedAt != 0 {
-		if distance := target.PublishedAt - latest.PublishedAt; distance <= maxCatchUpTime.Milliseconds() || progress > 0 {
-			return distance > 0 && distance <= maxCatchUpTime.Milliseconds()
-		}
+		// The next version can arrive now, and each further one takes the average interval.
+		intervalMs := float64(target.PublishedAt-latest.PublishedAt) / distance
+		return intervalMs > 0 && (distance-1)*intervalMs <= float64(maxCatchUpTime.Milliseconds())
 	}
 	// The highest rate that the responses allow is that of a next version which is about to arrive.
-	return float64(target.Version-latest.Version)*elapsed.Seconds() <= (progress+1)*maxCatchUpTime.Seconds()
+	return distance*elapsed.Seconds() <= (progress+1)*maxCatchUpTime.Seconds()
 }
 
 // confirmRestored ends the hiding of restored if response, the latest one of a private feed, has its version and content. It need not be live.

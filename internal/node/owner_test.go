@@ -88,6 +88,7 @@ func TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt(t *
 		{core.Record{Version: 1022}, core.Record{Version: 1042}, true},
 		{core.Record{Version: 1042}, core.Record{Version: 1042}, false},
 		{core.Record{Version: 7}, core.Record{Version: 27}, false},
+		{core.Record{Version: 1075, PublishedAt: 1000}, core.Record{Version: 1075, PublishedAt: 1000}, false},
 		{core.Record{Version: 7, PublishedAt: 800_000}, core.Record{Version: 8, PublishedAt: 820_000}, true},
 		{core.Record{Version: 1022, PublishedAt: 1000}, core.Record{Version: 1042, PublishedAt: 21_000}, false},
 	} {
