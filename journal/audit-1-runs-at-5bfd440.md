@@ -43,3 +43,13 @@ It needs no overloaded machine. With responses 0.5 or 1 s slower it reached 33 a
 
 The tester of the last fixes (a model) ran its own load and checker at the same commit. Content, order, leases, `saved` and `Get` held. Two stopped feeds had 28 and 27 requests for one version, in bursts after restarts that mostly had [empty or old disks](audit-1-counts-after-lost-disks.md).
 An earlier run had 5 of 5,004 calls of `Get` take 11 to 19 s after all peers restarted (K11), and its fault script flagged 28 replaced contents from `Get`, whose replacements were [unsaved values of the direct fallback](replacement-lost-to-a-late-confirmation.md#the-direct-fallback).
+
+## `unreliable` at 1644b42
+
+Seed 631 with `--provider-date`, on 8 cores of a busy machine (timers up to 353 ms late). `saved`, `retrieval`, `no_loss` and `latest_content` had no violation, so the failed calls above came from the overload on 4 cores. It failed three checks, none of them traced:
+
+| check | finding |
+| --- | --- |
+| `recovery` | 15 of 852 subscriptions were not live in the last 25 s, among them those of two feeds behind caches. |
+| `progress` | One batched feed without timing ended with a version from 276 s of 600. |
+| `wrong_version` | 4 clients followed a batched feed's restarted numbering after up to 46 s, against 25. |
