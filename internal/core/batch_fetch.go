@@ -257,6 +257,8 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if observed.Share = answer.Share; item.MayPollOften(answer, o.verdict) {
 		observed.Budget = min(observed.Budget*float64(max(answer.WatchedCount/2, 1)), maxItemBudget)
 	}
+	// Only an older item can show that a lasting lag of its batch has ended, so it does not back off while the others are sampled.
+	observed.HasSampledSibling = result.isOutdated && item.HasLastingRegression(p.now) && slices.ContainsFunc(q.batch.items, (*batch.Item).IsSampledWithoutRegression)
 	foundAt, updateCount := item.Ledger.GetFoundTime(), item.Plan.CountUpdates(&item.Contract, &observed)
 	isRestored, hasEarlierRun := isRestoredItemVersion(view, item, current), item.GetRestoredKey() != 0
 	item.Ledger.CopyBalance(&group.election.ledger)

@@ -126,6 +126,21 @@ func TestQuietBatchIsLiveOnceItsOlderItemsReturn(t *testing.T) {
 	})
 }
 
+func TestSampledBatchIsLiveSoonAfterALongLag(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []time.Duration{25 * time.Second, 45 * time.Second, 90 * time.Second, 5 * time.Minute} {
+		t.Run(duration.String(), func(t *testing.T) {
+			runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+				b.requireLiveness(3, false, duration)
+				b.versions[1], b.versions[2] = 101, 101
+				b.run(FreshnessBound)
+				b.requireLiveness(1, true, time.Second)
+				b.requireLiveness(3, true, time.Minute)
+			})
+		})
+	}
+}
+
 func TestItemFirstRequestedFromALaggingReplicaDoesNotVouchForIt(t *testing.T) {
 	runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
 		b.addItem(nil)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
@@ -36,7 +37,7 @@ func (t *Table) ObserveVersions(readings []Reading, now wire.Time) (isOutdated b
 			olderCount++
 		}
 	}
-	absentCount, isLagUnrefuted := 0, false
+	absentCount, wentBackCount, isLagUnrefuted := 0, 0, false
 	for _, i := range t.items {
 		e := &i.Evidence
 		if !e.HasOlderVersion() {
@@ -51,10 +52,15 @@ func (t *Table) ObserveVersions(readings []Reading, now wire.Time) (isOutdated b
 		if isAbsent {
 			absentCount++
 		}
-		isLagUnrefuted = isLagUnrefuted || (e.Regression == lease.RegressionSeen && (isAbsent || (index >= 0 && readings[index].isOlder())))
+		isOlder := index >= 0 && readings[index].isOlder()
+		// A sampled item starts to back off only now, and its first retries must not make the others stale again.
+		if isOlder && e.Regression == lease.RegressionRefuted && i.Contract.Timing == record.TimingSampled && now-e.CheckedAt > lease.FreshnessBound {
+			wentBackCount++
+		}
+		isLagUnrefuted = isLagUnrefuted || (e.Regression == lease.RegressionSeen && (isAbsent || isOlder))
 	}
 	if !isLagUnrefuted {
-		absentCount = 0
+		olderCount, absentCount = olderCount-wentBackCount, 0
 	}
 	return olderCount+absentCount >= max(2, (len(readings)+absentCount)/8)
 }
@@ -77,4 +83,14 @@ func (r *Reading) getGenerationBound(now wire.Time) (at wire.Time, isBound bool)
 	}
 	// The replica that lacked the known version has caught up with it, or another one answers.
 	return e.GetKnownTime(), e.HasOlderVersion()
+}
+
+// IsSampledWithoutRegression reports whether the feed is requested in every period, also while its batch is outdated.
+func (i *Item) IsSampledWithoutRegression() bool {
+	return i.Contract.Timing == record.TimingSampled && i.known != nil && !i.hasFailed && !i.Evidence.HasOlderVersion()
+}
+
+// HasLastingRegression reports whether the feed's older versions have outlasted its lease, and no other item has refuted them.
+func (i *Item) HasLastingRegression(now wire.Time) bool {
+	return i.Evidence.Regression == lease.RegressionSeen && now-i.Evidence.CheckedAt > lease.FreshnessBound
 }

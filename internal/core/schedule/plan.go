@@ -29,6 +29,8 @@ type Observation struct {
 	HeldTag VersionTag
 	// IsHeartbeat means that the request is a long poll that stays open.
 	IsHeartbeat bool
+	// HasSampledSibling means that the response counts as a sample of another feed of its batch, so that naming this one costs no request.
+	HasSampledSibling bool
 	// ServedAt estimates when the request reached the provider, or when the provider answered a long poll.
 	ServedAt wire.Time
 	// LeaseAt is the earliest time at which a version after Current can exist.
@@ -188,7 +190,7 @@ func (p *Plan) observeCache(contract *record.Contract, o *Observation) {
 
 // isSample reports whether o counts as an update although it has no newer content. Behind caches many samples are older than the last.
 func isSample(contract *record.Contract, o *Observation) bool {
-	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && o.HasAge))
+	return contract.Timing == record.TimingSampled && (o.Verdict == record.VerdictSame || (o.Verdict == record.VerdictLagging && (o.HasAge || o.HasSampledSibling)))
 }
 
 // getPublishBound returns the earliest time at which o.Current can have been published.
