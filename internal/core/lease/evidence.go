@@ -242,6 +242,7 @@ func (e *Evidence) forgetPhase(contract *record.Contract, o *Observation) {
 func (e *Evidence) observePublication(contract *record.Contract, known, fetched *record.Record, o *Observation) {
 	unknown := o.ReceivedAt - unknownAge
 	interval, before, slotCount := getMinInterval(contract, 0), o.ReceivedAt, time.Duration(1)
+	var narrowing time.Duration
 	if known.PublishedAt != 0 && fetched.PublishedAt != 0 {
 		interval = toDuration(fetched.PublishedAt - known.PublishedAt)
 		carried := e.publishedBefore + interval + interval/driftDivisor
@@ -253,7 +254,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		}
 		e.observeLateness(contract, interval)
 		if hasHint(contract, known) && fetched.AsOf == 0 {
-			e.observeHintDelay(contract, known, fetched)
+			narrowing = e.observeHintDelay(contract, known, fetched)
 		} else {
 			e.observeDelay(contract, interval, toDuration(fetched.PublishedAt-known.AsOf))
 		}
@@ -268,7 +269,7 @@ func (e *Evidence) observePublication(contract *record.Contract, known, fetched 
 		e.LagSeenAt = o.ReceivedAt
 	}
 	shift := interval - interval/driftDivisor
-	candidates := [...]wire.Time{e.publishedAfter[0] + shift, e.publishedAfter[1] + shift, e.confirmedAt}
+	candidates := [...]wire.Time{e.publishedAfter[0] + shift - narrowing, e.publishedAfter[1] + shift - narrowing, e.confirmedAt}
 	foundAt := e.limitFoundTime(limit - e.getWindow())
 	e.countLateMiss(shift, e.limitFoundTime(before))
 	e.countLateHit(contract, fetched, before, o)
@@ -305,13 +306,16 @@ func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf t
 	e.minDelay, e.maxDelay = minDelay, maxDelay
 }
 
-// observeHintDelay narrows the window of a hinted feed: the jitter that its publish times show cannot also follow them.
+// observeHintDelay sets the window of a hinted version: the jitter that its own publish time shows cannot also follow that.
+// It returns by how much the window has shrunk, which a miss of an earlier version may have used.
 // Whole seconds may come from rounding, and a version after a skipped one had another hint.
-func (e *Evidence) observeHintDelay(contract *record.Contract, known, fetched *record.Record) {
-	delay := toDuration(fetched.PublishedAt - known.NextAt)
-	if delay%resolution != 0 && delay <= contract.Jitter && delay < cmp.Or(contract.MinInterval, toDuration(known.NextAt-known.PublishedAt)) {
-		e.minDelay = max(e.minDelay, delay)
+func (e *Evidence) observeHintDelay(contract *record.Contract, known, fetched *record.Record) (narrowing time.Duration) {
+	delay := max(toDuration(fetched.PublishedAt-known.NextAt), 0)
+	if delay%resolution == 0 || delay > contract.Jitter || delay >= cmp.Or(contract.MinInterval, toDuration(known.NextAt-known.PublishedAt)) {
+		delay = 0
 	}
+	narrowing, e.minDelay = max(delay-e.minDelay, 0), delay
+	return narrowing
 }
 
 // extendByClock converts the provider's times.

@@ -27,6 +27,12 @@ func TestHintedLeaseEndsInTimeWhateverThePublishTimesRound(t *testing.T) {
 	}{
 		"exact":       {3 * time.Second, func(p *publication) { p.stampedAt = p.visibleAt }},
 		"slot starts": {3 * time.Second, func(*publication) {}},
+		"slot starts and a few exact times": {3 * time.Second, func(p *publication) {
+			if p.visibleAt-p.dueAt > 2500*time.Millisecond {
+				p.stampedAt = p.visibleAt
+			}
+		}},
+		"times within the jitter": {3 * time.Second, func(p *publication) { p.stampedAt += (p.visibleAt - p.stampedAt) / 2 }},
 		"whole seconds": {time.Second, func(p *publication) {
 			p.stampedAt = (p.visibleAt + time.Hour).Truncate(time.Second) - time.Hour
 			p.dueAt = p.stampedAt

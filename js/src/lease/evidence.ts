@@ -230,6 +230,7 @@ export class Evidence {
     const { contract } = this;
     let interval = getMinInterval(contract, 0);
     let before = receivedAt;
+    let narrowing = 0;
     if (known.publishedAt && fetched.publishedAt) {
       interval = fetched.publishedAt - known.publishedAt;
       const carried = this.publishedBefore + interval + interval / DRIFT_DIVISOR;
@@ -239,7 +240,7 @@ export class Evidence {
       const publishedAt = fetched.publishedAt + this.lateness.duration;
       if (publishedAt < getEarliestNext(contract, known, this.maxDelay)) this.noteEarliness(getEarliestNext(contract, known, this.minDelay) - publishedAt, receivedAt);
       this.lateness.observe(contract, interval, this.minDelay, this.maxDelay);
-      if (hasHint(contract, known) && !fetched.asOf) this.observeHintDelay(known, fetched);
+      if (hasHint(contract, known) && !fetched.asOf) narrowing = this.observeHintDelay(known, fetched);
       else this.observeDelay(interval, fetched.publishedAt - known.asOf);
     } else if (contract.timing !== 'sampled' && !fetched.asOf) {
       this.noteEarliness(this.publishedAfter[0] + getMinInterval(contract, this.maxDelay) - receivedAt, receivedAt);
@@ -250,7 +251,7 @@ export class Evidence {
     const limit = before + this.maxDelay - this.minDelay;
     const [, isTimed] = getMaxInterval(contract, fetched);
     const shift = interval - interval / DRIFT_DIVISOR;
-    const candidates = [this.publishedAfter[0] + shift, this.publishedAfter[1] + shift, this.confirmedAt];
+    const candidates = [this.publishedAfter[0] + shift - narrowing, this.publishedAfter[1] + shift - narrowing, this.confirmedAt];
     if (contract.timing !== 'sampled' && fetched.publishedAt && !fetched.asOf) {
       // A response lacked a version that existed, by an earlier arrival or by the provider's clock.
       const isExact = !isTimed && (fetched.publishedAt - known.publishedAt) % RESOLUTION !== 0;
@@ -317,11 +318,15 @@ export class Evidence {
     [this.minDelay, this.maxDelay] = timing === 'declared' && 2 * jitter < period && this.earliness === 0 && low <= high ? [low, high] : [0, jitter];
   }
 
-  /** Narrows the window of a hinted feed: the jitter that its publish times show cannot also follow them. Whole seconds may come from rounding, and a version after a skipped one had another hint. */
-  private observeHintDelay(known: Sample, fetched: Sample): void {
-    const { jitter, minInterval } = this.contract;
+  /**
+   * Sets the window of a hinted version: the jitter that its own publish time shows cannot also follow that. Whole seconds may come from rounding, and a version after a skipped one had another hint.
+   * Returns by how much the window has shrunk, which a miss of an earlier version may have used.
+   */
+  private observeHintDelay(known: Sample, fetched: Sample): number {
+    const { minDelay, contract: { jitter, minInterval } } = this;
     const delay = fetched.publishedAt - known.nextAt;
-    if (delay % RESOLUTION !== 0 && delay <= jitter && delay < (minInterval || known.nextAt - known.publishedAt)) this.minDelay = Math.max(this.minDelay, delay);
+    this.minDelay = delay % RESOLUTION !== 0 && delay <= jitter && delay < (minInterval || known.nextAt - known.publishedAt) ? Math.max(delay, 0) : 0;
+    return Math.max(this.minDelay - minDelay, 0);
   }
 
   /** Converts the provider's times. */
