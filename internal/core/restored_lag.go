@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 )
 
@@ -19,6 +20,8 @@ const (
 type restoredLag struct {
 	restored              *Record
 	restoredAt, checkedAt Time
+	// storedAt is a time at which restored existed, or zero. If only that is known, checkedAt is zero.
+	storedAt Time
 }
 
 // versionSample is a version and the time of the request that returned it.
@@ -30,6 +33,9 @@ type versionSample struct {
 // compareWithRestored notes what f.record shows about the provider while the restored value is displayed.
 func (p *Peer) compareWithRestored(f *feed) {
 	s := f.floor
+	if s != nil && f.restoredLag == nil && f.servedBefore != 0 {
+		f.restoredLag = &restoredLag{restored: &Record{Version: f.displayed.Version, Hash: f.displayed.Hash}, storedAt: f.servedBefore}
+	}
 	if s == nil || f.record == nil || f.notice.checkedAt <= s.restoredAt {
 		return
 	}
@@ -38,20 +44,28 @@ func (p *Peer) compareWithRestored(f *feed) {
 		isBehind = p.isPublishedBeforeDisplayed(f)
 	}
 	if isBehind && f.notice.checkedAt-s.restoredAt >= FreshnessBound {
-		f.restoredLag = &restoredLag{f.displayed, s.restoredAt, f.notice.checkedAt}
+		f.restoredLag = &restoredLag{f.displayed, s.restoredAt, f.notice.checkedAt, f.servedBefore}
 	}
 	if f.record.Version > f.displayed.Version && (s.firstHigher.checkedAt == 0 || f.record.Version < s.firstHigher.version) {
 		s.firstHigher = versionSample{f.record.Version, f.notice.checkedAt}
 	}
 }
 
-// limitRestoredLease returns leaseAt, or an earlier time if f.record is the restored content and a lagging replica has only just reached it.
+// limitRestoredLease returns leaseAt, or an earlier time if f.record is the restored content and a lagging replica has only just reached it,
+// or the contract has required a newer version since it was stored.
 func (f *feed) limitRestoredLease(leaseAt Time) Time {
 	lag := f.restoredLag
-	if lag == nil || f.proof.AsOf != 0 || f.notice.checkedAt-lag.checkedAt >= lagDoubtTime {
+	if lag == nil || f.proof.AsOf != 0 {
 		return leaseAt
 	}
 	if isUnversioned := f.descriptor.Contract.IsUnversioned; (isUnversioned && f.proof.Hash != lag.restored.Hash) || (!isUnversioned && f.proof.Version != lag.restored.Version) {
+		return leaseAt
+	}
+	// Content without versions can return to the stored one.
+	if lag.storedAt != 0 && !f.descriptor.Contract.IsUnversioned && f.proof.Hash == lag.restored.Hash {
+		leaseAt = min(leaseAt, lease.GetReceiptLimit(&f.descriptor.Contract, f.proof, lag.storedAt))
+	}
+	if lag.checkedAt == 0 || f.notice.checkedAt-lag.checkedAt >= lagDoubtTime {
 		return leaseAt
 	}
 	return min(leaseAt, f.notice.checkedAt-(lag.checkedAt-lag.restoredAt))

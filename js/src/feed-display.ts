@@ -2,6 +2,7 @@ import { areBytesEqual } from './bytes.ts';
 import { Contradiction } from './contradiction.ts';
 import { Deadline } from './deadline.ts';
 import type { DirectResult } from './direct/fetch-reading.ts';
+import { getReceiptLimit } from './direct/first-receipt.ts';
 import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
@@ -115,7 +116,7 @@ export class FeedDisplay<T> {
   /** Returns the time for which `value` stays live; zero or less if it is stale. */
   getRemainingLeaseMs(): number {
     const { direct, mesh } = this.confirmations;
-    return Math.max(direct?.lease?.getRemainingMs() ?? 0, mesh?.lease?.getRemainingMs() ?? 0);
+    return Math.max(direct?.lease?.getRemainingMs() ?? 0, Math.min(mesh?.lease?.getRemainingMs() ?? 0, this.getMaxMeshLeaseMs()));
   }
 
   /** Replaces the transport's earlier candidate, if that is not shown yet. */
@@ -136,6 +137,13 @@ export class FeedDisplay<T> {
   reconsider(): void {
     this.needsProcessing = this.pending.size > 0;
     if (this.needsProcessing && !this.isProcessing) void this.processCandidates();
+  }
+
+  /** Returns the time until a version that the mesh has only confirmed is overdue. The core does not know when a poll returned it, and the page knows no record's hint. */
+  private getMaxMeshLeaseMs(): number {
+    const { lastEntry: last, storedAt, feed } = this;
+    if (!last || last.asOf || storedAt === undefined || this.deliveredAt !== undefined || !feed.isVersioned || feed.contract.timing === 'hint') return Infinity;
+    return getReceiptLimit(feed.contract, toSample(last), storedAt) + FRESHNESS_BOUND_MS - Date.now();
   }
 
   private async restore(): Promise<void> {

@@ -30,6 +30,22 @@ test.for([
   expect(states.at(-1)).toBe('live v2 100');
 });
 
+test.for([
+  [2000, 'live v1 100'],
+  [15_000, 'stale expired v1 100'],
+] as const)('tabs-10: the mesh confirms a version that was first polled %d ms ago', async ([ageMs, expectedState]) => {
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ timing: { mode: 'declared', periodMs: 4000, jitterMs: 200 } })];
+  await watchFeed(mesh, feed);
+  await advance(ageMs);
+  mesh.close();
+  const states = await watchFeed(openMesh({ mode: 'mesh' }), feed);
+  await getWorker().display(1, 100);
+  expect(states.at(-1)?.replace('unconfirmed', 'expired')).toBe(expectedState);
+  expect(listLive(states)).toEqual(listLive([expectedState]));
+  await getWorker().display(2, 100);
+  expect(states.at(-1)).toBe('live v2 100');
+});
+
 test('a stored version that is not overdue is live after a reload', async () => {
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ timing: { mode: 'declared', periodMs: 12_000 } })];
   await watchFeed(mesh, feed);

@@ -1,0 +1,41 @@
+package core
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+)
+
+// tabs-10.
+func TestRestoredVersionIsNotLiveOnceItIsOverdue(t *testing.T) {
+	const period = 20 * time.Second
+	for _, age := range []time.Duration{time.Second, 45 * time.Second} {
+		runWithAndWithoutBatches(t, age.String(), func(t *testing.T, batchLimit int) {
+			n := newTestNetwork(t, 1)
+			s := newOrderedSource(n, Contract{}, batchLimit)
+			s.descriptor.Contract = Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond}
+			s.id = s.descriptor.ComputeID("test")
+			n.run(time.Minute)
+			version := uint64(100)
+			n.respond = func(*Descriptor) FetchResult { return FetchResult{Version: version, Content: fmt.Append(nil, version)} }
+			restored := Record{Version: version, Content: fmt.Append(nil, version), HasContent: true}
+			restored.Hash = sha256.Sum256(restored.Content)
+			watcher := n.tabs[0]
+			watcher.subscribe(s.descriptor, SubscribeOptions{Restored: restored.Encode(), RestoredAge: age, ResolveItem: func(string) *Descriptor { return s.descriptor }})
+			if liveTime := n.measureLiveTime(watcher, s.id, period); (liveTime > 0) != (age < period) {
+				t.Errorf("a version that was stored %v ago was live for %v", age, liveTime)
+			}
+			var liveTime time.Duration
+			for range 6 {
+				version++
+				liveTime += n.measureLiveTime(watcher, s.id, period)
+			}
+			if liveTime < period {
+				t.Errorf("the next 6 versions were live for %v, expected at least %v", liveTime, period)
+			}
+		})
+	}
+}
