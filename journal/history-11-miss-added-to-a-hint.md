@@ -8,7 +8,7 @@
 The property test had no jitter in its hinted feeds.
 
 **Fix.** In Go and TypeScript, that interval is shortened by the window in which a version can follow its publish time, as a declared period is. The calendar's bound keeps the whole interval.
-The window is the jitter, less the largest delay from a hint to its publish time that is no whole second, so exact times cost little.
+The window is the jitter, less the delay from a hint to its publish time if that is no whole second. The costs below were measured with the largest delay of any version, which tabs-9 replaced.
 
 **Tests.** `TestHintedLeaseEndsInTimeWhateverThePublishTimesRound`, and two cases in `testdata/lease-cases.json`.
 

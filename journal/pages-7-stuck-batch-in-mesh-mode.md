@@ -15,4 +15,4 @@ Keeping the refused items in every request was rejected: it would name their ver
 **Tests.** `internal/core/lagging_batch_test.go`.
 
 **Cost.** Simulated with 2% of the responses lagging (100 tabs, 200 feeds, seeds 1 to 4): 6.0, 7.6, 10.7 and 6.9% stale before, and 6.4, 7.8, 8.5 and 6.8% after, for the same bill.
-After a long episode, a batch in which nothing changes is stale until its older items are requested again. If two items have gone back for good, it is stale until any item changes, as a polled one is (hooks-4).
+After a long episode, a batch in which nothing changes is stale until its older items are requested again, which a sampled batch does at once (tabs-6). If two items have gone back for good, it is stale until any item changes, as a polled one is (hooks-4).

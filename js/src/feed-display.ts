@@ -142,7 +142,7 @@ export class FeedDisplay<T> {
   /** Returns the time until a version that the mesh has only confirmed is overdue. The core does not know when a poll returned it, and the page knows no record's hint. */
   private getMaxMeshLeaseMs(): number {
     const { lastEntry: last, storedAt, feed } = this;
-    if (!last || last.asOf || storedAt === undefined || this.deliveredAt !== undefined || !feed.isVersioned || feed.contract.timing === 'hint') return Infinity;
+    if (!last || last.asOf || storedAt === undefined || this.deliveredAt !== undefined || !feed.isVersioned || (feed.contract.timing === 'hint' && last.publishedAt)) return Infinity;
     return getReceiptLimit(feed.contract, toSample(last), storedAt) + FRESHNESS_BOUND_MS - Date.now();
   }
 

@@ -3,6 +3,7 @@
 import { expect, test, vi } from 'vitest';
 import { httpSource, type Feed, type Mesh } from '../src/index.ts';
 import { ValueStore } from '../src/value-store.ts';
+import { Outbox } from '../src/worker/outbox.ts';
 import { advance, declarePrices, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 const listLive = (states: string[]): string[] => states.filter((state) => state.startsWith('live '));
@@ -44,6 +45,17 @@ test.for([
   expect(listLive(states)).toEqual(listLive([expectedState]));
   await getWorker().display(2, 100);
   expect(states.at(-1)).toBe('live v2 100');
+});
+
+test.fails('tabs-10: a version that the Worker stores again after a reload keeps the date of its first receipt', async () => {
+  const [content, firstStoredAt] = [new Uint8Array([1]), Date.now()];
+  for (let loadCount = 0; loadCount < 2; loadCount++) {
+    const outbox = new Outbox(() => undefined);
+    outbox.setStorageKey(1, 'feed');
+    outbox.postFeedMessage({ type: 'record', handle: 1, origin: 'provider', entry: { epoch: 0, version: 1n, revision: 0n, content, record: content, publishedAt: undefined } });
+    await advance(10_000);
+  }
+  expect(await new ValueStore(() => undefined).read('feed')).toMatchObject({ version: 1n, storedAt: firstStoredAt });
 });
 
 test('a stored version that is not overdue is live after a reload', async () => {
