@@ -307,14 +307,14 @@ func (e *Evidence) observeDelay(contract *record.Contract, interval, sinceAsOf t
 }
 
 // observeHintDelay sets the window of a hinted version: the jitter that its own publish time shows cannot also follow that.
-// It returns by how much the window has shrunk, which a miss of an earlier version may have used.
+// It returns by how much the window has shrunk, negative if it has grown. An earlier version's miss bounds the end of the window, so it moves with that.
 // Whole seconds may come from rounding, and a version after a skipped one had another hint.
 func (e *Evidence) observeHintDelay(contract *record.Contract, known, fetched *record.Record) (narrowing time.Duration) {
 	delay := max(toDuration(fetched.PublishedAt-known.NextAt), 0)
 	if delay%resolution == 0 || delay > contract.Jitter || delay >= cmp.Or(contract.MinInterval, toDuration(known.NextAt-known.PublishedAt)) {
 		delay = 0
 	}
-	narrowing, e.minDelay = max(delay-e.minDelay, 0), delay
+	narrowing, e.minDelay = delay-e.minDelay, delay
 	return narrowing
 }
 

@@ -320,13 +320,13 @@ export class Evidence {
 
   /**
    * Sets the window of a hinted version: the jitter that its own publish time shows cannot also follow that. Whole seconds may come from rounding, and a version after a skipped one had another hint.
-   * Returns by how much the window has shrunk, which a miss of an earlier version may have used.
+   * Returns by how much the window has shrunk, negative if it has grown. An earlier version's miss bounds the end of the window, so it moves with that.
    */
   private observeHintDelay(known: Sample, fetched: Sample): number {
     const { minDelay, contract: { jitter, minInterval } } = this;
     const delay = fetched.publishedAt - known.nextAt;
     this.minDelay = delay % RESOLUTION !== 0 && delay <= jitter && delay < (minInterval || known.nextAt - known.publishedAt) ? Math.max(delay, 0) : 0;
-    return Math.max(this.minDelay - minDelay, 0);
+    return this.minDelay - minDelay;
   }
 
   /** Converts the provider's times. */
