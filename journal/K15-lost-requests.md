@@ -11,13 +11,13 @@ Four fault tests in `lost_winners_test.go` and `fault_test.go` require otherwise
 **Why both cannot hold.** After eight requests with no answer, the survivors know the same whether the feed has stopped or not. The ninth request breaks the limit in one case, and its absence stops the feed in the other.
 Likewise any request can reach a lagging replica that returns a version which has had its 8.
 
-**Fix** (`schedule/lost_requests.go`). The cost limit wins. While the last requests have no result, they count with the version's answers for 10 minutes, whatever the contract says. The seventh of them all is not delayed, so five withholding members hold nothing up, and the eighth waits 30 s.
+**Fix** (`schedule/lost_requests.go`). The cost limit wins. While the last six or more requests have no result, they count with the version's answers for 10 minutes, whatever the contract says. So five withholding members hold nothing up, and the eighth request waits 30 s. A first form started at one lost request, which caused [resume-1](resume-1-lost-request-after-a-hang.md).
 Requests that were slow, or precede a failure, keep the old rule: a provider that hangs and fails in turns would otherwise stop its feeds. So do long polls and batches.
 
 With that alone, real peers still made 9 and 13 requests. Five of ten had crashed within 3 s, among them every member and holder, and no update carries an unanswered request.
 A fetcher that restarts now [reports](audit-1-counts-after-lost-disks.md) it from its storage. Two runs then had 8. On the core's test network 1 of 30 such runs has 9, where two members make the last request together; 5 had 9 to 12.
 
-**Cost.** A healthy feed is stale for 30 s after six fetchers in a row have crashed or left during their requests, and for up to 10 minutes after seven. Three tests of such crashes now wait that long for the feed,
+**Cost.** A healthy feed is stale for 30 s after six fetchers in a row have crashed or left during their requests, and for up to 10 minutes after seven, or after six if its version has had two answers. Three tests of such crashes now wait that long for the feed,
 and `TestFeedIsLiveTwoMinutesAfterTwelveWinnersCrashInARow`, which has their former deadline, is expected to fail.
 
 **Tests.** `TestFetchersThatCrashInARowBuyAStoppedVersionAtMostEightTimes`, `TestRestoredRequestsOfCrashedFetchersReachTheLimit`, `TestTimeoutsBetweenErrorsAreNotTakenForCrashedFetchers`.

@@ -1,0 +1,58 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// loseNextRequests makes the fetchers of the next count requests unsubscribe before the response, and subscribe again after
+// 1 s. It runs n until they have.
+func loseNextRequests(n *testNetwork, descriptor *Descriptor, count int) {
+	n.t.Helper()
+	respond, lostCount := n.respond, 0
+	n.respond = func(requested *Descriptor) FetchResult {
+		for _, tab := range n.listRunning() {
+			if len(tab.peer.fetcher.requests) > 0 && lostCount < count {
+				tab.call(func(now Time) { tab.peer.Unsubscribe(now, descriptor.ComputeID("test")) })
+				n.after(time.Second, func() { tab.subscribe(descriptor, SubscribeOptions{}) })
+				lostCount++
+			}
+		}
+		return respond(requested)
+	}
+	for deadline := n.now + 2*time.Minute; lostCount < count; n.run(100 * time.Millisecond) {
+		if n.now > deadline {
+			n.t.Fatalf("%d requests were lost, expected %d", lostCount, count)
+		}
+	}
+}
+
+// resume-1. The requests that timed out in the hang are still listed after the first answer.
+func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
+	t.Parallel()
+	for _, hangTime := range []time.Duration{0, 45 * time.Second, 100 * time.Second, 200 * time.Second} {
+		for _, lostCount := range []int{1, 2, 5} {
+			t.Run(fmt.Sprint(hangTime, " lost ", lostCount), func(t *testing.T) {
+				n, descriptor := newTestNetwork(t, 3), newTestDescriptor("eth")
+				id := n.subscribeAll(descriptor)
+				n.run(time.Minute)
+				recoveredAt, lastVersion := n.now+hangTime, n.getVersion(descriptor)
+				for _, tab := range n.tabs {
+					tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+						if n.now < recoveredAt {
+							return result, time.Minute
+						}
+						return result, 0
+					}
+				}
+				for n.tabs[0].values[id].Record.Version <= lastVersion && n.now < recoveredAt+time.Minute {
+					n.run(100 * time.Millisecond)
+				}
+				loseNextRequests(n, descriptor, lostCount)
+				n.run(30 * time.Second)
+				n.requireLive(n.tabs, descriptor)
+			})
+		}
+	}
+}
