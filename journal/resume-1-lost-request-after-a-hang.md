@@ -9,6 +9,10 @@ Early polls, or the answers of two sides of a split, could fill the list in the 
 
 **Fix** (`schedule/lost_requests.go`). The limit starts after six lost requests in a row, and counts only those and the version's answers. Other unanswered requests count as they did before K15: for 10 minutes once an answer shows that the version has outlasted its contract.
 
-**Test.** `TestFeedContinuesAfterAHangAndLostRequests`.
+**Second cause.** With that alone, the script that restarts the peers still stalled 1 of 30 feeds. The count in an update included the hang's requests. Watchers stored it as that many answers,
+and reported them after a restart to a ledger that still listed the same requests as unanswered. The count now omits slow requests and those that expire with the version (`CountLastingRequests`), and an estimated answer stands for an earlier unanswered request (`AddRestoredAnswers`).
+
+**Tests.** `TestFeedContinuesAfterAHangAndLostRequests`, `TestFeedContinuesWhenItsWatchersRestartAfterAHang`.
 
 **Cost.** A version that has had over two answers before it is overdue, then stops, and whose fetchers then crash in a row, gets those answers plus six requests. `TestLostRequestsAfterManyAnswersKeepTheVersionLimit` is expected to fail.
+The slow requests of a hang are also not counted if every ledger that lists them is lost.

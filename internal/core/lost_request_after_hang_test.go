@@ -56,3 +56,31 @@ func TestFeedContinuesAfterAHangAndLostRequests(t *testing.T) {
 		}
 	}
 }
+
+// resume-1. The count in an update included the requests of the hang, and its watchers stored them as answers.
+func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
+	t.Parallel()
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		for seed := range uint64(5) {
+			n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(4)
+			s, responseDelay := newSource(n), 700*time.Millisecond
+			restartTab := func(disk *testDisk) {
+				n.restartAll([]*testDisk{disk}, s.descriptor)
+				disk.tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) { return result, responseDelay }
+			}
+			for _, disk := range disks {
+				restartTab(disk)
+			}
+			n.run(30 * time.Second)
+			responseDelay = 30 * time.Second
+			n.run(time.Duration(95-7*seed) * time.Second)
+			responseDelay = 700 * time.Millisecond
+			for index := range 2 * len(disks) {
+				n.run(5 * time.Second)
+				restartTab(disks[index%len(disks)])
+			}
+			n.run(2 * time.Minute)
+			s.requireCurrentVersion(t)
+		}
+	})
+}

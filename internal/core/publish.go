@@ -13,7 +13,7 @@ func (p *Peer) isLiteral() bool { return p.options.Config.Delivery == DeliveryAn
 // buildRoundNotice returns the notice for the record of f's round, and false if there is none.
 func (p *Peer) buildRoundNotice(f *feed) (notice, bool) {
 	n, isKnown := f.election.buildNotice(&f.descriptor.Contract)
-	n.requestCount = uint8(p.countRequests(f))
+	n.requestCount = uint8(f.election.ledger.CountLastingRequests(p.now, &f.descriptor.Contract))
 	// Watchers that expect an update which the ledger does not allow would repair a tree that works.
 	if allowedAt := f.election.ledger.GetNextRequestTime(p.now, &f.descriptor.Contract, p.getElectionShare(f)); allowedAt > p.now && allowedAt < never {
 		n.dueAt = max(n.dueAt, allowedAt)

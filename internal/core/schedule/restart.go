@@ -80,6 +80,18 @@ func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool)
 			removeFirst(func(e entry) bool { return e.isEstimated() })
 		}
 	}
+	// An estimate also stands for the unanswered requests before it.
+	for _, e := range l.entries[:l.entryCount] {
+		if e.kind == unsettled && e.at <= lastAt+tolerance && !other.HasRequest(e.id) {
+			removeFirst(func(e entry) bool { return e.isEstimated() })
+		}
+	}
+	estimatedUntil := -wire.Never
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isEstimated() {
+			estimatedUntil = max(estimatedUntil, e.at+tolerance)
+		}
+	}
 	for _, e := range missing {
 		if l.window.usedCount > 0 && l.entryCount < maxEntryCount && l.CountAnswers(now) < MaxRequestsPerVersion {
 			e.at, isAdded = min(e.at, now), true
@@ -88,7 +100,7 @@ func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool)
 	}
 	// The fetchers of these may have crashed together with every peer that had heard of them.
 	for _, e := range other.entries[:other.entryCount] {
-		if e.kind == unsettled && now-e.at < entryLifetime && e.at > l.removedAt+timeTolerance && l.window.usedCount > 0 && l.entryCount < maxEntryCount && !l.HasRequest(e.id) {
+		if e.kind == unsettled && now-e.at < entryLifetime && e.at > max(l.removedAt+timeTolerance, estimatedUntil) && l.window.usedCount > 0 && l.entryCount < maxEntryCount && !l.HasRequest(e.id) {
 			isAdded = true
 			l.mergeEntry(e, now)
 		}

@@ -111,6 +111,20 @@ func (l *Ledger) CountRequests(now wire.Time, contract *record.Contract) int {
 	return MaxRequestsPerVersion - l.CountRemainingRequests(now, contract, 1)
 }
 
+// CountLastingRequests is CountRequests for peers without the ledger, which count each request for 10 minutes as an answer up to the last one.
+// It omits the slow requests after that answer, and the unanswered ones that stop counting when the version is due to be replaced.
+func (l *Ledger) CountLastingRequests(now wire.Time, contract *record.Contract) int {
+	if l.CountUnsettled() == 0 {
+		return l.CountRequests(now, contract)
+	}
+	answered := *l
+	answered.removeEntries(func(e entry) bool { return e.isSlow })
+	if longest := getLongestInterval(contract); longest != 0 {
+		now = max(now, l.foundAt+min(longest, costWindow)+2*timeTolerance)
+	}
+	return answered.CountRequests(now, contract)
+}
+
 // IsNearVersionLimit reports whether three requests at once would exceed the limit of the current version.
 func (l *Ledger) IsNearVersionLimit(now wire.Time, contract *record.Contract) bool {
 	return l.getQuota(now, contract, 1).remainingCount <= 2 || l.listSlowRequests().count > hedgedCount
