@@ -153,7 +153,7 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 	case f.isGroup():
 		ledger.AddRequest(o.requestID, o.sentAt, p.getElectionShare(f))
 		if o.extraCount > 0 {
-			ledger.AddGroupExtraRequests(f.listWatchedContracts(), o.requestID, o.extraCount)
+			ledger.AddGroupExtraRequests(f.listWatchedContracts(), o.requestID, o.extraCount, o.batch.updateCount)
 		}
 		if ledger.SettleBatch(o.requestID, o.servedAt, o.batch.updateCount, f.descriptor.Contract.MinInterval); o.verdict == record.VerdictHeld {
 			ledger.ExpectConfirmation()

@@ -6,6 +6,9 @@ import (
 	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
+// pauseIntervalCount mean intervals are the age from which a version without a longest interval is charged for a split.
+const pauseIntervalCount = 3
+
 // isPaused reports whether the last accepted answer showed that the known version has paused, or left an overdue one no prompt retry.
 func (i *Item) isPaused() bool {
 	overdueAt, checkedAt := i.Plan.GetOverdueTime(), i.Evidence.CheckedAt
@@ -18,6 +21,10 @@ func (i *Item) isPaused() bool {
 // isChargeable reports whether a version that isPaused is more overdue than a lagging replica or a missed slot explains, or has few requests left.
 // The requests that have returned a lower version, as after a reorg, do not count.
 func (i *Item) isChargeable(at wire.Time) bool {
+	if i.getLongestInterval() == 0 {
+		// The plan takes such a version for overdue once it has few requests left, which on a side of a split is after two polls.
+		return i.Evidence.CheckedAt > i.Ledger.GetFoundTime()+pauseIntervalCount*i.Ledger.GetMeanInterval()
+	}
 	return i.Evidence.CheckedAt > i.Plan.GetOverdueTime()+i.getLongestInterval() ||
 		i.getLedger().CountCurrentRequests(at, &i.Contract) >= schedule.MaxRequestsPerVersion-spareCount
 }

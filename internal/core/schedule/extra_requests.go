@@ -47,8 +47,13 @@ func (l *Ledger) getExtraRequestEnd() wire.Time { return cmp.Or(l.extraRequestsP
 
 // AddGroupExtraRequests is PaceExtraRequests for a group whose watched feeds have contracts. A group in debt makes
 // about 0.7 requests per update, so the balance alone pays for one extra request each, and slows the feeds less.
-func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, count int) {
-	if count > 1 {
+// A request whose updateCount pays for it and its extra requests needs no more than that balance, and a group without debt is not paced.
+func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, count, updateCount int) {
+	if cost(min(updateCount, maxUpdateCount))*updateIncome >= cost(1+count)*requestCost {
+		l.AddExtraRequests(id, count)
+		return
+	}
+	if e := l.findEntry(id); count > 1 && e != nil && l.getBalance(e.at) < 0 {
 		l.PaceExtraRequests(combineContracts(contracts), id, count)
 	} else {
 		l.AddExtraRequests(id, count)
