@@ -4,7 +4,7 @@
 
 **Cause.** That fix charged hops twice in a group's first window and paced requests with several hops, whatever they found. A group's ledger credits at most one update per spacing, and a new one assumes a mean interval of 20 s.
 
-**Fix** (`AddGroupExtraRequests`). Neither rule applies to a request whose updates pay for it and its hops, and a group is paced only while it is in debt.
+**Fix** (`AddGroupExtraRequests`). Neither rule applies to a request whose updates pay for it and its hops, and a group is paced only while it is in debt. Hops are charged twice only if one update of each watched feed would not pay for a request.
 
 **Test.** `TestRedirectedBatchOfSeveralFeedsIsNotPaced`. The tests of bill-6 are unchanged.
 

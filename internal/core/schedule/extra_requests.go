@@ -49,7 +49,10 @@ func (l *Ledger) getExtraRequestEnd() wire.Time { return cmp.Or(l.extraRequestsP
 // about 0.7 requests per update, so the balance alone pays for one extra request each, and slows the feeds less.
 // A request whose updateCount pays for it and its extra requests needs no more than that balance, and a group without debt is not paced.
 func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, count, updateCount int) {
-	if cost(min(updateCount, maxUpdateCount))*updateIncome >= cost(1+count)*requestCost {
+	isPaidBy := func(updateCount int) bool {
+		return cost(min(updateCount, maxUpdateCount))*updateIncome >= cost(1+count)*requestCost
+	}
+	if isPaidBy(updateCount) {
 		l.AddExtraRequests(id, count)
 		return
 	}
@@ -58,8 +61,8 @@ func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, 
 	} else {
 		l.AddExtraRequests(id, count)
 	}
-	if e := l.findEntry(id); e != nil && l.window.hasStart(e.at) {
-		// The buckets before the group's start have the surplus of requests without extra ones. This cancels it.
+	if e := l.findEntry(id); e != nil && l.window.hasStart(e.at) && !isPaidBy(len(contracts)) {
+		// The buckets before the group's start have the surplus of requests without extra ones. This cancels it for a group of few feeds.
 		l.AddExtraRequests(id, count)
 	}
 }
