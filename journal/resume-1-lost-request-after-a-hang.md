@@ -16,3 +16,8 @@ and reported them after a restart to a ledger that still listed the same request
 
 **Cost.** A version that has had over two answers before it is overdue, then stops, and whose fetchers then crash in a row, gets those answers plus six requests. `TestLostRequestsAfterManyAnswersKeepTheVersionLimit` is expected to fail.
 The slow requests of a hang are also not counted if every ledger that lists them is lost.
+
+**Third cause.** A logging build showed the hang's requests 0.4 to 0.6 s after the answer that had moved them, probably through a merge, where they passed for six lost ones. A request within 1 s of finding the version is no longer lost (`TestRequestsOfAHangFromAnotherLedgerAreNotLost`). The script was not rerun after this change.
+
+**Open.** Before that change, 1 of 30, 0 of 90 and 8 of 200 feeds with a period and no times still stalled. Most of the logged ledgers had another state: an answer of the version was dated after its contract's end, mostly by a merge of restored ledgers,
+so all requests of the hang counted for 10 minutes. No fix was tried. `TestOneLateAnswerAfterAHangDoesNotStopAFeed` shows that rule and is expected to fail.

@@ -32,7 +32,8 @@ func (l *Ledger) listLostRequests(now wire.Time, contract *record.Contract) (lis
 		}
 	}
 	for _, e := range l.entries[:l.entryCount] {
-		isLost := e.kind == unsettled && !e.isSlow && e.at > settledAt
+		// Settle moves slow requests to foundAt, which another peer's ledger can have slightly later.
+		isLost := e.kind == unsettled && !e.isSlow && e.at > max(settledAt, l.foundAt+time.Second)
 		if (isLost || e.isAnswerOfCurrentVersion()) && now-e.at < entryLifetime {
 			if listed.add(e.at + entryLifetime); isLost {
 				lostCount++

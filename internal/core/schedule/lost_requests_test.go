@@ -37,3 +37,36 @@ func TestLostRequestsAfterManyAnswersKeepTheVersionLimit(t *testing.T) {
 		}
 	})
 }
+
+// resume-1. The first version after a hang is returned once more, just after its contract says that it is replaced.
+func TestOneLateAnswerAfterAHangDoesNotStopAFeed(t *testing.T) {
+	knownbug.ExpectFailure(t, "resume-1 (late answer)", "expected at most 1m", func(t *testing.T) {
+		var l Ledger
+		l.Settle(100, testStart, Answer{Kind: AnswerNew, UpdateCount: 1})
+		for index, seconds := range []time.Duration{4, 7, 10, 18, 35, 68} {
+			l.AddRequest(uint32(200+index), testStart+seconds*time.Second, 1)
+			l.MarkSlow(uint32(200 + index))
+		}
+		foundAt := testStart + 100*time.Second
+		l.Settle(101, foundAt, Answer{Kind: AnswerNew, UpdateCount: 1, PublishedAfter: foundAt - testPeriod})
+		now := foundAt + getLongestInterval(&declaredContract) + 100*time.Millisecond
+		l.Settle(102, now, Answer{Kind: AnswerSame})
+		if delay := l.GetNextRequestTime(now, &declaredContract, 1) - now; delay > time.Minute {
+			t.Errorf("the next request waits for %v, expected at most 1m", delay)
+		}
+	})
+}
+
+// resume-1. The requests of a hang come from a ledger that has the same answer 0.6 s later.
+func TestRequestsOfAHangFromAnotherLedgerAreNotLost(t *testing.T) {
+	var l Ledger
+	l.Settle(100, testStart, Answer{Kind: AnswerNew, UpdateCount: 1})
+	for id := range uint32(6) {
+		l.AddRequest(200+id, testStart+600*time.Millisecond, 1)
+	}
+	now := testStart + 2*testPeriod
+	l.AddRequest(101, now, 1)
+	if end := l.GetLostRequestsEnd(now, &declaredContract); end > now {
+		t.Errorf("the next request waits for %v, expected no delay", end-now)
+	}
+}
