@@ -39,3 +39,9 @@ The receiver must treat the link alike, so a quota or a ban lets any visitor cut
 So they stay in the second, and the holder has no room. A quota per link would refuse the honest root of a small mesh, and routed publications arrive on every link.
 A holder does know the feeds that it watches itself, and we considered a reserve for those. It fails on replacements: they must be admitted up to the last byte, or withdrawn content would be served, so a visitor fills the reserve by replacing small versions with large ones.
 With one chosen id the visitor can also be the feed's root, and save nothing. `TestInventedFeedsWithTwoVersionsDoNotStopSaving` is expected to fail.
+
+## A fetcher that replays
+
+In one run of `TestRandomFaults` seed 8, with two fixes that were not kept, two of 200 feeds had no request in the last 170 s, and 98.98% of the updates were on time. A tab that replaces the records it sends with earlier ones had fetched both after an outage.
+One feed was traced. Its holders took the result for another answer with the earlier, overdue version, and added the outage's four failures to its count. Their confirmation carries a ledger and no version, so the fetcher merged those entries
+into the ledger of the new version, and later merges spread them until that had 8. Naming the version in a confirmation would prevent this for a fetcher whose own ledger is honest. That was not tried. The seed passes with other packets.
