@@ -6,7 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -45,6 +47,25 @@ func TestStateOfRelease020OpensWhole(t *testing.T) {
 	if state := subscriptions["private"].State(); state.HasValue {
 		t.Errorf("got the private value %s before a response has confirmed it", state.Data)
 	}
+}
+
+// The value names no owner, and TestStateOfRelease020OpensWhole requires it to be hidden.
+func TestPrivateValueOfRelease020IsShownToAFeedWithoutCredentials(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "disks-5 (cost)", "expected the stored version 5", func(t *testing.T) {
+		directory := t.TempDir()
+		if err := os.CopyFS(directory, os.DirFS("testdata/state-0.2.0")); err != nil {
+			t.Fatal(err)
+		}
+		mesh := startMesh(t, Options{StateDirectory: directory, MaxRequestsPerMinute: new(0.0)})
+		subscription := subscribeFeed(t, mesh, parseFeed(t, buildStoredSource("private"), FeedOptions[[]byte]{}))
+		for deadline := time.Now().Add(meshtest.Timeout); !subscription.State().HasValue && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if state := subscription.State(); state.Version != 5 || state.Status == StatusLive {
+			t.Errorf("got %+v, expected the stored version 5, not live", state)
+		}
+	})
 }
 
 // web-4.

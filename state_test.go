@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/meshtest"
 )
 
@@ -76,6 +77,26 @@ func TestStateOfRelease010KeepsItsVersionFloor(t *testing.T) {
 	if err != nil || keptCount != len(documents) {
 		t.Errorf("got %d records of version 1079 with error %v, expected %d", keptCount, err, len(documents))
 	}
+}
+
+// The stored version is 1079. Another user's numbering gives the same responses, and is followed after 40 s.
+func TestPrivateValueOfRelease010IsTheFloorAgainstAStuckReplica(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lag-11", "expected no version under 1079", func(t *testing.T) {
+		directory := t.TempDir()
+		var documents []json.RawMessage
+		text, err := os.ReadFile("testdata/state-0.1.0/sources.json")
+		if err != nil || json.Unmarshal(text, &documents) != nil || os.CopyFS(directory, os.DirFS("testdata/state-0.1.0")) != nil {
+			t.Fatalf("cannot load the fixture: %v", err)
+		}
+		feed := parseFeed(t, string(documents[1]), FeedOptions[[]byte]{Fetch: replyWith(func() string { return `{"version":1042,"price":1}` })})
+		subscription := subscribeFeed(t, startMesh(t, Options{StateDirectory: directory}), feed)
+		for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			if state := subscription.State(); state.HasValue && state.Version < 1079 {
+				t.Fatalf("got version %d in epoch %d, expected no version under 1079", state.Version, state.Epoch)
+			}
+		}
+	})
 }
 
 func TestEpochSurvivesARestart(t *testing.T) {

@@ -4,10 +4,22 @@ import (
 	"crypto/sha256"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestIntactValueIsShownWithinFourSecondsOnASideThatCannotFetch(t *testing.T) {
 	t.Parallel()
+	checkIntactValueIsShown(t, 4*time.Second+time.Millisecond)
+}
+
+func TestIntactValueIsShownAtOnceOnASideThatCannotFetch(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "disks-3 (cost)", "expected stale version", func(t *testing.T) { checkIntactValueIsShown(t, 0) })
+}
+
+// checkIntactValueIsShown requires a restarted peer to show its 10 s old value from delay after the subscription on.
+func checkIntactValueIsShown(t *testing.T, delay time.Duration) {
 	n, descriptor := newTestNetwork(t, 20), newTestDescriptor("eth")
 	id := n.subscribeAll(descriptor)
 	n.run(20 * time.Second)
@@ -25,9 +37,9 @@ func TestIntactValueIsShownWithinFourSecondsOnASideThatCannotFetch(t *testing.T)
 	restarted := n.addTab(Options{})
 	restarted.alterResponse = failRequest
 	restarted.subscribe(descriptor, SubscribeOptions{Restored: stored.Encoded, RestoredAge: 10 * time.Second, IsRestoredIntact: true})
-	n.run(4*time.Second + time.Millisecond)
+	n.run(delay)
 	for end := n.now + time.Minute; n.now < end; n.run(sampleInterval) {
-		if value := restarted.values[id]; value.Record.Compare(stored) != 0 || value.Status == StatusLive {
+		if value := restarted.values[id]; value.Record == nil || value.Record.Compare(stored) != 0 || value.Status == StatusLive {
 			t.Fatalf("the peer shows %+v, expected stale version %d", value, stored.Version)
 		}
 	}

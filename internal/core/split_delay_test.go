@@ -14,12 +14,28 @@ func TestBatchedFeedsReachTheLargestSideOfASplitInTime(t *testing.T) {
 		for seed := uint64(50); seed < 250; seed++ {
 			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true})
 			n.runFaults()
-			n.requireLimits(deliveryLimit)
+			// A seed that breaks the order, a lease or the limit of 8 must not count as K21.
+			if n.requireLimits(0); t.Failed() {
+				return
+			}
 			for _, f := range n.feeds {
 				if f.maxDelay > deliveryLimit {
+					n.requireLimits(deliveryLimit)
 					return
 				}
 			}
+		}
+	})
+}
+
+// It stops at the first seed that misses deliveryLimit in either way. Seed 51 has every version in time, and is not live.
+func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K21", "has not been live for|lacked a version for", func(t *testing.T) {
+		for seed := uint64(50); seed < 250 && !t.Failed(); seed++ {
+			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true})
+			n.runFaults()
+			n.requireLimits(deliveryLimit)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 const testFeedID, otherFeedID, testFormat1ID core.FeedID = 1, 2, 3
@@ -135,4 +136,14 @@ func TestRecordOfARollbackWithoutTimesThatMayPrecedeAnEpochIsHidden(t *testing.T
 			}
 		}
 	}
+}
+
+// The hidden record replaces version 625, so the feed has no value at the start.
+func TestRecordOfARollbackWithoutTimesThatPrecedesAnEpochIsNotMoved(t *testing.T) {
+	knownbug.ExpectFailure(t, "durable-9", "expected version 625", func(t *testing.T) {
+		f := migrationFixture{t, t.TempDir()}
+		f.putEntry(recordsBucket, testFormat1ID, encodeVersion(1110))
+		f.saveVersion(625, 1)
+		f.requireVersion(testFeedID, 625)
+	})
 }

@@ -9,7 +9,9 @@ import (
 // K28. In this schedule one of 30 tabs watches so many feeds that its uplink is full.
 func TestMeshWithAnOverloadedTabConvergesAfterItsFaults(t *testing.T) {
 	t.Parallel()
-	checkStaleTimeAndCost(t, runScenarioText(t, drawSplitScenario(385), nil))
+	onTimeFraction := checkStaleTimeAndCost(t, runScenarioText(t, drawSplitScenario(385), nil))
+	// The next test has minOnTimeFraction. This limit is under the worst 10 s interval, so that only a further regression fails.
+	checkAtLeast(t, "on_time_fraction after the faults", onTimeFraction, 0.97)
 }
 
 // The mean of the last 40 s is within 0.005 of the limit, so any change can move it across. The single intervals miss it in either case.
