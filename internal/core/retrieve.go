@@ -23,7 +23,8 @@ const GetTimeout = 30 * time.Second
 // routes the attempt once around itself, and a peer to which holders have reported asks up to maxAskedHolders of them.
 //
 // After a mass failure a route can end short of its key, in either direction. So every second attempt is answered along its path,
-// and every fourth is also flooded by the first peer with a damaged table. That needs only a connected graph, and costs floodBudget messages at most.
+// and every fourth is also flooded by the first peer with a damaged table. That costs floodBudget messages at most, plus sweepCount from each
+// recipient that has lost links itself.
 const (
 	// getRetryInterval applies for getTimeLimit, which is the promised time.
 	getRetryInterval     = time.Second
@@ -90,6 +91,8 @@ type getQuery struct {
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
 	isFlooded bool
+	// isOverBudget marks a flooded copy that extendFlood has sent, which is not passed on.
+	isOverBudget bool
 	// needsReceipt asks a root that is not caught up to say which content it has.
 	needsReceipt bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
@@ -102,7 +105,7 @@ func (q getQuery) encode() []byte {
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt, q.isOverBudget)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
 	w.PutUvarint(q.knownDigest)
@@ -121,7 +124,7 @@ func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
 	var hasConfirmation bool
-	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt, &q.isOverBudget)
 	q.firstCall, q.lastCall, q.knownDigest = RequestID(r.GetUvarint()), RequestID(r.GetUvarint()), r.GetUvarint()
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
@@ -355,13 +358,21 @@ func (p *Peer) startFlood(m *routed, q getQuery) {
 
 // floodGet passes m to the neighbors that it has not reached, and divides the rest of its budget among them.
 func (p *Peer) floodGet(m routed, q getQuery) {
-	var links []*link
+	if p.isCongested() {
+		return
+	}
+	var links, omitted []*link
 	for _, l := range p.links.all {
-		if len(links) < q.budget && l.isUsable() && !l.IsSilent() && !slices.Contains(q.reached, uint16(l.peer)) {
+		switch {
+		case !l.isUsable() || l.IsSilent() || slices.Contains(q.reached, uint16(l.peer)):
+		case len(links) < q.budget:
 			links, q.reached = append(links, l), append(q.reached, uint16(l.peer))
+		default:
+			omitted = append(omitted, l)
 		}
 	}
-	if len(links) == 0 || p.isCongested() {
+	p.extendFlood(m, q, omitted)
+	if len(links) == 0 {
 		return
 	}
 	q.budget = q.budget/len(links) - 1
@@ -487,7 +498,7 @@ func (p *Peer) handleGet(m *routed) {
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
 	isAnswered := p.startConfirmation(m, q)
 	if m.mode != routeToKey {
-		if !isAnswered && q.budget > 0 {
+		if !isAnswered && len(q.reached) > 0 && !q.isOverBudget {
 			p.floodGet(*m, q)
 		} else if !isFound && !q.isFinal {
 			// This peer may have been the root, or may be the root to which the holders report.
