@@ -191,6 +191,28 @@ func TestCopyShowsADelayedOrRestingFeed(t *testing.T) {
 	}
 }
 
+func TestCopyShowsARestingFeedWithAConstantAsOf(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "retest-1", "has no value", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		s := newTestSource(n, 2*time.Second, "times")
+		n.run(time.Minute)
+		resting := n.respond(s.descriptor)
+		resting.AsOf, resting.Date = resting.PublishedAt, 0
+		n.respond = func(*Descriptor) FetchResult { return resting }
+		id := n.subscribeAll(s.descriptor)
+		n.run(30 * time.Second)
+		backup := n.tabs[0].values[id]
+		if backup.Record == nil {
+			t.Fatal("the backup is empty")
+		}
+		n.run(time.Minute)
+		if s.runUntilFirstValue(s.subscribeFromCopy(backup), 2*time.Minute).Record == nil {
+			t.Error("the restored peer has no value after 2 minutes")
+		}
+	})
+}
+
 // disks-7, and the limit of the fix of disks-1.
 func TestCopyWaitsForALaggingReplicaToPassTheStart(t *testing.T) {
 	for name, lag := range map[string]time.Duration{"without a record": 20 * time.Second, "with a record": 3 * time.Minute} {

@@ -79,6 +79,18 @@ func TestRecordOfAnEarlierReleaseIsHiddenFromEveryPrivateFeed(t *testing.T) {
 	}
 }
 
+func TestHiddenValueOfAnEarlierReleaseHasATimeoutForAFeedWithoutCredentials(t *testing.T) {
+	knownbug.ExpectFailure(t, "retest-2", "has no timeout", func(t *testing.T) {
+		source, err := provider.ParseSource([]byte(`{"key":"k","scope":"private","url":"http://api.test/account"}`))
+		requireSuccess(t, err)
+		feed, err := source.NewFeed(nil)
+		requireSuccess(t, err)
+		if separateForeignValue(selectOwner(1, &Feed{Feed: feed}), &storedValue{record: []byte("record")}).isFloorPermanent {
+			t.Error("the floor, which may be another user's, has no timeout")
+		}
+	})
+}
+
 func TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt(t *testing.T) {
 	stored := storedValue{record: (&core.Record{Version: 1079, PublishedAt: 900_000}).Encode()}
 	for _, test := range []struct {

@@ -107,6 +107,14 @@ test('tabs-8: while a page loads after Back, a fetch option that drops init.cach
   await expect(sending).rejects.toThrow('must pass on init.cache');
 });
 
+test.fails('retest-4: while a page loads after Back, a fetch option that makes each URL unique gets its response', async () => {
+  vi.stubGlobal('document', { readyState: 'loading', addEventListener: () => undefined });
+  vi.spyOn(performance, 'getEntriesByType').mockReturnValueOnce([{ type: 'back_forward' } as never]);
+  const fetch: FetchOption = (url) => Promise.resolve(Object.defineProperty(new Response('bob', { headers: { 'Cache-Control': 'no-cache' } }), 'url', { value: `${url}?id=${Math.random()}` }));
+  const request = { method: 'GET', url: '/account', headers: [], body: undefined, isStream: false, isPrivate: true, fetch };
+  expect(await (await new UncachedFetcher().send(request, new AbortController().signal)).text()).toBe('bob');
+});
+
 test('web-8: a fetch option that replaces the headers still bypasses the cache', async () => {
   expect(await sendAsSecondUser((init, user) => ({ ...init, headers: { Authorization: user } }), CACHEABLE)).toBe('bob');
 });

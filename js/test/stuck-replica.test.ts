@@ -177,6 +177,23 @@ test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch
   expect(states.at(-1)).toBe('live v101 101');
 });
 
+test.fails('retest-3: a batch of the mesh stays refuted when its older items are unsubscribed', async () => {
+  const { feeds } = await storeItems();
+  await advance(1000);
+  const mesh = openMesh({ mode: 'mesh' });
+  const unsubscribers = [];
+  for (const feed of feeds.slice(-2)) {
+    unsubscribers.push(mesh.subscribe(feed, () => undefined));
+    await advance(1);
+    await getWorker().display(100, 100, { leaseMs: 60_000 });
+  }
+  const states = await watchFeed(mesh, feeds[0] as Feed<number>);
+  await getWorker().display(100, 100, { leaseMs: 60_000 });
+  for (const unsubscribe of unsubscribers) unsubscribe();
+  await advance(10_000);
+  expect(listLive(states)).toEqual([]);
+});
+
 test.fails('pages-9: stored versions still refute a batch after its lagging replica has advanced', async () => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
