@@ -1,4 +1,4 @@
-# A long poll stopped after a split, on the requests of earlier versions
+# A long poll stopped after a split, on the requests of earlier versions (open)
 
 **Found by** `TestRandomSplits` seed 1 at 9fefab1: one long poll had no request in the last 230 s of the run. The next commit changed the packets, and the seed passed.
 
@@ -9,10 +9,10 @@
 
 Merges spread those entries, which made 4. After the split, the members that had only the tree's update added 4 stand-ins for that count, and the merge kept both sets.
 
-**Fix** (`missed_update.go`). Such a result first settles the request that its fetcher's ledger lists as having found the version. The rate at which reports count as updates applies as before.
+**Tests.** Both tests of `missed_update_test.go` are expected to fail.
 
-**Tests.** `missed_update_test.go`. With only this fix added to 9fefab1, seed 1 passes.
+**Attempt.** In `completeRound`, such a result first settled the request that its fetcher's ledger lists as having found the version, and then its own request against a round with that version. Both tests and the core's suite passed, and so did seed 1 at 9fefab1.
+It was left out because the changed packets make `TestRandomSplits` seed 9 fail: a `Get` of tab 190 for feed 104 starts 4 s into a split in 12 sides, while the tracker is down, and fails after 30 s.
+One holder, tab 7, is on its side and has a path of links throughout. That failure of `Get` is not traced, and must be fixed first.
 
-**Cost.** None.
-
-**What remains.** Stand-ins are removed only if a merged request is within 450 ms of them, and clocks can differ by more after a split. Real requests can then count twice. In the trace with the fix, that made a count of 1 into 2.
+**A second cause.** Stand-ins are removed only if a merged request is within 450 ms of them, and clocks can differ by more after a split. Real requests can then count twice. In the trace with the attempt, that made a count of 1 into 2.

@@ -83,7 +83,6 @@ type Peer struct {
 	// signersRevision is the last proof.Verifier.GetRevision for which reviewSigners has run.
 	signersRevision uint32
 	recentAnswers   []recentAnswer
-	extendedFloods  []floodID
 	signingKey      ed25519.PrivateKey // Derived on first use.
 	startedAt       Time
 	options         Options

@@ -23,8 +23,7 @@ const GetTimeout = 30 * time.Second
 // routes the attempt once around itself, and a peer to which holders have reported asks up to maxAskedHolders of them.
 //
 // After a mass failure a route can end short of its key, in either direction. So every second attempt is answered along its path,
-// and every fourth is also flooded by the first peer with a damaged table. That costs floodBudget messages at most, plus sweepCount from each
-// recipient that has lost links itself.
+// and every fourth is also flooded by the first peer with a damaged table. That needs only a connected graph, and costs floodBudget messages at most.
 const (
 	// getRetryInterval applies for getTimeLimit, which is the promised time.
 	getRetryInterval     = time.Second
@@ -91,8 +90,6 @@ type getQuery struct {
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
 	isFlooded bool
-	// isOverBudget marks a flooded copy that extendFlood has sent, which is not passed on.
-	isOverBudget bool
 	// needsReceipt asks a root that is not caught up to say which content it has.
 	needsReceipt bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
@@ -105,7 +102,7 @@ func (q getQuery) encode() []byte {
 	w.PutUint64(uint64(q.requester))
 	w.PutUvarint(q.version)
 	w.PutByte(byte(q.attemptCount))
-	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt, q.isOverBudget)
+	w.PutFlags(q.isFinal, q.isFlooded, q.confirmation != nil, q.needsReceipt)
 	w.PutUvarint(uint64(q.firstCall))
 	w.PutUvarint(uint64(q.lastCall))
 	w.PutUvarint(q.knownDigest)
@@ -124,7 +121,7 @@ func decodeGetQuery(m *routed) (q getQuery, isValid bool) {
 	r := wire.Reader{Bytes: m.payload}
 	q = getQuery{requester: PeerID(r.GetUint64()), version: r.GetUvarint(), attemptCount: int(r.GetByte())}
 	var hasConfirmation bool
-	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt, &q.isOverBudget)
+	r.GetFlags(&q.isFinal, &q.isFlooded, &hasConfirmation, &q.needsReceipt)
 	q.firstCall, q.lastCall, q.knownDigest = RequestID(r.GetUvarint()), RequestID(r.GetUvarint()), r.GetUvarint()
 	q.budget = int(min(r.GetUvarint(), floodBudget))
 	for range r.GetCount(floodBudget + 1) {
@@ -358,21 +355,13 @@ func (p *Peer) startFlood(m *routed, q getQuery) {
 
 // floodGet passes m to the neighbors that it has not reached, and divides the rest of its budget among them.
 func (p *Peer) floodGet(m routed, q getQuery) {
-	if p.isCongested() {
-		return
-	}
-	var links, omitted []*link
+	var links []*link
 	for _, l := range p.links.all {
-		switch {
-		case !l.isUsable() || l.IsSilent() || slices.Contains(q.reached, uint16(l.peer)):
-		case len(links) < q.budget:
+		if len(links) < q.budget && l.isUsable() && !l.IsSilent() && !slices.Contains(q.reached, uint16(l.peer)) {
 			links, q.reached = append(links, l), append(q.reached, uint16(l.peer))
-		default:
-			omitted = append(omitted, l)
 		}
 	}
-	p.extendFlood(m, q, omitted)
-	if len(links) == 0 {
+	if len(links) == 0 || p.isCongested() {
 		return
 	}
 	q.budget = q.budget/len(links) - 1
@@ -498,7 +487,7 @@ func (p *Peer) handleGet(m *routed) {
 	// A root that is caught up has nobody else to ask, unless an earlier attempt has failed.
 	isAnswered := p.startConfirmation(m, q)
 	if m.mode != routeToKey {
-		if !isAnswered && len(q.reached) > 0 && !q.isOverBudget {
+		if !isAnswered && q.budget > 0 {
 			p.floodGet(*m, q)
 		} else if !isFound && !q.isFinal {
 			// This peer may have been the root, or may be the root to which the holders report.
