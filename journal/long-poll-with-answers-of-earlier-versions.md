@@ -16,3 +16,5 @@ It was left out because the changed packets make `TestRandomSplits` seed 9 fail:
 One holder, tab 7, is on its side and has a path of links throughout. That failure of `Get` is not traced, and must be fixed first.
 
 **A second cause.** Stand-ins are removed only if a merged request is within 450 ms of them, and clocks can differ by more after a split. Real requests can then count twice. In the trace with the attempt, that made a count of 1 into 2.
+
+The fix is 0206b0f, which is reverted: beside 670c62d, seed 3 of `TestRandomSplits` has 98.83% of its updates on time, against 99%. That was not traced.

@@ -71,8 +71,10 @@ func (p *Peer) isOverlayLink(l *link) bool {
 func (p *Peer) advertiseRouter() {
 	if t := &p.table; t.hasRouter == p.isCutOff() {
 		t.hasRouter = !t.hasRouter
+		// After a common pause, a neighbor that seems to be a router or silent may be joining too, with this peer as its uplink.
+		isSentToAll := p.role == roleJoining && !t.hasRouter
 		for _, l := range p.links.all {
-			if l.state >= linkOpen && l.declaredRole != roleRouter && l.hasHello && !l.IsSilent() {
+			if l.state >= linkOpen && l.hasHello && (isSentToAll || (l.declaredRole != roleRouter && !l.IsSilent())) {
 				p.sendHello(l)
 			}
 		}
