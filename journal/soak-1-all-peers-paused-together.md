@@ -8,3 +8,6 @@ So each peer kept another as its uplink, and none founded a mesh.
 **Fix.** A joining peer that has lost its routers tells every neighbor.
 
 **Test.** `TestMeshRejoinsAfterAllPeersArePausedTogether`.
+
+**What remains.** The tester's script still fails: the mesh rejoined after 26.1, 8.5 and 6.5 s, against its limit of 20. `TestMeshRejoinsWithinTwentySecondsOfACommonPause` is expected to fail.
+The tester's build, which sends every such correction to all neighbors, took 6.5 to 13.5 s in 6 pauses.

@@ -2,8 +2,11 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // soak-1
@@ -26,4 +29,20 @@ func TestMeshRejoinsAfterAllPeersArePausedTogether(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestMeshRejoinsWithinTwentySecondsOfACommonPause(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "soak-1", "no tab is joined", func(t *testing.T) {
+		for seed := range uint64(300) {
+			n := newSeededTestNetwork(t, seed, 6)
+			n.loss = 0.02
+			n.run(time.Minute)
+			n.pauseTabs(15*time.Second, n.tabs...)
+			n.run(20 * time.Second)
+			if !slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }) {
+				t.Fatalf("seed %d: no tab is joined 20 s after the pause", seed)
+			}
+		}
+	})
 }
