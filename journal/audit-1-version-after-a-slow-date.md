@@ -6,7 +6,7 @@
 The notice's record age still referred to the old version. The fetchers, which continue the feed's clock from a version and its age, therefore advanced by the difference, and returned by only 2 ms a second.
 
 **Fix** (`redateRebased`). New content that is renumbered takes the time of the request that confirmed it, if that is above the stored version, and the age refers to the new version.
-A watcher that renumbers above its restored value also keeps the old age. A slow `Date` did not reach that code in our tests, so it is unchanged.
+A watcher that renumbers above its restored value had the same bug, [soak-4](soak-4-future-versions-after-a-slow-date.md).
 
 **Test.** `TestUnversionedFeedWithASlowDateIsDatedByItsRequestsAfterARestartOfAllPeers`. The audit was not run again.
 

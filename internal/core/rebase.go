@@ -108,13 +108,15 @@ func (p *Peer) rebaseOnRestored(f *feed) bool {
 		return false
 	}
 	latest := f.proof
-	rebased := p.signRebased(f, &Record{
+	renumbered, n := &Record{
 		Epoch: latest.Epoch, Version: f.displayed.Version + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
-	}, f.record)
+	}, f.notice
+	n.redateRebased(renumbered, latest, f.displayed)
+	rebased := p.signRebased(f, renumbered, f.record)
 	if rebased == nil {
 		return false
 	}
-	if f.record, f.proof = rebased, rebased; f.parent != nil {
+	if f.record, f.proof, f.notice = rebased, rebased, n; f.parent != nil {
 		p.sendSubscribe(f, f.parent)
 	}
 	return true

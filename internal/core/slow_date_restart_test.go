@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
@@ -61,5 +62,61 @@ func checkVersionsAfterRestart(n *testNetwork, downtime time.Duration) {
 	}
 	if number+1 < s.getVersion() {
 		n.t.Errorf("content %d is displayed, expected %d or later", number, s.getVersion()-1)
+	}
+}
+
+// soak-4. No holder has the restored versions, so the watchers renumber the first record.
+func TestVersionAboveARestoredValueIsNotInTheFuture(t *testing.T) {
+	t.Parallel()
+	contracts := map[string]Contract{
+		"none":    {Timing: record.TimingNone, MinInterval: time.Second, MaxInterval: 30 * time.Second, IsUnversioned: true},
+		"sampled": {Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true},
+	}
+	for name, contract := range contracts {
+		for _, tabCount := range []int{1, 4} {
+			t.Run(fmt.Sprint(name, "/", tabCount, " tabs"), func(t *testing.T) {
+				for seed := range uint64(3) {
+					checkVersionsAboveRestoredValue(newSeededTestNetwork(t, seed, tabCount), contract)
+				}
+			})
+		}
+	}
+}
+
+// checkVersionsAboveRestoredValue replaces all tabs with ones that have only their displayed values. The provider's Date is 70 s slow.
+func checkVersionsAboveRestoredValue(n *testNetwork, contract Contract) {
+	const period, dateLag, downtime, tolerance = 20 * time.Second, 70 * time.Second, 15 * time.Second, 250 * time.Millisecond
+	s := newStoppableSource(n, contract, period)
+	respond := n.respond
+	n.respond = func(descriptor *Descriptor) FetchResult {
+		result := respond(descriptor)
+		result.AsOf, result.Date = 0, testEpoch+(n.now-dateLag).Truncate(time.Second).Milliseconds()
+		return result
+	}
+	id := n.subscribeAll(s.descriptor)
+	n.run(10*period - n.now%period + 5*time.Second)
+	previous := n.listRunning()
+	for _, tab := range previous {
+		tab.call(tab.peer.Close)
+		tab.isStopped, tab.isOnTracker = true, false
+	}
+	n.run(downtime)
+	for _, tab := range previous {
+		n.addTab(Options{}).subscribe(s.descriptor, SubscribeOptions{Restored: tab.values[id].Record.Encode(), RestoredAge: downtime, IsRestoredIntact: true})
+		n.run(200 * time.Millisecond)
+	}
+	n.run(intactWaitTime)
+	for range 900 {
+		n.run(200 * time.Millisecond)
+		for _, tab := range n.listRunning() {
+			if lead := time.Duration(int64(tab.values[id].Record.Version)-testEpoch)*time.Millisecond - n.now; lead > tolerance {
+				n.t.Fatalf("a version is %v in the future, expected at most %v", lead, tolerance)
+			}
+		}
+	}
+	for _, tab := range n.listRunning() {
+		if number, _ := strconv.ParseUint(string(tab.values[id].Record.Content), 10, 64); number+1 < s.getVersion() {
+			n.t.Errorf("content %d is displayed, expected %d or later", number, s.getVersion()-1)
+		}
 	}
 }
