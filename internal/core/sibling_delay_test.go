@@ -20,9 +20,18 @@ func TestDelayedSiblingsDoNotLengthenAPunctualFeedsLease(t *testing.T) {
 }
 
 func TestDelayedSiblingsDoNotLengthenALeaseOnASlowDevice(t *testing.T) {
+	for _, clockError := range []time.Duration{-4 * time.Second, -10 * time.Second, -time.Minute} {
+		runWithAndWithoutBatches(t, fmt.Sprint("clocks ", -clockError, " slow"), func(t *testing.T, batchLimit int) {
+			checkPunctualLease(t, batchLimit, clockError)
+		})
+	}
+}
+
+// The siblings then seem punctual, and no arrival refutes the calendar.
+func TestDelayedSiblingsDoNotLengthenALeaseOnADeviceThatIsSlowByTheirDelay(t *testing.T) {
 	knownbug.ExpectFailure(t, "history-13", "after its next publication", func(t *testing.T) {
 		for _, batchLimit := range []int{0, 6} {
-			checkPunctualLease(t, batchLimit, -10*time.Second)
+			checkPunctualLease(t, batchLimit, -3*time.Second)
 		}
 	})
 }

@@ -85,14 +85,17 @@ func (p *Peer) getSharedLeaseTime(f *feed) Time {
 // can afford few of those. Watched feeds of one source with the same slots share what theirs have shown.
 // The result is never passed on, so errors do not accumulate, and it needs two feeds or a fifth of all.
 // The siblings may all appear later than f does, so the bound can lengthen a lease or time a request only if
-// isCorroborated: it is no later than the calendar's slot, or within the jitter of f's own evidence.
+// isCorroborated: it is no later than the slot by a calendar that is not known to be slow, or within the jitter of f's own evidence.
 func (p *Peer) getSlotBound(f *feed, current *Record) (bound Time, isCorroborated bool) {
 	contract := &f.descriptor.Contract
 	if contract.Timing != record.TimingDeclared || current == nil || current.AsOf != 0 || current.PublishedAt == 0 || f.notice.isEarly {
 		return 0, false
 	}
 	existedAt := p.getReceiptTime(f, current)
-	maxBound := p.now + time.Duration(current.PublishedAt-p.getWallClock())*time.Millisecond + contract.Period
+	var maxBound Time
+	if calendarAt := p.now + time.Duration(current.PublishedAt-p.getWallClock())*time.Millisecond; !p.isCalendarSlow(f, current.PublishedAt, calendarAt) {
+		maxBound = calendarAt + contract.Period
+	}
 	var buffer [32]Time
 	bounds := buffer[:0]
 	for _, entry := range p.feeds.entries {
@@ -116,4 +119,14 @@ func (p *Peer) getSlotBound(f *feed, current *Record) (bound Time, isCorroborate
 	slices.Sort(bounds)
 	bound = bounds[min(len(bounds)*4/5, len(bounds)-2)]
 	return bound, bound <= maxBound+leaseMargin
+}
+
+// isCalendarSlow reports whether the arrivals from f's endpoint show that publishedAt preceded calendarAt, its time by the device's calendar.
+func (p *Peer) isCalendarSlow(f *feed, publishedAt int64, calendarAt Time) bool {
+	c := p.findClock(f.clock)
+	if c == nil {
+		return false
+	}
+	existedAt := c.arrivals.GetExistenceTime(publishedAt, p.now)
+	return existedAt != 0 && existedAt+leaseMargin < calendarAt
 }
