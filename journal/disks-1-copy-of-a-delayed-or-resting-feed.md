@@ -11,3 +11,4 @@
 **Tests.** `TestCopyShowsADelayedOrRestingFeed`. `TestCopyWaitsForALaggingReplicaToPassTheStart` shows that a replica which is 3 minutes behind is still refused.
 
 **Cost.** Such feeds wait 20 s or a minute. Without `as_of`, a replica that stays on one version for a minute has the responses of a feed that rests, so a copy shows it. So does a replica that lags as much as it did at the backup.
+`TestCopyDoesNotShowAStuckReplicaWithoutAsOf` and `TestCopyDoesNotShowAReplicaThatLagsAsMuchAsAtTheBackup` are expected to fail. Each has the inputs of a case of `TestCopyShowsADelayedOrRestingFeed`, which needs the opposite result.

@@ -13,3 +13,4 @@
 **Cost.** In a directory that was once a copy, a new delayed or resting feed waits until the peer has run for a minute.
 
 **Limit.** Without a record, a longer lag has the responses of delayed data, and is shown, as it is with an empty directory.
+`TestCopyWithoutARecordDoesNotShowAReplicaThatLagsByMinutes` is expected to fail.

@@ -213,6 +213,93 @@ func TestCopyShowsARestingFeedWithAConstantAsOf(t *testing.T) {
 	})
 }
 
+// The copy's record is from a rest, so its delay is not the feed's usual one.
+func TestCopyShowsDelayedDataAfterARest(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "retest-1", "has no value", func(t *testing.T) {
+		n := newTestNetwork(t, 3)
+		s := newTestSource(n, 2*time.Second, "times")
+		n.run(11 * time.Minute)
+		s.respondWithLag(10 * time.Minute)
+		id := n.subscribeAll(s.descriptor)
+		n.run(30 * time.Second)
+		backup := n.tabs[0].values[id]
+		s.respondWithLag(5 * time.Minute)
+		n.run(time.Minute)
+		if s.runUntilFirstValue(s.subscribeFromCopy(backup), 2*time.Minute).Record == nil {
+			t.Error("the restored peer has no value after 2 minutes")
+		}
+	})
+}
+
+// requireNoLaggingValueFromCopy restores the result of buildBackup after 4 more minutes of current responses. startLag makes the provider lag from then on.
+func requireNoLaggingValueFromCopy(t *testing.T, buildBackup func(s *testSource) SubscribeOptions, startLag func(s *testSource)) {
+	n := newTestNetwork(t, 3)
+	s := newTestSource(n, 2*time.Second, "times")
+	n.run(4 * time.Minute)
+	id := n.subscribeAll(s.descriptor)
+	options := buildBackup(s)
+	n.respond = func(*Descriptor) FetchResult { return s.build() }
+	n.run(4 * time.Minute)
+	shownVersion := n.tabs[0].values[id].Record.Version
+	for _, tab := range n.tabs {
+		tab.isStopped, tab.isOnTracker = true, false
+	}
+	startLag(s)
+	tab := n.addTab(Options{})
+	tab.subscribe(s.descriptor, options)
+	if first := s.runUntilFirstValue(tab, 2*time.Minute); first.Record != nil && first.Record.Version < shownVersion {
+		t.Errorf("the peer shows version %d after %d", first.Record.Version, shownVersion)
+	}
+}
+
+// takeBackup returns the options that restore a copy of the first tab's value, 4 minutes after its write.
+func (s *testSource) takeBackup() SubscribeOptions {
+	s.network.run(30 * time.Second)
+	return SubscribeOptions{Restored: s.network.tabs[0].values[s.descriptor.ComputeID("test")].Record.Encoded, RestoredAge: 4 * time.Minute, IsRestoredFromCopy: true}
+}
+
+// respondWithOldResult makes the provider repeat its response of 3 minutes ago, with or without its AsOf.
+func (s *testSource) respondWithOldResult(hasAsOf bool) {
+	result := s.network.buildEarlier(3*time.Minute, s.build)
+	if result.Date = 0; !hasAsOf {
+		result.AsOf = 0
+	}
+	s.network.respond = func(*Descriptor) FetchResult { return result }
+}
+
+// This is the execution that a copy cannot tell from that of TestCopyShowsARestingFeedWithAConstantAsOf.
+func TestCopyDoesNotShowAStuckReplicaWithAsOf(t *testing.T) {
+	t.Parallel()
+	requireNoLaggingValueFromCopy(t, (*testSource).takeBackup, func(s *testSource) { s.respondWithOldResult(true) })
+}
+
+func TestCopyDoesNotShowAStuckReplicaWithoutAsOf(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "disks-1", `shows version \d+ after`, func(t *testing.T) {
+		requireNoLaggingValueFromCopy(t, (*testSource).takeBackup, func(s *testSource) { s.respondWithOldResult(false) })
+	})
+}
+
+func TestCopyDoesNotShowAReplicaThatLagsAsMuchAsAtTheBackup(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "disks-1", `shows version \d+ after`, func(t *testing.T) {
+		startLag := func(s *testSource) { s.respondWithLag(3 * time.Minute) }
+		requireNoLaggingValueFromCopy(t, func(s *testSource) SubscribeOptions {
+			startLag(s)
+			return s.takeBackup()
+		}, startLag)
+	})
+}
+
+func TestCopyWithoutARecordDoesNotShowAReplicaThatLagsByMinutes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "disks-7", `shows version \d+ after`, func(t *testing.T) {
+		requireNoLaggingValueFromCopy(t, func(*testSource) SubscribeOptions { return SubscribeOptions{IsRestoredFromCopy: true} },
+			func(s *testSource) { s.respondWithLag(3 * time.Minute) })
+	})
+}
+
 // disks-7, and the limit of the fix of disks-1.
 func TestCopyWaitsForALaggingReplicaToPassTheStart(t *testing.T) {
 	for name, lag := range map[string]time.Duration{"without a record": 20 * time.Second, "with a record": 3 * time.Minute} {
