@@ -13,3 +13,4 @@
 **Rejected.** Ignoring the change time whenever the marker matches would miss a backup that is written over the file after a run of 0.2.0.
 
 **Limit.** After a power failure during a commit there is no marker, and the file cannot be told from a restored one. Its values then wait for a current record.
+`TestPowerFailureDuringACommitDoesNotMakeTheDatabaseACopy` is expected to fail.

@@ -11,3 +11,4 @@
 **Tests.** `TestMarkerOfADeletedDatabaseIsRemoved`, `TestRollbackToALaterSnapshotAfterAnEarlierOneIsACopy`.
 
 **Limit.** The first case remains for a peer that has written nothing for over a day.
+`TestMarkerOfAnIdleDatabaseOutlastsAnUnmount` is expected to fail.

@@ -13,7 +13,9 @@
 
 ## What remains of upgrade-4
 
+On Linux without a reboot, a copy continues from the epoch of the last run, by the fix of [disks-11](disks-11-epoch-of-a-private-feed-after-a-restore.md). Otherwise it has only the mesh's count.
 The mesh counts no epochs for a signed feed, counts more than the withdrawals of one with reorgs, and starts at zero when all its peers lose their storage. An empty directory starts at epoch 0 too.
 In the first and the last case a copy gets the same inputs whether or not the provider withdrew versions after the backup. It can only raise its epoch after every restore, to the time for example, or after none.
 The first breaks the promise that the epoch rises only when the provider contradicts a version, also after a `chown`, and the audit's `epoch` check. We kept the second.
+For a feed with reorgs, adding the mesh's count would break the same promise: a record does not say whether its epoch began with a withdrawal.
 `TestCopyOfASignedFeedCountsTheEpochsThatItHasMissed` is expected to fail.

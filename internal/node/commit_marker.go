@@ -9,8 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
 )
 
 // markerHeaderSize is the length of the four big-endian fields of commitState, which the database's path follows.
@@ -45,6 +48,9 @@ type commitMarker struct {
 	files []markerFile
 	mutex sync.Mutex
 	state commitState
+	// epochs has the last saved epoch of each feed, or no entry for zero.
+	epochs             map[core.FeedID]uint64
+	hasUnwrittenEpochs bool
 }
 
 func computeMarkerName(databasePath string) string {
@@ -54,7 +60,7 @@ func computeMarkerName(databasePath string) string {
 
 // openCommitMarker returns the marker of the database at databasePath, which the caller has locked.
 func openCommitMarker(databasePath string) *commitMarker {
-	directory, m := createMarkerDirectory(), &commitMarker{}
+	directory, m := createMarkerDirectory(), &commitMarker{epochs: map[core.FeedID]uint64{}}
 	databasePath, err := filepath.Abs(databasePath)
 	resolvedPath, resolveErr := filepath.EvalSymlinks(databasePath)
 	if err != nil || resolveErr != nil || directory == "" {
@@ -69,6 +75,7 @@ func openCommitMarker(databasePath string) *commitMarker {
 		}
 		m.files = append(m.files, file)
 	}
+	m.loadEpochs()
 	removeOrphanedMarkers(directory)
 	return m
 }
@@ -77,12 +84,13 @@ func openCommitMarker(databasePath string) *commitMarker {
 func removeOrphanedMarkers(directory string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		if info, err := entry.Info(); err != nil || time.Since(info.ModTime()) < orphanRetention {
+		if info, err := entry.Info(); err != nil || time.Since(info.ModTime()) < orphanRetention || strings.Contains(entry.Name(), epochFileSuffix) {
 			continue
 		}
 		path := filepath.Join(directory, entry.Name())
 		if encoded, err := os.ReadFile(path); err == nil && len(encoded) > markerHeaderSize {
 			if _, err := os.Stat(string(encoded[markerHeaderSize:])); errors.Is(err, fs.ErrNotExist) {
+				_ = os.Remove(path + epochFileSuffix)
 				_ = os.Remove(path)
 			}
 		}

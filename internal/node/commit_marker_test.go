@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/bbolt"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // saveInNewRun saves feed in a run of its own, and returns the path of the marker.
@@ -157,4 +158,43 @@ func TestFailedCommitDoesNotMakeTheDatabaseACopy(t *testing.T) {
 	requireSuccess(t, errors.Join(database.beforeCommit(transaction), moveChangeTime(failed), transaction.Rollback(), s.close(), moveChangeTime(restored)))
 	requireCopyVerdict(t, failed, false)
 	requireCopyVerdict(t, restored, true)
+}
+
+// A power failure erases the marker that explains the change time.
+func TestPowerFailureDuringACommitDoesNotMakeTheDatabaseACopy(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "disks-2", "expected isFromCopy false", func(t *testing.T) {
+		directory := t.TempDir()
+		s, err := openStore(directory)
+		requireSuccess(t, err)
+		requireSuccess(t, s.save(map[core.FeedID]storedValue{1: {record: []byte("record")}}))
+		time.Sleep(maxCommitTime + 100*time.Millisecond)
+		database := s.(diskStore).database
+		transaction, err := database.bolt.Begin(true)
+		requireSuccess(t, err)
+		// chmod moves the change time as the data pages of a commit do.
+		requireSuccess(t, errors.Join(database.beforeCommit(transaction), os.Chmod(filepath.Join(directory, databaseName), 0o600), transaction.Rollback(), s.close()))
+		for _, file := range database.marker.files {
+			requireSuccess(t, os.Remove(file.path))
+		}
+		requireCopyVerdict(t, directory, false)
+	})
+}
+
+// Another peer starts while the volume is unmounted, a day after the last write to it.
+func TestMarkerOfAnIdleDatabaseOutlastsAnUnmount(t *testing.T) {
+	t.Parallel()
+	if createMarkerDirectory() == "" {
+		t.Skip("the platform has no directory for commit markers")
+	}
+	knownbug.ExpectFailure(t, "disks-8", "could not reveal a rollback", func(t *testing.T) {
+		directory := filepath.Join(t.TempDir(), "state")
+		markerPath := saveInNewRun(t, directory, 1)
+		requireSuccess(t, errors.Join(os.Rename(directory, directory+".unmounted"), os.Chtimes(markerPath, time.Time{}, time.Now().Add(-orphanRetention))))
+		saveInNewRun(t, t.TempDir(), 1)
+		requireSuccess(t, os.Rename(directory+".unmounted", directory))
+		if _, err := os.Stat(markerPath); err != nil {
+			t.Errorf("got error %v for the marker, which could not reveal a rollback", err)
+		}
+	})
 }

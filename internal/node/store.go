@@ -60,6 +60,8 @@ type storedValue struct {
 	isFromCopy bool
 	// isIntact means that no run has shown a later value. Only diskStore.load sets it.
 	isIntact bool
+	// minEpoch is the epoch that a run after the backup has saved, or zero. Only diskStore.load sets it, and only if isFromCopy.
+	minEpoch uint64
 }
 
 // store keeps the last displayed record of each feed. It is safe for concurrent use.
@@ -247,14 +249,16 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 		}
 		return nil
 	})
-	if err != nil || !needsMigration {
-		return value, err
+	if err == nil && needsMigration {
+		err = s.database.Update(func(transaction *bbolt.Tx) error {
+			err := moveFormat1Record(transaction, feed, format1ID)
+			value = readValue(transaction, feed)
+			return err
+		})
 	}
-	err = s.database.Update(func(transaction *bbolt.Tx) error {
-		err := moveFormat1Record(transaction, feed, format1ID)
-		value = readValue(transaction, feed)
-		return err
-	})
+	if value.isFromCopy {
+		value.minEpoch = s.database.marker.getEpoch(feed)
+	}
 	return value, err
 }
 
@@ -275,7 +279,7 @@ func readValue(transaction *bbolt.Tx, feed core.FeedID) storedValue {
 }
 
 func (s diskStore) save(records map[core.FeedID]storedValue) error {
-	return s.database.Update(func(transaction *bbolt.Tx) error {
+	err := s.database.Update(func(transaction *bbolt.Tx) error {
 		savedAt := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))
 		for feed, value := range records {
 			err := errors.Join(putEntry(transaction, recordsBucket, feed, value.record), putEntry(transaction, savedBucket, feed, savedAt))
@@ -291,6 +295,10 @@ func (s diskStore) save(records map[core.FeedID]storedValue) error {
 		}
 		return nil
 	})
+	if err == nil {
+		s.database.marker.recordEpochs(records)
+	}
+	return err
 }
 
 func (s diskStore) close() error { return s.database.Close() }

@@ -45,7 +45,9 @@ type watch struct {
 	credentialsID uint32
 	owner         *owner
 	foreignFloor  foreignFloor
-	checked       checkedValue
+	// minEpoch is storedValue.minEpoch.
+	minEpoch uint64
+	checked  checkedValue
 	// published is the check of shown.
 	published  checkedValue
 	isChecking bool
@@ -67,6 +69,11 @@ func (h host) Display(value core.Value) {
 	w := h.watches[value.Feed]
 	w.status = value.Status
 	w.foreignFloor.raise(&value)
+	if value.Epoch < w.minEpoch {
+		// Later epochs of the core continue from minEpoch.
+		w.foreignFloor.epoch += w.minEpoch - value.Epoch
+		value.Epoch = w.minEpoch
+	}
 	if value.Origin == core.OriginStorage {
 		w.shown = value
 		return
@@ -209,7 +216,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 		w := n.watches[id]
 		if w == nil {
 			w = &watch{feed: feed, status: core.StatusUnconfirmed, state: State{Status: core.StatusUnconfirmed}, hasChanged: make(chan struct{})}
-			w.credentialsID, w.owner = n.selectCredentialsID(&feed), selectOwner(id, &feed)
+			w.credentialsID, w.owner, w.minEpoch = n.selectCredentialsID(&feed), selectOwner(id, &feed), restored.minEpoch
 			w.foreignFloor = separateForeignValue(w.owner, &restored)
 			if w.owner == nil && !w.foreignFloor.isRestoredHidden && !restored.isFromCopy {
 				w.stored = decodeStoredValue(restored)
