@@ -5,8 +5,10 @@
 **durable-8, fixed.** An owner tag covers the record's content. Once old content had been dropped, the tag matched nobody, and a lagging replica started a new epoch below the floor.
 Such a record now has an unknown owner, so it stays the floor. Hashing only the announcement would have invalidated every stored tag. Test: `TestPrivateRecordWithoutItsContentStaysTheFloor`.
 
-**durable-5, not changed.** After a change of scope, a lower first version starts an epoch, as it does for another user. The pair (epoch, version) does not fall.
-Keeping the other scope's record as a hidden floor would give the public side a private record, and let a peer's record set the floor of a private feed. `TestValueOfTheOtherScopeIsTheFloor` is expected to fail.
+**durable-5, fixed for a lag of up to 20 s.** After a change of scope, one response of a lagging replica started an epoch below the stored version, because that counted as another user's.
+The node now withholds lower versions for 20 s (`withholdValue`). The core never gets the other scope's record, which would give the public side a private record. Test: `TestValueOfTheOtherScopeIsTheFloor`.
+It replaces an expected failure of that name, which demanded that the core get the record. `TestStoredValueStaysInItsScope` covers the end of the wait.
+Cost: if the new scope has a lower numbering, its first value comes 20 s later, and a subscription that closes sooner gets none. A longer lag has the responses of such a numbering, and starts an epoch.
 
 **durable-7, part of K5.** A directory that is moved away and back has the same inode and change time of `state.db`, as a snapshot has. The directory's own change time would show one level of that,
 but it also changes with every file that is created beside the databases, and a move of its parent would still pass. Not tried.

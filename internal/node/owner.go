@@ -90,6 +90,10 @@ type foreignFloor struct {
 	// epoch and version are the position of a value that was fetched with other credentials.
 	epoch, version uint64
 	isPassed       bool
+	// isLowerWithheld is set until the first value if the position is of the other scope, which may have the same numbering.
+	isLowerWithheld bool
+	// withheld is the core's latest value while isLowerWithheld, or nil.
+	withheld *core.Value
 	// isRestoredHidden is set while the core has a restored value of an unknown owner, which no response has confirmed.
 	isRestoredHidden bool
 	// lastChecked is the core's latest record when limitHiddenValue last ran.
@@ -97,7 +101,7 @@ type foreignFloor struct {
 	// firstChecked is the first such record, and checkCount is the number of runs since.
 	firstChecked *core.Record
 	checkCount   int
-	// isFloorPermanent keeps limitHiddenValue from running, so that only the core's rules replace the hidden value.
+	// isFloorPermanent makes limitHiddenValue keep the hidden value as the floor for as long as the responses can be a stuck replica's.
 	isFloorPermanent bool
 }
 
@@ -123,6 +127,7 @@ func separateForeignValue(o *owner, stored *storedValue) foreignFloor {
 		}
 	}
 	floor := buildForeignFloor(*stored)
+	floor.isLowerWithheld = o == nil || bytes.Equal(stored.ownerTag, publicOwnerTag)
 	*stored = storedValue{isFromCopy: stored.isFromCopy}
 	return floor
 }
@@ -135,13 +140,28 @@ func buildForeignFloor(stored storedValue) foreignFloor {
 	return floor
 }
 
+// withholdValue keeps value, which may be a lagging replica's, from starting an epoch until hiddenValueTimeout after the first such value.
+func (n *Node) withholdValue(w *watch, value core.Value) {
+	if w.foreignFloor.withheld == nil {
+		time.AfterFunc(hiddenValueTimeout, func() {
+			n.call(func(core.Time) {
+				if withheld := w.foreignFloor.withheld; withheld != nil && n.watches[withheld.Feed] == w {
+					w.acceptValue(*withheld)
+				}
+			})
+		})
+	}
+	w.foreignFloor.withheld = &value
+}
+
 // limitHiddenValue takes stored for another owner's if the provider has answered for timeout without confirming or replacing it.
 func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, timeout time.Duration) {
 	time.AfterFunc(timeout, func() {
 		n.call(func(now core.Time) {
 			if n.watches[id] != w || !w.foreignFloor.isRestoredHidden {
 				return
-			} else if w.fetchErr != nil || w.pending != nil || (stored.ownerTag == nil && w.foreignFloor.checkCatchUp(n.peer.GetLatestRecord(id), stored)) {
+			} else if w.fetchErr != nil || w.pending != nil || (stored.ownerTag == nil && w.foreignFloor.checkCatchUp(n.peer.GetLatestRecord(id), stored)) ||
+				(w.foreignFloor.isFloorPermanent && !isServedAfterStored(n.peer.GetLatestRecord(id), stored)) {
 				n.limitHiddenValue(id, w, stored, timeout)
 				return
 			}
@@ -152,6 +172,16 @@ func (n *Node) limitHiddenValue(id core.FeedID, w *watch, stored storedValue, ti
 			_, w.storeErr = n.peer.Subscribe(now, w.feed.Descriptor, options)
 		})
 	})
+}
+
+// isServedAfterStored reports whether latest, which may be nil, precedes stored although its AsOf is after the times of stored. No lagging replica returns that.
+func isServedAfterStored(latest *core.Record, stored storedValue) bool {
+	target, err := record.Decode(stored.record)
+	if latest == nil || err != nil {
+		return false
+	}
+	storedTime := max(target.PublishedAt, target.AsOf)
+	return (latest.Version < target.Version || target.IsPublishedAfter(latest)) && storedTime != 0 && latest.AsOf > storedTime
 }
 
 // checkCatchUp reports whether the responses, of which latest is the last, can be a lagging replica's that reaches stored within maxCatchUpTime.

@@ -111,13 +111,79 @@ func TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt(t *
 	}
 }
 
+// durable-5.
 func TestValueOfTheOtherScopeIsTheFloor(t *testing.T) {
-	knownbug.ExpectFailure(t, "durable-5", "is no floor", func(t *testing.T) {
-		stored := storedValue{record: (&core.Record{Version: 7, HasContent: true, Content: []byte("1")}).Encode(), ownerTag: publicOwnerTag}
-		if separateForeignValue(&owner{}, &stored); stored.record == nil {
-			t.Error("the public record is no floor of the private feed, so a lower version starts an epoch")
+	t.Parallel()
+	for _, scopes := range [][2]string{{"public", "private"}, {"private", "public"}} {
+		t.Run(scopes[1], func(t *testing.T) {
+			t.Parallel()
+			var version atomic.Int64
+			version.Store(7)
+			url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintf(writer, `{"v":%d}`, version.Load()) }))
+			n := startNode(t, meshtest.StartTracker(t), Options{})
+			subscribeInScope := func(scope string) *Subscription {
+				subscription, _ := subscribeDocument(t, n, `{"key":"k","scope":"`+scope+`","trust":"trustPeers","url":"`+url+`","response":{"version":"v"},"timing":{"mode":"sampled","periodMs":200}}`)
+				return subscription
+			}
+			first := subscribeInScope(scopes[0])
+			waitUntilLive(t, first, 7)
+			first.Close()
+			version.Store(6)
+			second := subscribeInScope(scopes[1])
+			meshtest.WaitUntil(t, "the core has the lagging response", func() (hasRecord bool) {
+				n.call(func(core.Time) { hasRecord = n.peer.GetLatestRecord(second.id) != nil })
+				return hasRecord
+			})
+			time.Sleep(500 * time.Millisecond)
+			if state := second.GetState(); state.Record != nil || state.Status == core.StatusLive {
+				t.Errorf("got a value in epoch %d with status %v, expected none below version 7", state.Epoch, state.Status)
+			}
+			version.Store(8)
+			if state := waitUntilLive(t, second, 8); state.Epoch != 0 {
+				t.Errorf("got epoch %d, expected 0", state.Epoch)
+			}
+		})
+	}
+}
+
+// retest-2. A constant as_of can be a stuck replica's, and a current one cannot.
+func TestCurrentAsOfEndsTheFloorOfAnEarlierReleaseForAFeedWithoutCredentials(t *testing.T) {
+	t.Parallel()
+	var isRestarted atomic.Bool
+	publishedAt := time.Now().Add(-time.Hour).UnixMilli()
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		version, asOf := int64(1010), time.Now().UnixMilli()
+		if isRestarted.Load() {
+			if version = 7; request.URL.Path == "/stuck" {
+				asOf = publishedAt
+			}
 		}
-	})
+		fmt.Fprintf(writer, `{"v":%d,"t":%d,"a":%d,"c":%[1]d}`, version, publishedAt+(version-7)*1000, asOf)
+	}))
+	n := startNode(t, meshtest.StartTracker(t), Options{StateDirectory: t.TempDir()})
+	subscribePath := func(path string) *Subscription {
+		subscription, _ := subscribeDocument(t, n, `{"key":"`+path+`","scope":"private","url":"`+url+`/`+path+
+			`","response":{"version":"v","publishedAt":"t","asOf":"a","content":"c"},"timing":{"mode":"sampled","periodMs":1000}}`)
+		return subscription
+	}
+	for _, path := range []string{"stuck", "current"} {
+		first := subscribePath(path)
+		waitUntilLive(t, first, 1010)
+		first.Close()
+		requireSuccess(t, n.store.(diskStore).database.Update(func(transaction *bbolt.Tx) error {
+			return errors.Join(deleteEntry(transaction, ownersBucket, first.id), putChecksum(transaction, first.id))
+		}))
+	}
+	isRestarted.Store(true)
+	stuck, current := subscribePath("stuck"), subscribePath("current")
+	time.Sleep(2 * hiddenValueTimeout)
+	if state := waitUntilLive(t, current, 0); state.Epoch != 1 || state.Record.Version != 7 {
+		t.Errorf("got epoch %d and version %d, expected 1 and 7", state.Epoch, state.Record.Version)
+	}
+	time.Sleep(time.Second)
+	if state := stuck.GetState(); state.Record != nil {
+		t.Errorf("got version %d behind a stuck replica, expected no value", state.Record.Version)
+	}
 }
 
 // tooling-12.

@@ -68,6 +68,15 @@ type watch struct {
 func (h host) Display(value core.Value) {
 	w := h.watches[value.Feed]
 	w.status = value.Status
+	if w.foreignFloor.isLowerWithheld && value.Record.Version < w.foreignFloor.version {
+		h.withholdValue(w, value)
+		return
+	}
+	w.acceptValue(value)
+}
+
+func (w *watch) acceptValue(value core.Value) {
+	w.foreignFloor.isLowerWithheld, w.foreignFloor.withheld = false, nil
 	w.foreignFloor.raise(&value)
 	if value.Epoch < w.minEpoch {
 		// Later epochs of the core continue from minEpoch.
@@ -229,7 +238,7 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 				delete(n.watches, id)
 				return
 			}
-			if w.foreignFloor.isRestoredHidden && w.owner != nil && !w.foreignFloor.isFloorPermanent {
+			if w.foreignFloor.isRestoredHidden && w.owner != nil {
 				n.limitHiddenValue(id, w, restored, hiddenValueTimeout)
 			}
 		} else if w.feed.Source.IsPrivate != feed.Source.IsPrivate {
