@@ -54,8 +54,9 @@ func detectCopy(database *database) error {
 			recordedAt = decodeTime(written[8:16])
 		}
 		isRolledBack, attemptedAt := database.marker.compareDatabase(commitState{identity.inode, uint64(transaction.ID()), savedAt, recordedAt})
-		if isRolledBack {
-			copiedAt = savedAt
+		if firstKey, _ := transaction.Bucket(recordsBucket).Cursor().First(); isRolledBack && firstKey != nil {
+			// The records of 0.1.0 have no time, and zero would mean no copy. A database without records has replaced a deleted one.
+			copiedAt = max(savedAt, 1)
 		}
 		if len(written) != 24 {
 			return nil
