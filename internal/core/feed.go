@@ -266,6 +266,7 @@ func (p *Peer) Unsubscribe(now Time, id FeedID) {
 	}
 	if f := p.feeds.get(id); f != nil && f.isWatched {
 		group := f.localGroup
+		p.noteUnsubscribedItem(f)
 		p.resign(f)
 		f.isWatched, f.display, f.resolveItem = false, display{}, nil
 		p.reviewFeed(f)

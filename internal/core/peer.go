@@ -73,6 +73,7 @@ type Peer struct {
 	knownHolders       []knownHolder // The most recently heard last.
 	// itemsBehindRestored holds the feeds for which isBehindRestored was true at their last update.
 	itemsBehindRestored []*feed
+	unsubscribedItems   []unsubscribedItem
 	getStalledUntil     Time // See noteRetry.
 	getOverdraftAt      Time // See takeGetToken.
 	linkedAt, cutOffAt  Time // See noteCutOff.

@@ -2,11 +2,55 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
+	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 )
 
 // A new group has not seen the restored values of its items, so the display applies the rule of batch.Table.ObserveVersions to them.
+
+const (
+	// maxRestoredLag is the most by which a replica whose versions advance is taken to lag behind a stored version.
+	maxRestoredLag = 2 * time.Minute
+	// regressionMemoryTime is how long an item that was behind still refutes its batch after its subscription has ended.
+	regressionMemoryTime = 2 * time.Minute
+)
+
+// unsubscribedItem is a feed that was behind its displayed version when it was unsubscribed.
+type unsubscribedItem struct {
+	id         FeedID
+	descriptor *Descriptor
+	isPrivate  bool
+	version    uint64
+	// storedAt is the servedBefore of a restored version, or zero.
+	storedAt, expiresAt Time
+}
+
+func (u *unsubscribedItem) isSiblingOf(f *feed) bool {
+	return u.isPrivate == f.isPrivate && batch.IsSameSource(u.descriptor, f.descriptor)
+}
+
+// noteUnsubscribedItem precedes the end of the subscription of f. A public feed stays in its group for a while, but a private one leaves at once.
+func (p *Peer) noteUnsubscribedItem(f *feed) {
+	var storedAt Time
+	if f.isBehindRestored() {
+		storedAt = f.servedBefore
+	} else if !f.hasPrivateRegression() {
+		return
+	}
+	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool { return u.id == f.id && u.isSiblingOf(f) })
+	p.unsubscribedItems = append(p.unsubscribedItems, unsubscribedItem{f.id, f.descriptor, f.isPrivate, f.displayed.Version, storedAt, p.now + regressionMemoryTime})
+}
+
+// hasPrivateRegression reports whether f is a private item whose last response had an older version, which no sibling has refuted.
+func (f *feed) hasPrivateRegression() bool {
+	if !f.isPrivate || f.displayed == nil || f.localGroup == nil || f.localGroup.getTable() == nil {
+		return false
+	}
+	item := f.localGroup.getTable().Find(f.id)
+	return item != nil && item.Evidence.Regression == lease.RegressionSeen
+}
 
 // isBehindRestored reports whether a request since the restore has returned an older version of a batched feed, which no sibling has refuted.
 func (f *feed) isBehindRestored() bool {
@@ -22,14 +66,20 @@ func areBatchSiblings(a, b *feed) bool {
 // reviewRestoredBatch follows an update of the display of f, and updates its siblings if the set of items that are behind has changed.
 // hasAdvanced means that f has replaced a version that the provider returned since the restore, so that the provider is not stuck.
 func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
-	previousCount := len(p.itemsBehindRestored)
+	// Until then a replica that lags advances too.
+	isRefuted := func(storedAt Time) bool { return hasAdvanced && p.now-storedAt >= maxRestoredLag }
+	previousCount := len(p.itemsBehindRestored) + len(p.unsubscribedItems)
+	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool {
+		isReplaced := u.id == f.id && (f.isBehindRestored() || (f.floor == nil && f.displayed != nil && f.displayed.Version >= u.version))
+		return p.now >= u.expiresAt || ((isReplaced || isRefuted(u.storedAt)) && u.isSiblingOf(f))
+	})
 	p.itemsBehindRestored = slices.DeleteFunc(p.itemsBehindRestored, func(item *feed) bool {
-		if hasAdvanced && item.floor != nil && areBatchSiblings(item, f) {
+		if isRefuted(item.servedBefore) && item.floor != nil && areBatchSiblings(item, f) {
 			item.floor.isLagRefuted = true
 		}
 		return !item.isBehindRestored()
 	})
-	hasChanged := len(p.itemsBehindRestored) != previousCount
+	hasChanged := len(p.itemsBehindRestored)+len(p.unsubscribedItems) != previousCount
 	if f.isBehindRestored() && !slices.Contains(p.itemsBehindRestored, f) {
 		p.itemsBehindRestored, hasChanged = append(p.itemsBehindRestored, f), true
 	}
@@ -46,10 +96,15 @@ func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
 
 // isRefutedByRestoredItems reports whether several siblings of f, and an eighth of them all, are behind their restored values.
 func (p *Peer) isRefutedByRestoredItems(f *feed) bool {
-	if len(p.itemsBehindRestored) < 2 || f.proof.AsOf != 0 || f.descriptor.Contract.HasMaxLag {
+	if len(p.itemsBehindRestored)+len(p.unsubscribedItems) < 2 || f.proof.AsOf != 0 || f.descriptor.Contract.HasMaxLag {
 		return false
 	}
 	olderCount, itemCount := 0, 0
+	for _, u := range p.unsubscribedItems {
+		if p.now < u.expiresAt && f.descriptor.IsBatched() && u.isSiblingOf(f) {
+			olderCount, itemCount = olderCount+1, itemCount+1
+		}
+	}
 	for _, entry := range p.feeds.entries {
 		if areBatchSiblings(entry.feed, f) {
 			if itemCount++; entry.feed.isBehindRestored() {

@@ -34,7 +34,11 @@ type versionSample struct {
 func (p *Peer) compareWithRestored(f *feed) {
 	s := f.floor
 	if s != nil && f.restoredLag == nil && f.servedBefore != 0 {
-		f.restoredLag = &restoredLag{restored: &Record{Version: f.displayed.Version, Hash: f.displayed.Hash}, storedAt: f.servedBefore}
+		f.restoredLag = &restoredLag{restored: &Record{Version: f.displayed.Version, Hash: f.displayed.Hash, PublishedAt: f.displayed.PublishedAt}, storedAt: f.servedBefore}
+	}
+	if lag := f.restoredLag; lag != nil && f.descriptor.Contract.IsUnversioned && f.displayed.Hash != lag.restored.Hash {
+		// Content without versions can return to the stored one.
+		lag.storedAt = 0
 	}
 	if s == nil || f.record == nil || f.notice.checkedAt <= s.restoredAt {
 		return
@@ -61,8 +65,7 @@ func (f *feed) limitRestoredLease(leaseAt Time) Time {
 	if isUnversioned := f.descriptor.Contract.IsUnversioned; (isUnversioned && f.proof.Hash != lag.restored.Hash) || (!isUnversioned && f.proof.Version != lag.restored.Version) {
 		return leaseAt
 	}
-	// Content without versions can return to the stored one.
-	if lag.storedAt != 0 && !f.descriptor.Contract.IsUnversioned && f.proof.Hash == lag.restored.Hash {
+	if lag.storedAt != 0 && f.proof.Hash == lag.restored.Hash && (!f.descriptor.Contract.IsUnversioned || f.proof.PublishedAt == lag.restored.PublishedAt) {
 		leaseAt = min(leaseAt, lease.GetReceiptLimit(&f.descriptor.Contract, f.proof, lag.storedAt))
 	}
 	if lag.checkedAt == 0 || f.notice.checkedAt-lag.checkedAt >= lagDoubtTime {

@@ -1,0 +1,105 @@
+package core
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+func encodeItemRecord(version uint64) []byte {
+	restored := Record{Version: version, Content: fmt.Append(nil, version), HasContent: true}
+	restored.Hash = sha256.Sum256(restored.Content)
+	return restored.Encode()
+}
+
+// restoreBehindStuckReplica subscribes to 8 items that were stored age ago. The responses lack the stored versions of items 1 and 2.
+func restoreBehindStuckReplica(t *testing.T, age time.Duration) *replicaBatch {
+	b := newReplicaBatch(t, 1)
+	b.run(time.Minute)
+	for index, version := range []uint64{100, 101, 101, 100, 100, 100, 100, 100} {
+		b.versions = append(b.versions, 100)
+		options := SubscribeOptions{Restored: encodeItemRecord(version), RestoredAge: age, ResolveItem: buildSampledItem}
+		b.ids = append(b.ids, b.tabs[0].subscribe(buildSampledItem(fmt.Sprint(index)), options))
+	}
+	b.run(3 * time.Second)
+	b.requireLiveness(3, false, 10*time.Second)
+	return b
+}
+
+func (b *replicaBatch) unsubscribeOlderItems() {
+	for _, tab := range b.tabs {
+		for _, id := range b.ids[1:3] {
+			tab.call(func(now Time) { tab.peer.Unsubscribe(now, id) })
+		}
+	}
+}
+
+func TestUnsubscribedRestoredItemsRefuteTheirBatch(t *testing.T) {
+	t.Parallel()
+	for name, endRefutation := range map[string]func(b *replicaBatch){
+		"until another item advances": func(b *replicaBatch) { b.versions[4]++ },
+		"until a healthy provider has rested for 2 minutes": func(b *replicaBatch) {
+			b.versions[1], b.versions[2] = 101, 101
+			b.run(time.Minute)
+		},
+		"until they have caught up in a new subscription": func(b *replicaBatch) {
+			b.versions[1], b.versions[2] = 101, 101
+			for _, name := range []string{"1", "2"} {
+				b.tabs[0].subscribe(buildSampledItem(name), SubscribeOptions{Restored: encodeItemRecord(101), ResolveItem: buildSampledItem})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := restoreBehindStuckReplica(t, time.Hour)
+			b.unsubscribeOlderItems()
+			b.requireLiveness(3, false, time.Minute)
+			endRefutation(b)
+			b.run(10 * time.Second)
+			b.requireLiveness(3, true, time.Minute)
+		})
+	}
+}
+
+func TestUnsubscribedOlderItemsRefuteTheirGroup(t *testing.T) {
+	for _, isAdvancing := range []bool{false, true} {
+		t.Run(fmt.Sprintf("advancing %v", isAdvancing), func(t *testing.T) {
+			runWithStuckReplica(t, func(_ *testing.T, b *replicaBatch) {
+				b.unsubscribeOlderItems()
+				b.requireLiveness(3, false, 90*time.Second)
+				if b.versions[1], b.versions[2] = 101, 101; isAdvancing {
+					b.versions[4]++
+				} else {
+					b.run(time.Minute)
+				}
+				b.run(10 * time.Second)
+				b.requireLiveness(3, true, time.Minute)
+			})
+		})
+	}
+}
+
+func TestStuckReplicaIsNotLiveLongAfterItsOlderItemsWereUnsubscribed(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "tabs-5", "item 3 is live", func(t *testing.T) {
+		b := restoreBehindStuckReplica(t, time.Hour)
+		b.unsubscribeOlderItems()
+		b.requireLiveness(3, false, 5*time.Minute)
+	})
+}
+
+func TestRecentlyStoredItemsRefuteAReplicaThatAdvances(t *testing.T) {
+	t.Parallel()
+	b := restoreBehindStuckReplica(t, 3*time.Second)
+	for range 10 {
+		b.versions[4]++
+		b.requireLiveness(3, false, 10*time.Second)
+	}
+	// A replica that advances would have reached the stored versions by now, so they were withdrawn.
+	b.run(10 * time.Second)
+	b.versions[4]++
+	b.run(3 * time.Second)
+	b.requireLiveness(3, true, time.Minute)
+}
