@@ -15,7 +15,7 @@ hashed keys, and reads cover both keys, so a move that fails loses no floor.
 floors of private feeds. Someone who can read the profile can still test a guess of the parameters.
 
 The page tester (a model) showed that loss after a rollback as page-9. Commit 002b095 reads only the plain key, which is the leak, so no release
-can keep both, not even for a feed without parameters, whose `key` may name the user. A test of it in `js/test/version-floor.test.ts` is expected to fail.
+can keep both, not even for a feed without parameters, whose `key` may name the user. Any row from which that release takes a floor has the plain key, and it reads no other storage for one, so no fix exists that keeps the parameters off the disk. A test of it in `js/test/version-floor.test.ts` is expected to fail.
 
 The web tester (a model) noted that a private row of 0.1.0 stayed under its hashed old key, and so was the floor of every later endpoint. It is now moved to the first endpoint that reads it, as a public row is.
 That read waits for the move to hashed keys, which would bring the deleted row back. Test: "a private row of release 0.1.0 is the floor of the first endpoint only".

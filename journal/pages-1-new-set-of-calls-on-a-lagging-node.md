@@ -11,6 +11,10 @@ a lower block has a later timestamp, the floor's own feed has begun an epoch, or
 
 **Test.** `pages-1` in `js/test/viem.test.ts`.
 
-**Cost.** After a reorg to a lower block with an earlier timestamp, a tab that has just changed its set of calls waits for the next block. The floor is in memory, so a reload has only the floor of each feed.
+**Cost.** After a reorg to a lower block with an earlier timestamp, a tab that has just changed its set of calls waits for the next block.
 
-**tabs-4** (the tabs tester, a model). On a device that was 2 minutes slow every floor was "ahead", and so withdrawn. It must now be over a minute ahead of the lower block too. A lag of over a minute on such a device still passes.
+**After a reload** the floor was gone, and another set of calls had none of its own. It is now in localStorage too, under the id of the chain's feed without calls.
+A page takes the stored floor whenever it gets a live block after having none, which also covers a return from the back-forward cache. The same rules withdraw it.
+Tests: "pages-1: after a reload" and "pages-1: a tab whose feed was not live". Cost: one write per block, and SHA-256 in `viem.js`. A reload no longer ends a forged floor, which can last a minute.
+
+**tabs-4** (the tabs tester, a model). On a device that was 2 minutes slow every floor was "ahead", and so withdrawn. It must now be over a minute ahead of the lower block too. A lag of over a minute on such a device still passes: on a correct clock, a forged floor that is 2 minutes ahead and an honest node give the same blocks at the same local times. A test of it is expected to fail.

@@ -13,5 +13,12 @@ pages-11: after a reload, a private feed refused a stuck replica for 20 s, and t
 
 **Cost.** Content without versions or times that has returned to the stored one is stale until it changes, if the contract has a longest interval.
 
-**Limits.** A private feed stores no content, so one with neither versions nor `asOf` cannot recognize its stored response. Its row is also written again at each subscription, which renews the date.
+**Private feeds.** Their row was written again at each subscription, which renewed its date, so the second reload showed the version live. A repeated response now keeps the date.
+One with neither versions nor `asOf` could not recognize its last response, because it stores no content. The mesh now keeps a hash of that content in memory, which covers a remount.
+Tests: "pages-8: overdue content of a private feed" in the same file. Cost: another user's equal content is as stale as the previous user's.
+
+**Why no fix exists for a reload.** Take a private feed with neither versions nor times that showed content A, and returns B after a reload an interval later. Take another that showed B, and still returns it.
+Their rows and responses are equal, and only the second is overdue. A stored hash would separate them, but it reveals a balance or any other content that can be guessed, and the manual promises that none is stored.
+Calling both stale would keep every returning visitor's feed stale until its next change. The test of this case is expected to fail.
+
 Without `asOf` or a longest interval, a stuck replica's earlier publication is the same response as another user's quiet data.

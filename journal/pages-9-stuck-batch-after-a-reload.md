@@ -21,5 +21,17 @@ A version from the mesh still counts after polling has followed the stuck replic
 
 **Cost.** If two stored versions were withdrawn or forged, the batch is stale until any other item changes.
 
-**Limits.** A replica that lags but advances ends the rule with its first new version: a stored value does not tell when it was last confirmed, so an item that has advanced past a withdrawal looks the same.
+## A replica that lags but advances
+
+Its first new version ended the rule. A stored value does not tell when it was last confirmed, so an item that has advanced past a withdrawal looks the same. Its date does bound the lag: a replica that lacks a version stored 10 s ago need only be 10 s behind.
+
+**Fix.** An advance counts only from 2 minutes after the older item was stored. On entering `mesh` mode it also counts if the item has passed a polled version that was stored no earlier.
+
+**Tests.** `pages-9` in `js/test/stuck-replica.test.ts`, `TestRecentlyStoredItemsRefuteAReplicaThatAdvances`.
+
+**Cost.** If two stored versions were withdrawn or forged, the batch is stale until an item changes at least 2 minutes after they were stored.
+
+**Why a bound remains.** Until it reaches the stored versions, a replica that is any time behind returns what a current provider does that has withdrawn them. The second must become live, so every rule shows a replica live whose lag exceeds some bound.
+The test of a lag of over 2 minutes is expected to fail. `as_of` or `maxLagMs` tells them apart.
+
 In `mesh` mode the items of a response arrive one by one, so one that precedes the older ones is live until they arrive.

@@ -12,5 +12,18 @@
 
 **Cost.** If the device's clock is set forward, the stored version can be stale until the next one.
 
-**What remains.** The Worker stores the version again after each reload, with a new date, so a second reload within the interval shows it live again. That test is expected to fail; no fix was tried.
-The limit leaves out content without versions, which can return, and a polled version with a hint and a publish time, because the page does not store the hint.
+## Three more cases
+
+| live again | cause | fix |
+| --- | --- | --- |
+| after a second reload within the interval | The Worker stored the version again, with a new date | It reads the row before its first write, and a repeated version keeps its date |
+| content without versions, after any reload | The limit left it out, because it can return | The limit holds until other content has shown. The page keeps the date of content that a new round has numbered again |
+| a polled version with a hint and a publish time | The page did not store the hint | Its row has `nextAt`, which earlier releases ignore |
+
+**Tests.** `TestRestoredContentWithoutVersionsIsNotLiveOnceItIsOverdue`, and `tabs-10` in `js/test/stuck-replica.test.ts`.
+
+**Cost.** The Worker reads one row per subscription. Content that has returned to the stored one while the peer was away is stale until it changes, as in polling, if the contract has a longest interval.
+If the provider postpones a hint after the page has stored it, a later page in `mesh` mode shows that version stale.
+
+**What remains.** On entering `mesh` mode the limit leaves out polled content that has a publish time and no version, and a row with a hint that an earlier release wrote.
+Later publications of the same content reach the page only as leases, so a limit would keep a healthy feed stale. The publish time itself shows the delay if the provider sends `Date`. A test of the page's part is expected to fail.

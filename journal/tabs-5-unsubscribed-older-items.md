@@ -8,4 +8,15 @@
 
 **Test.** `tabs-5` in `js/test/batching.test.ts`.
 
-**What remains.** After that time nothing in the responses shows the lag, as for a tab that never had those items (K2). If the provider recovers meanwhile and no item changes, the batch is stale for those 2 minutes.
+**The lasting case.** After those 2 minutes the batch was live again. Without the older items, a stuck replica and a provider that has recovered and rests give the same responses, so no time limit is right for both.
+A polled public item now stays in the request while it refutes a sibling that has a listener, as if it had not been unsubscribed. Tests: `tabs-5` in `js/test/stuck-replica.test.ts`.
+Cost: those items count toward `batch.limit` until the provider has caught up or another item advances.
+
+**What remains.** The limit of about 2 minutes holds where the items are not requested again:
+
+- A private item, whose user may have signed out. Its test is expected to fail.
+- A batch that had no listener for a second. It is then like one of a tab that never had those items (K2).
+- `mesh` mode and native peers. Keeping the items subscribed there was not tried: only the fetcher's group knows that an item is older, unless it is behind a stored value, so it takes a change of the protocol.
+  `TestStuckReplicaIsNotLiveLongAfterItsOlderItemsWereUnsubscribed` is expected to fail.
+
+There, if the provider recovers meanwhile and no item changes, the batch is stale for those 2 minutes.

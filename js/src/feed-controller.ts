@@ -8,7 +8,7 @@ import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
-import type { RefusedItems } from './refused-items.ts';
+import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
@@ -90,6 +90,10 @@ export class FeedController<T> implements EngineSubscriber {
     this.awaitRestoration();
   }
 
+  get lastPolled(): PolledVersion | undefined {
+    return this.display.lastPolled;
+  }
+
   /** Reads the clocks, so the result is right even if timers are late. */
   getState(): FeedState<T> {
     const next = this.computeState();
@@ -135,12 +139,18 @@ export class FeedController<T> implements EngineSubscriber {
     this.update();
   }
 
+  /** Reports whether the last poll had an older version of this feed, which keeps `other` in the same response from being live. */
+  isRefuting(other: FeedController<unknown>): boolean {
+    return this.lastResponse?.batchReadings?.has(other.feed.id) === true && this.pollJudge.isRefutingBatch();
+  }
+
   handleOnline(): void {
     this.poller?.handleOnline();
   }
 
   close(): void {
     this.listeners.clear();
+    this.context.refusedItems.noteUnsubscription(this);
     this.setMode(undefined, true);
     this.isClosed = true;
     clearTimeout(this.restartTimer);
@@ -188,7 +198,7 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   handleRecord(entry: Entry, origin: Origin, isStored: boolean): void {
-    if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.noteAdvance(this);
+    if (this.meshCandidate && entry.version > this.meshCandidate.entry.version) this.context.refusedItems.noteAdvance(this, entry.version);
     this.meshCandidate = { transport: 'mesh', entry, origin, isStored, receivedAt: Date.now(), lease: undefined };
     this.comparator?.addMeshEntry(entry);
     if (this.mode === 'mesh') this.display.offer(this.meshCandidate);
@@ -305,11 +315,11 @@ export class FeedController<T> implements EngineSubscriber {
     this.storageKey = storageKey;
     const { feed, meshCandidate } = this;
     if (this.mode === 'mesh' && meshCandidate && !meshCandidate.entry.asOf && feed.format.batch && feed.isVersioned && !feed.contract.hasMaxLag) {
-      this.context.refusedItems.set(this, this.display.isBehindPoll(meshCandidate));
+      this.context.refusedItems.set(this, this.display.isBehindPoll(meshCandidate), this.display.getRemainingLeaseMs() > 0);
     } else {
       this.context.refusedItems.remove(this);
     }
-    if (this.poller && this.display.value) this.pollJudge.noteShown(this.display.value);
+    if (this.poller && this.display.value) this.pollJudge.noteShown(this.display.value, this.display.storedAt);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
     clearTimeout(this.expiryTimer);

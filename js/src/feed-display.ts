@@ -2,14 +2,16 @@ import { areBytesEqual } from './bytes.ts';
 import { Contradiction } from './contradiction.ts';
 import { Deadline } from './deadline.ts';
 import type { DirectResult } from './direct/fetch-reading.ts';
-import { getReceiptLimit } from './direct/first-receipt.ts';
+import { findFirstReceipt, getReceiptLimit } from './direct/first-receipt.ts';
 import { toSample, type PollJudge } from './direct/poll-judge.ts';
 import { toError } from './errors.ts';
 import type { FeedStorage } from './feed-storage.ts';
 import { isBefore } from './floor-store.ts';
+import { dropRefutedTimes } from './lease/credible-times.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
 import { OwnerChange } from './owner-change.ts';
+import type { PolledVersion } from './refused-items.ts';
 import type { FeedDefinition, Reading } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
 import type { Entry, StoredEntry } from './value-store.ts';
@@ -53,10 +55,14 @@ export class FeedDisplay<T> {
   value: FeedValue<T> | undefined;
   /** Resolves when the stored entry has been read. */
   restored: Promise<void>;
+  /** The last shown version that is from a poll, of this page or an earlier one. */
+  lastPolled: PolledVersion | undefined;
   /** The last entry shown. `value` lacks it if its content is not stored or no longer decodes. */
   private lastEntry: StoredEntry | undefined;
-  /** The Unix millisecond at which `lastEntry` was stored, if it is known. */
-  private storedAt: number | undefined;
+  /** The Unix millisecond at which `lastEntry`, or an entry that it repeats, was first stored, if that is known. */
+  storedAt: number | undefined;
+  /** Set if the mesh has delivered `lastEntry` to this page, and it repeats no polled or restored entry. */
+  private isNewFromMesh = false;
   /** The candidates whose leases apply to `value`. */
   private confirmations: Partial<Record<Transport, Candidate<T>>> = {};
   private readonly pending = new Map<Transport, Candidate<T>>();
@@ -139,11 +145,21 @@ export class FeedDisplay<T> {
     if (this.needsProcessing && !this.isProcessing) void this.processCandidates();
   }
 
-  /** Returns the time until a version that the mesh has only confirmed is overdue. The core does not know when a poll returned it, and the page knows no record's hint. */
+  /** Returns the time until a version that the mesh has only confirmed is overdue. The core does not know when a poll returned it. */
   private getMaxMeshLeaseMs(): number {
     const { lastEntry: last, storedAt, feed } = this;
-    if (!last || last.asOf || storedAt === undefined || this.deliveredAt !== undefined || !feed.isVersioned || (feed.contract.timing === 'hint' && last.publishedAt)) return Infinity;
-    return getReceiptLimit(feed.contract, toSample(last), storedAt) + FRESHNESS_BOUND_MS - Date.now();
+    if (!last || last.asOf || storedAt === undefined || this.isNewFromMesh) return Infinity;
+    // The page knows neither a record's hint nor the later publish times of the same content, which reach it only as leases.
+    if (last.publishedAt && (!feed.isVersioned || (feed.contract.timing === 'hint' && !last.nextAt))) return Infinity;
+    const sample = dropRefutedTimes(feed.contract, { ...toSample(last), nextAt: last.nextAt ?? 0 });
+    return getReceiptLimit(feed.contract, sample, storedAt) + FRESHNESS_BOUND_MS - Date.now();
+  }
+
+  /** Returns `storedAt` if `entry` is the polled or restored entry again, which a private feed or a new round of the mesh stores anew. */
+  private findFirstStoredAt(entry: Entry): number | undefined {
+    const { lastEntry: last, storedAt } = this;
+    if (last?.epoch !== entry.epoch || storedAt === undefined || this.isNewFromMesh) return undefined;
+    return findFirstReceipt(this.feed.contract, toSample(entry), [{ sample: toSample(last), receivedAt: storedAt }])?.receivedAt;
   }
 
   private async restore(): Promise<void> {
@@ -151,8 +167,10 @@ export class FeedDisplay<T> {
     if (this.lastEntry && !(row && isBefore(this.lastEntry, row))) return;
     this.value = this.contradiction = this.deliveredAt = undefined;
     this.confirmations = {};
+    this.isNewFromMesh = false;
     this.lastEntry = row;
     this.storedAt = row?.storedAt;
+    if (row?.storedAt !== undefined && !row.record) this.lastPolled = { version: row.version, storedAt: row.storedAt };
     this.confirmedBy = Deadline.after(0);
     const content = this.lastEntry?.content;
     if (!this.lastEntry || !content) return;
@@ -273,6 +291,7 @@ export class FeedDisplay<T> {
       this.coreEpoch = coreEpoch;
       this.confirmations[candidate.transport] = candidate;
       last.record = entry.record ?? last.record;
+      if (candidate.polled) last.nextAt = entry.nextAt;
       return;
     }
     let data: T;
@@ -283,13 +302,16 @@ export class FeedDisplay<T> {
       this.onInvalidContent(toError(error));
       return;
     }
-    await this.storage.save(entry, candidate.isStored === true && entry === candidate.entry);
+    const firstStoredAt = this.findFirstStoredAt(entry);
+    await this.storage.save(entry, candidate.isStored === true && entry === candidate.entry, firstStoredAt);
     // A later entry has been restored meanwhile.
     if (this.lastEntry !== last) return;
     this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };
-    this.storedAt = Date.now();
+    this.storedAt = firstStoredAt ?? Date.now();
+    if (candidate.polled) this.lastPolled = { version: entry.version, storedAt: this.storedAt };
+    this.isNewFromMesh = !candidate.polled && firstStoredAt === undefined;
     this.deliveredAt = candidate.polled ? undefined : performance.now();
     this.value = buildValue(entry, data, candidate.origin);
     this.confirmations = { [candidate.transport]: candidate };

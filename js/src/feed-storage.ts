@@ -59,10 +59,10 @@ export class FeedStorage {
     return !floor || !entry || isBefore(entry, floor);
   }
 
-  /** Resolves when `entry` may be shown. `isInDatabase` is set if the Worker has written it. */
-  async save(entry: Entry, isInDatabase: boolean): Promise<void> {
+  /** Resolves when `entry` may be shown. `isInDatabase` is set if the Worker has written it. `storedAt` is the date of an earlier entry that it repeats. */
+  async save(entry: Entry, isInDatabase: boolean, storedAt?: number): Promise<void> {
     const stored = this.isPrivate ? removePrivateData(entry) : entry;
-    if (!isInDatabase) await this.store.write(this.key, stored);
+    if (!isInDatabase || storedAt !== undefined) await this.store.write(this.key, stored, storedAt);
     raiseFloor(this.floorKey, stored);
   }
 

@@ -7,6 +7,13 @@ const MAX_URL_COUNT = 4096;
 /** The request headers that need no preflight, by the Fetch standard. `Content-Type` is JSON in practice, which needs one. */
 const SAFELISTED_HEADER = /^(accept|accept-language|content-language)$/i;
 
+const CACHE_ERROR_MESSAGE = "the source's fetch must pass on init.cache, because the browser's HTTP cache can answer with an outdated or another user's response";
+
+/** Reports whether a response was refused only because the page was still loading after Back. */
+export function isRefusedUntilLoad({ kind, message }: ProviderError): boolean {
+  return kind === 'failed' && message === CACHE_ERROR_MESSAGE;
+}
+
 export interface UncachedRequest extends HttpRequest {
   isStream: boolean;
   isPrivate: boolean;
@@ -55,8 +62,7 @@ async function sendThroughOption(send: NonNullable<UncachedRequest['fetch']>, ur
   });
   if (['no-store', 'reload'].includes(cache ?? '') || !isReusable(response, isCachePreferred)) return response;
   response.body?.cancel().catch(() => undefined);
-  const message = "the source's fetch must pass on init.cache, because the browser's HTTP cache can answer with an outdated or another user's response";
-  throw new ProviderError(message, isReusable(response, false) ? 'rejected' : 'failed');
+  throw new ProviderError(CACHE_ERROR_MESSAGE, isReusable(response, false) ? 'rejected' : 'failed');
 }
 
 /**
@@ -72,14 +78,17 @@ export class UncachedFetcher {
   private readonly redirects = new RedirectMemory();
   /** Until the task of its `load` and `pageshow` events has ended, a page that was reached with Back prefers the cache. */
   private isLoading = typeof document !== 'undefined';
+  /** Resolves when `isLoading` has been cleared. */
+  readonly loaded: Promise<unknown>;
 
   constructor() {
-    if (!this.isLoading) return;
-    const waitForLoad = (): void => {
-      if (document.readyState === 'complete') setTimeout(() => (this.isLoading = false));
-      else document.addEventListener('readystatechange', waitForLoad, { once: true });
-    };
-    waitForLoad();
+    this.loaded = new Promise((resolve) => {
+      const waitForLoad = (): void => {
+        if (document.readyState === 'complete') setTimeout(() => resolve((this.isLoading = false)));
+        else document.addEventListener('readystatechange', waitForLoad, { once: true });
+      };
+      if (this.isLoading) waitForLoad();
+    });
   }
 
   /** The message of its error has no URL, which can hold credentials. */

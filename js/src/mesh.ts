@@ -129,9 +129,15 @@ class PageMesh implements Mesh {
         this.subscriptions.delete(key);
         this.applyModes([]);
       };
+      // Only the items that a stuck replica lacks show whether it still answers, so they stay in the request of their siblings.
+      const removeUnlessRefuting = (): void => {
+        const isRefuting = [...this.subscriptions.values()].some(({ controller: other }) => other.listeners.size > 0 && controller.isRefuting(other));
+        if (isRefuting) subscription.removalTimer = setTimeout(removeUnlessRefuting, UNSUBSCRIBE_DELAY_MS);
+        else removeSubscription();
+      };
       // The next listener of a private feed may be another user, whose cookie or token the library cannot see.
       if (definition.options.scope === 'private') removeSubscription();
-      else subscription.removalTimer = setTimeout(removeSubscription, UNSUBSCRIBE_DELAY_MS);
+      else subscription.removalTimer = setTimeout(removeUnlessRefuting, UNSUBSCRIBE_DELAY_MS);
     };
   }
 

@@ -18,6 +18,8 @@ export class ProviderClient {
   /** Called for the second request that a redirect has caused, which has no token. */
   onRedirect: ((feed: FeedDefinition) => void) | undefined;
   private readonly fetcher = new UncachedFetcher();
+  /** Resolves when the page has loaded. */
+  readonly pageLoaded = this.fetcher.loaded;
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
 

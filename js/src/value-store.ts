@@ -13,6 +13,8 @@ export interface Entry {
   publishedAt: number | undefined;
   /** The provider's time at which the entry was current when it was first shown. Earlier releases did not store it. */
   asOf?: number | undefined;
+  /** The provider's hint, if the version was polled. Earlier releases did not store it. */
+  nextAt?: number | undefined;
   /** The core's encoded record, if the version came through the mesh engine. */
   record: Uint8Array | undefined;
 }
@@ -20,7 +22,7 @@ export interface Entry {
 /** An entry of a private source has no content: only its version is kept. */
 export type StoredEntry = Omit<Entry, 'content'> & { content: Uint8Array | undefined };
 
-type Row = StoredEntry & { storedAt: number };
+export type Row = StoredEntry & { storedAt: number };
 
 // The number is the schema. A release with another schema uses another database, so that tabs of two
 // releases never block each other with an upgrade. Release 0.1.0 wrote rows without an epoch, under other feed ids.
@@ -66,7 +68,7 @@ export class ValueStore {
    * It moves the row of `format1Feed`, which no later feed id may inherit, and which that release would show again after a rollback.
    * With `isPrivate` it waits until the rows have their hashed keys, because that move would bring a deleted row back.
    */
-  async read(feed: string, format1Feed?: string, isPrivate = false): Promise<StoredEntry | undefined> {
+  async read(feed: string, format1Feed?: string, isPrivate = false): Promise<Row | undefined> {
     const [rows, format1Rows] = await this.run(async (database) => {
       if (isPrivate) await this.cleaning;
       const store = database.transaction(STORE_NAME).objectStore(STORE_NAME);
@@ -93,13 +95,13 @@ export class ValueStore {
     return promoted;
   }
 
-  /** Resolves when the entry is committed, or has failed. */
-  async write(feed: string, entry: StoredEntry): Promise<void> {
+  /** Resolves when the entry is committed, or has failed. `storedAt` is the Unix millisecond of an earlier row that `entry` repeats. */
+  async write(feed: string, entry: StoredEntry, storedAt?: number): Promise<void> {
     const key = buildKey(feed, entry);
     const writing = this.run((database) => {
       const transaction = database.transaction(STORE_NAME, 'readwrite', { durability: 'relaxed' });
       const store = transaction.objectStore(STORE_NAME);
-      store.put({ ...entry, storedAt: Date.now() }, key);
+      store.put({ ...entry, storedAt: storedAt ?? Date.now() }, key);
       const lastKey = this.replaceLastKey(feed, key);
       store.delete(lastKey && indexedDB.cmp(lastKey, key) < 0 ? lastKey : IDBKeyRange.bound([feed], key, false, true));
       transaction.commit();

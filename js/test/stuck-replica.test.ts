@@ -47,7 +47,7 @@ test.for([
   expect(states.at(-1)).toBe('live v2 100');
 });
 
-test.fails('tabs-10: a version that the Worker stores again after a reload keeps the date of its first receipt', async () => {
+test('tabs-10: a version that the Worker stores again after a reload keeps the date of its first receipt', async () => {
   const [content, firstStoredAt] = [new Uint8Array([1]), Date.now()];
   for (let loadCount = 0; loadCount < 2; loadCount++) {
     const outbox = new Outbox(() => undefined);
@@ -177,7 +177,7 @@ test.for([1, 2])('%i polled versions that are ahead of the mesh refute its batch
   expect(states.at(-1)).toBe('live v101 101');
 });
 
-test.fails('retest-3: a batch of the mesh stays refuted when its older items are unsubscribed', async () => {
+test('retest-3: a batch of the mesh stays refuted when its older items are unsubscribed', async () => {
   const { feeds } = await storeItems();
   await advance(1000);
   const mesh = openMesh({ mode: 'mesh' });
@@ -194,7 +194,7 @@ test.fails('retest-3: a batch of the mesh stays refuted when its older items are
   expect(listLive(states)).toEqual([]);
 });
 
-test.fails('pages-9: stored versions still refute a batch after its lagging replica has advanced', async () => {
+test('pages-9: stored versions still refute a batch after its lagging replica has advanced', async () => {
   const { versions, feeds } = await storeItems();
   versions.fill(100);
   const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
@@ -210,4 +210,204 @@ test.fails('pages-8: overdue content of a private feed without versions or times
   await advance(15_000);
   mesh.close();
   expect(listLive(await watchFeed(openMesh({ mode: 'direct' }), feed))).toEqual([]);
+});
+
+const OVERDUE_TIMING = { mode: 'declared', periodMs: 4000, jitterMs: 200 } as const;
+const RESPONSES = {
+  versions: { content: 'price', version: 'version' },
+  'publish times': { content: 'price', publishedAt: 'time' },
+  'neither versions nor times': { content: 'price' },
+};
+
+test.for([
+  ['versions', 'reload'],
+  ['publish times', 'reload'],
+  ['neither versions nor times', 'remount'],
+] as const)('pages-8: overdue content of a private feed with %s is not live after any %s, until it changes', async ([fields, action]) => {
+  let body = { price: 100, version: 1, time: Date.now() };
+  const feed = declarePrices({ scope: 'private', fetch: () => Promise.resolve(Response.json(body)), response: RESPONSES[fields], timing: OVERDUE_TIMING });
+  let mesh = openMesh({ mode: 'direct' });
+  let unsubscribe = mesh.subscribe(feed, () => undefined);
+  await advance(15_000);
+  const statuses: string[] = [];
+  for (let index = 0; index < 3; index++) {
+    unsubscribe();
+    if (action === 'reload') mesh.close();
+    if (action === 'reload') mesh = openMesh({ mode: 'direct' });
+    unsubscribe = mesh.subscribe(feed, ({ status }) => statuses.push(status));
+    await advance(2000);
+  }
+  expect(new Set(statuses)).toEqual(new Set(['loading', 'stale']));
+  for (const price of [101, 100]) {
+    statuses.length = 0;
+    body = { price, version: body.version + 1, time: Date.now() };
+    await advance(4000);
+    expect([mesh.getState(feed).data, statuses.at(-1)]).toEqual([price, 'live']);
+  }
+});
+
+test('tabs-10: overdue polled content without versions is not live in any later page of the mesh, until it changes', async () => {
+  const feed = declarePrices({ response: { content: 'price' }, timing: OVERDUE_TIMING });
+  let mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await advance(15_000);
+  let states: string[] = [];
+  for (let index = 0; index < 3; index++) {
+    mesh.close();
+    states = await watchFeed((mesh = openMesh({ mode: 'mesh' })), feed);
+    await advance(1000);
+    await getWorker().display(Date.now(), 100);
+    expect(listLive(states)).toEqual([]);
+  }
+  for (const price of [101, 100]) {
+    await advance(1000);
+    await getWorker().display(Date.now(), price);
+    expect(states.at(-1)).toBe(`live v${Date.now()} ${price}`);
+  }
+});
+
+test.for([
+  [2000, ['live v1 100']],
+  [15_000, []],
+] as const)('tabs-10: the mesh confirms a version with a hint that was first polled %d ms ago', async ([ageMs, expectedStates]) => {
+  const publishedAt = Date.now();
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, version: 1, time: publishedAt, next: publishedAt + 4000 }));
+  const feed = declarePrices({ fetch, response: { content: 'price', version: 'version', publishedAt: 'time', nextAt: 'next' }, timing: { mode: 'hint' } });
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, feed);
+  await advance(ageMs);
+  mesh.close();
+  const states = await watchFeed(openMesh({ mode: 'mesh' }), feed);
+  await getWorker().display(1, 100, { publishedAt });
+  expect(listLive(states)).toEqual(expectedStates);
+  await getWorker().display(2, 100, { publishedAt: Date.now() });
+  expect(states.at(-1)).toBe('live v2 100');
+});
+
+test('tabs-10: the Worker gives a later version with the same content a new date', async () => {
+  const content = new Uint8Array([1]);
+  const outbox = new Outbox(() => undefined);
+  await new ValueStore(() => undefined).write('feed', { epoch: 0, version: 1n, revision: 0n, content, record: content, publishedAt: undefined });
+  await advance(10_000);
+  outbox.setStorageKey(1, 'feed');
+  for (const version of [1n, 2n]) outbox.postFeedMessage({ type: 'record', handle: 1, origin: 'provider', entry: { epoch: 0, version, revision: 0n, content, record: content, publishedAt: undefined } });
+  await advance(0);
+  expect(await new ValueStore(() => undefined).read('feed')).toMatchObject({ version: 2n, storedAt: Date.now() });
+});
+
+/** Enters `mesh` mode behind a stuck replica. `states` are those of a quiet item, and 2 other items are older. */
+async function enterMeshBehindReplica(): Promise<{ states: string[]; unsubscribeOlderItems: () => void; watchItem: (index: number) => Promise<string[]> }> {
+  const { feeds } = await storeItems();
+  await advance(1000);
+  const mesh = openMesh({ mode: 'mesh' });
+  const unsubscribers: (() => void)[] = [];
+  for (const feed of feeds.slice(-2)) {
+    unsubscribers.push(mesh.subscribe(feed, () => undefined));
+    await advance(1);
+    await getWorker().display(100, 100, { leaseMs: 600_000 });
+  }
+  const states = await watchFeed(mesh, feeds[0] as Feed<number>);
+  await getWorker().display(100, 100, { leaseMs: 600_000 });
+  return { states, unsubscribeOlderItems: () => unsubscribers.forEach((unsubscribe) => unsubscribe()), watchItem: (index) => watchFeed(mesh, feeds[index] as Feed<number>) };
+}
+
+test.for(['another item advances', '2 minutes have passed'])('retest-3: unsubscribed older items refute a batch of the mesh until %s', async (end) => {
+  const { states, unsubscribeOlderItems } = await enterMeshBehindReplica();
+  unsubscribeOlderItems();
+  await advance(100_000);
+  expect(listLive(states)).toEqual([]);
+  await (end === 'another item advances' ? getWorker().display(101, 101) : advance(25_000));
+  expect(states.at(-1)).toMatch(/^live /);
+});
+
+test('tabs-5: older items are polled with their batch after they were unsubscribed, until the provider has caught up', async () => {
+  const { versions, feeds } = await storeItems();
+  versions.fill(100);
+  const mesh = openMesh({ mode: 'direct' });
+  const unsubscribers = feeds.slice(6).map((feed) => mesh.subscribe(feed, () => undefined));
+  const states = await watchFirst(mesh, feeds.slice(0, 6));
+  await advance(10_000);
+  for (const unsubscribe of unsubscribers) unsubscribe();
+  const previousCount = mesh.getStats().paidRequestCount;
+  await advance(200_000);
+  expect(listLive(states)).toEqual([]);
+  expect(mesh.getStats().paidRequestCount - previousCount).toBeLessThanOrEqual(101);
+  versions.fill(101, 6);
+  await advance(6000);
+  expect(states.at(-1)).toBe('live v100 100');
+  expect(feeds.slice(6).map((feed) => mesh.getState(feed).status)).toEqual(['loading', 'loading']);
+});
+
+test('tabs-5: older items are not polled once their batch has no listener', async () => {
+  const { versions, feeds } = await storeItems();
+  versions.fill(100);
+  const mesh = openMesh({ mode: 'direct' });
+  const unsubscribers = feeds.map((feed) => mesh.subscribe(feed, () => undefined));
+  for (const index of [6, 0]) {
+    await advance(10_000);
+    for (const unsubscribe of unsubscribers.splice(index)) unsubscribe();
+  }
+  await advance(1000);
+  const previousCount = mesh.getStats().paidRequestCount;
+  await advance(10_000);
+  expect(mesh.getStats().paidRequestCount).toBe(previousCount);
+});
+
+test('pages-9: polled versions refute a batch of the mesh for 2 minutes while its replica advances below them', async () => {
+  const { states, watchItem } = await enterMeshBehindReplica();
+  await watchItem(1);
+  for (const version of [90, 91, 92]) {
+    await getWorker().display(version, version);
+    expect(listLive(states)).toEqual([]);
+    await advance(version < 92 ? 50_000 : 20_000);
+  }
+  await getWorker().display(100, 100);
+  expect(states.at(-1)).toBe('live v100 100');
+});
+
+test.fails('pages-9: stored versions refute a replica that advances and is over 2 minutes behind', async () => {
+  const { versions, feeds } = await storeItems();
+  versions.fill(100);
+  const states = await watchFirst(openMesh({ mode: 'direct' }), feeds);
+  await advance(130_000);
+  versions[1] = 101;
+  await advance(10_000);
+  expect(listLive(states)).toEqual([]);
+});
+
+test('retest-4: after Back, a fetch option that ignores init.cache is polled as soon as the page has loaded', async () => {
+  const readyState = vi.spyOn(document, 'readyState', 'get').mockReturnValue('loading');
+  Object.assign(performance, { getEntriesByType: () => [{ type: 'back_forward' }] });
+  const fetch = (url: string): Promise<Response> => Promise.resolve(Object.defineProperty(Response.json({ version: 1, price: 100 }), 'url', { value: url }));
+  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', fetch, pollIntervalMs: 4000 }));
+  await advance(45_000);
+  expect(listLive(states)).toEqual([]);
+  readyState.mockReturnValue('complete');
+  document.dispatchEvent(new Event('readystatechange'));
+  await advance(1250);
+  expect(states.at(-1)).toBe('live v1 100');
+});
+
+test.fails('tabs-5: a private batch stays refuted for over 2 minutes after its older items were unsubscribed', async () => {
+  const versions = Array<number>(8).fill(100).fill(101, 6);
+  const [mesh, feeds] = [openMesh({ mode: 'direct' }), declareItems(versions, 'private')];
+  const unsubscribers = feeds.map((feed) => mesh.subscribe(feed, () => undefined));
+  await advance(5000);
+  versions.fill(100);
+  await advance(10_000);
+  for (const unsubscribe of unsubscribers.slice(6)) unsubscribe();
+  await advance(130_000);
+  expect(mesh.getState(feeds[0] as Feed<number>).status).toBe('stale');
+});
+
+test.fails('tabs-10: overdue polled content with a publish time and no version is not live in the mesh', async () => {
+  const publishedAt = Date.now();
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, time: publishedAt }));
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, response: RESPONSES['publish times'], timing: OVERDUE_TIMING })];
+  await watchFeed(mesh, feed);
+  await advance(15_000);
+  mesh.close();
+  const states = await watchFeed(openMesh({ mode: 'mesh' }), feed);
+  await getWorker().display(Date.now(), 100, { publishedAt });
+  expect(listLive(states)).toEqual([]);
 });

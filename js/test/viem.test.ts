@@ -445,6 +445,47 @@ test.for([
   expect(blockNumbers.at(-1)).toBeGreaterThan(highest ?? Infinity);
 });
 
+test.for([
+  ['an earlier', 1, 'pending'],
+  ['a later', 3, 7n],
+] as const)('pages-1: after a reload with another set of calls, a lower block with %s timestamp', async ([, timestamp, expected]) => {
+  const first = openReads({ mesh: openMesh() });
+  await settle(first.client.readContract(supply));
+  await getWorker().display(100, { ...encodeResults(100, 1), timestamp: 2 });
+  first.mesh.close();
+  const { client } = openReads({ mesh: openMesh() });
+  const read = client.readContract(decimals);
+  await advance(100);
+  await getWorker().display(7, { ...encodeResults(7, 1), timestamp });
+  expect(await settle(read)).toBe(expected);
+  await getWorker().display(100, { ...encodeResults(100, 1), timestamp: 4 });
+  expect(await settle(client.readContract(decimals))).toBe(100n);
+});
+
+test('pages-1: a tab whose feed was not live takes the block floor that another page has raised meanwhile', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  const worker = getWorker();
+  await worker.display(100, encodeResults(100, 1));
+  await advance(6000);
+  await settle(openReads({ mesh: openMesh() }).client.readContract(decimals));
+  await getWorker().display(120, { ...encodeResults(120, 1), timestamp: 3 });
+  await worker.display(101, { ...encodeResults(101, 1), timestamp: 2 });
+  expect(await settle(client.readContract(supply))).toBe('pending');
+});
+
+test.fails('pages-1: on a device that is 2 minutes slow, a new set of calls does not follow a node that is 90 s behind', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  const timestamp = Math.floor(Date.now() / 1000) + 120;
+  await settle(client.readContract(supply));
+  await getWorker().display(100, { ...encodeResults(100, 1), timestamp });
+  await advance(6000);
+  const read = client.readContract(decimals);
+  await advance(100);
+  await getWorker().display(93, { ...encodeResults(93, 2), timestamp: timestamp - 90 });
+  expect(await settle(read)).toBe('pending');
+});
+
 test('a new set of calls follows a chain that has a lower block with a later timestamp', async () => {
   const { client } = openReads({ mesh: openMesh() });
   await settle(client.readContract(supply));

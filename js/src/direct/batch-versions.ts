@@ -2,7 +2,9 @@ import type { Sample } from '../lease/contract.ts';
 import type { Reading } from '../sources/feed-definition.ts';
 
 /** How long the version of a feed that is no longer polled is kept. */
-const VERSION_MEMORY_MS = 120_000;
+export const VERSION_MEMORY_MS = 120_000;
+/** core.maxRestoredLag: the most by which a replica whose versions advance is taken to lag behind a stored version. */
+export const MAX_RESTORED_LAG_MS = 120_000;
 
 /** The readings of one request, by feed id. */
 export type BatchReadings = ReadonlyMap<string, Reading>;
@@ -19,6 +21,8 @@ interface KnownVersion {
   preceding: Acceptance | undefined;
   /** Unset if no poll has returned `version`, which may then have been replaced long ago. */
   isPolled: boolean;
+  /** When `version` was stored, unless a poll has returned it or that is unknown. */
+  storedAt?: number | undefined;
   /** When a response last had an older version, unless one has been accepted since. */
   olderAt?: number;
 }
@@ -35,9 +39,9 @@ export class BatchVersions {
   private readonly shownIds = new Set<string>();
 
   /** Takes in a shown version, unless a poll has returned it. */
-  addShown(id: string, { version, publishedAt = 0 }: { version: bigint; publishedAt?: number | undefined }, now: number): void {
+  addShown(id: string, { version, publishedAt = 0 }: { version: bigint; publishedAt?: number | undefined }, now: number, storedAt?: number): void {
     if (version <= (this.known.get(id)?.version ?? -1n)) return;
-    this.known.set(id, { version, publishedAt, batchIds: this.shownIds.add(id), changedAt: now, acceptedAt: now, preceding: undefined, isPolled: false });
+    this.known.set(id, { version, publishedAt, batchIds: this.shownIds.add(id), changedAt: now, acceptedAt: now, preceding: undefined, isPolled: false, storedAt });
   }
 
   setKnown(id: string, { version, publishedAt }: Sample, acceptedAt: number, batch: BatchReadings = new Map()): void {
@@ -56,6 +60,11 @@ export class BatchVersions {
     return verdict;
   }
 
+  /** Reports whether a recent response had an older version of the feed, and no later one has refuted that. */
+  hasOlderVersion(id: string, now: number): boolean {
+    return now - (this.known.get(id)?.olderAt ?? -Infinity) <= VERSION_MEMORY_MS;
+  }
+
   private countOlderItems(batch: BatchReadings, now: number): number {
     // A replica that is ahead in one item is behind no response that had that item. An item that is older than it was there has gone back.
     const aheadIds = [...this.known].filter(([id, { version, isPolled }]) => isPolled && (batch.get(id)?.version ?? 0n) > version).map(([id]) => id);
@@ -65,11 +74,13 @@ export class BatchVersions {
     for (const [id, known] of this.known) {
       const { version, publishedAt = 0 } = batch.get(id) ?? {};
       // An item that has left the batch while it was older still refutes the items that it was polled with.
-      const wasOlder = now - (known.olderAt ?? -Infinity) <= VERSION_MEMORY_MS && [...known.batchIds].some((otherId) => batch.has(otherId));
+      const wasOlder = this.hasOlderVersion(id, now) && [...known.batchIds].some((otherId) => batch.has(otherId));
       const isOlder = version === undefined ? wasOlder : version < known.version && publishedAt <= known.publishedAt;
       if (isOlder && version !== undefined) known.olderAt = now;
       const hasKnownVersion = ({ acceptedAt, batchIds }: Acceptance): boolean => batchIds.has(id) && known.changedAt <= acceptedAt;
-      if (isOlder && !aheadIds.some((aheadId) => known.batchIds.has(aheadId)) && !earlierResponses.some(hasKnownVersion)) olderCount++;
+      const hasGoneBack = (): boolean => aheadIds.some((aheadId) => known.batchIds.has(aheadId)) || earlierResponses.some(hasKnownVersion);
+      // No poll orders a stored version among the responses, and a replica that has yet to reach it advances too.
+      if (isOlder && (now - (known.storedAt ?? -Infinity) < MAX_RESTORED_LAG_MS || !hasGoneBack())) olderCount++;
       else if (isOlder || now - known.acceptedAt > VERSION_MEMORY_MS) this.remove(id);
     }
     return olderCount;

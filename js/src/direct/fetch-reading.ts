@@ -104,8 +104,8 @@ export async function fetchReadings<T>(client: ProviderClient, feeds: FeedDefini
 
 /** Returns the response as an entry, before it is ordered. Without the provider's version, it has the time of the request. */
 export function buildEntry({ reading, wallClock }: PolledResponse, epoch: number): Entry {
-  const { version = BigInt(wallClock), content, publishedAt, asOf } = reading;
-  return { epoch, version, revision: 0n, content, publishedAt, asOf, record: undefined };
+  const { version = BigInt(wallClock), content, publishedAt, asOf, nextAt } = reading;
+  return { epoch, version, revision: 0n, content, publishedAt, asOf, nextAt, record: undefined };
 }
 
 function classifyStatus({ status }: Response, body: Uint8Array): ProviderError {

@@ -1,5 +1,7 @@
+import { sha256 } from '@noble/hashes/sha2.js';
 import { getLeaseStart, getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { hasSameContent } from '../lease/history.ts';
+import { MAX_FEED_COUNT } from '../value-store.ts';
 
 /** A sample, and a local time at which the provider had already returned it. */
 export interface Receipt {
@@ -15,6 +17,23 @@ export function findFirstReceipt(contract: Contract, fetched: Sample, receipts: 
     return isSameVersion && sample.publishedAt === fetched.publishedAt && sample.asOf === fetched.asOf && hasSameContent(sample, fetched);
   };
   return receipts.filter((receipt): receipt is Receipt => receipt !== undefined && isRepeated(receipt.sample)).sort((a, b) => a.receivedAt - b.receivedAt)[0];
+}
+
+/** The first receipt of each private feed's last content, which is not stored. It has a hash in place of that content. */
+export class PrivateReceipts {
+  /** By feed id, oldest first. */
+  private readonly receipts = new Map<string, Receipt>();
+
+  /** Returns the earlier receipt that `current` repeats. Without one, `current` becomes the feed's. */
+  findOrAdd(id: string, contract: Contract, current: Receipt): Receipt | undefined {
+    const sample = { ...current.sample, content: sha256(current.sample.content ?? new Uint8Array()) };
+    const first = findFirstReceipt(contract, sample, [this.receipts.get(id)]);
+    if (first) return { sample: current.sample, receivedAt: first.receivedAt };
+    this.receipts.delete(id);
+    const [oldestId = id] = this.receipts.set(id, { sample, receivedAt: current.receivedAt }).keys();
+    if (this.receipts.size > MAX_FEED_COUNT) this.receipts.delete(oldestId);
+    return undefined;
+  }
 }
 
 /** Returns the latest `Evidence.leaseAt` of `fetched`, which the provider had already returned at `receivedAt`. */

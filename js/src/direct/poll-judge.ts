@@ -2,7 +2,7 @@ import { Contradiction } from '../contradiction.ts';
 import { Deadline } from '../deadline.ts';
 import { withTimeout } from '../errors.ts';
 import { Clock } from '../lease/clock.ts';
-import type { Contract, Sample } from '../lease/contract.ts';
+import { getMaxInterval, type Contract, type Sample } from '../lease/contract.ts';
 import { Evidence, FRESHNESS_BOUND_MS, LAG_MEMORY, RESOLUTION } from '../lease/evidence.ts';
 import { hasSameContent, isAccepted, isOfHigherMagnitude } from '../lease/history.ts';
 import type { RefusedVersions } from '../refused-versions.ts';
@@ -11,7 +11,7 @@ import type { FeedValue } from '../types.ts';
 import { STORAGE_TIMEOUT_MS, type StoredEntry } from '../value-store.ts';
 import { BatchVersions, type BatchReadings } from './batch-versions.ts';
 import type { PolledResponse } from './fetch-reading.ts';
-import { findFirstReceipt, getReceiptLimit, type Receipt } from './first-receipt.ts';
+import { findFirstReceipt, getReceiptLimit, PrivateReceipts, type Receipt } from './first-receipt.ts';
 
 /** Added to the monotonic clock, so that zero means unset and times before the page's start are positive. */
 const CLOCK_BASE_MS = 36e9;
@@ -26,6 +26,7 @@ interface ProviderState {
   /** When each feed last met a lagging replica, by its id. */
   readonly lagSeenAt: Map<string, number>;
   readonly batchVersions: BatchVersions;
+  readonly privateReceipts: PrivateReceipts;
 }
 
 /** The state of each provider that the page polls. */
@@ -52,7 +53,7 @@ export class ProviderStates {
     this.wallOffsetMs = Date.now() - performance.now();
     if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) this.states.clear();
     const name = `${options.scope} ${options.provider ?? key}`;
-    const state = this.states.get(name) ?? { clock: new Clock(), lagSeenAt: new Map(), batchVersions: new BatchVersions() };
+    const state = this.states.get(name) ?? { clock: new Clock(), lagSeenAt: new Map(), batchVersions: new BatchVersions(), privateReceipts: new PrivateReceipts() };
     this.states.set(name, state);
     return state;
   }
@@ -85,6 +86,8 @@ export class PollJudge {
   private firstReceipt: Receipt | undefined;
   /** Set while `known` has replaced a value from the mesh, as a stuck replica's does by lasting. That value still refutes its batch. */
   private mayBeStuck = false;
+  /** Whether the last response's batch was from a lagging replica. */
+  private isBatchOutdated = false;
   /** The last arguments of `noteShown`. */
   private noted: { value: FeedValue<unknown>; provider: ProviderState } | undefined;
   private readonly feed: FeedDefinition;
@@ -100,13 +103,20 @@ export class PollJudge {
     this.providers = providers;
   }
 
-  /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. */
-  noteShown(value: FeedValue<unknown>): void {
+  /** Lets a batch's responses be compared with `value`, which may be from storage or from the mesh. `storedAt` is a Unix millisecond. */
+  noteShown(value: FeedValue<unknown>, storedAt?: number): void {
     const { feed } = this;
     if (!feed.format.batch || feed.contract.isUnversioned) return;
     const provider = this.providers.get(feed);
-    if (this.noted?.value !== value || this.noted.provider !== provider) provider.batchVersions.addShown(feed.id, value, performance.now() + CLOCK_BASE_MS);
+    if (this.noted?.value === value && this.noted.provider === provider) return;
+    const now = performance.now() + CLOCK_BASE_MS;
+    provider.batchVersions.addShown(feed.id, value, now, storedAt === undefined ? undefined : now - Math.max(Date.now() - storedAt, 0));
     this.noted = { value, provider };
+  }
+
+  /** Reports whether the feed is one of the older items that make the responses of its batch outdated. */
+  isRefutingBatch(): boolean {
+    return this.isBatchOutdated && this.provider?.batchVersions.hasOlderVersion(this.feed.id, performance.now() + CLOCK_BASE_MS) === true;
   }
 
   /**
@@ -131,10 +141,14 @@ export class PollJudge {
     for (const [id, seenAt] of provider.lagSeenAt) if (receivedAt - seenAt >= LAG_MEMORY) provider.lagSeenAt.delete(id);
     const hasLaggingSibling = [...provider.lagSeenAt.keys()].some((id) => id !== feed.id);
     const isOutdated = response.batchReadings !== undefined && provider.batchVersions.isOutdated(response.batchReadings, receivedAt);
+    this.isBatchOutdated = isOutdated;
     const observation = { sentAt: response.sentAt + CLOCK_BASE_MS, receivedAt, age: ageMs, date, wallClock: response.wallClock, hasLaggingSibling, isOutdated };
 
     const stored = shown && storedAt !== undefined ? { sample: toSample(shown), receivedAt: receivedAt - (response.wallClock - storedAt) } : undefined;
-    const firstReceipt = findFirstReceipt(contract, fetched, [this.firstReceipt, stored]);
+    // The stored row of such a feed has nothing that identifies its content.
+    const needsHash = feed.options.scope === 'private' && contract.isUnversioned && !asOf && getMaxInterval(contract, fetched)[0] !== 0;
+    const firstReceipt =
+      findFirstReceipt(contract, fetched, [this.firstReceipt, stored]) ?? (needsHash ? provider.privateReceipts.findOrAdd(feed.id, contract, { sample: fetched, receivedAt }) : undefined);
     this.firstReceipt = firstReceipt ?? { sample: fetched, receivedAt };
 
     let { known } = this;

@@ -1,3 +1,4 @@
+import { getFloorKey } from '../floor-store.ts';
 import { WALL_CLOCK_TOLERANCE } from '../lease/history.ts';
 
 /** The live version of one feed of a chain. */
@@ -5,16 +6,24 @@ export interface LiveBlock {
   blockNumber: number;
   /** Unix seconds. */
   timestamp: number;
-  feedId: string;
+  /** `hashStorageKey` of the feed's id, which lists all of its calls. */
+  feedHash: string;
   epoch: number;
 }
 
 /**
  * The highest block that any feed of one chain has had live. A feed orders only its own versions, so that of a new set of calls
- * would accept a lagging node.
+ * would accept a lagging node. It is in localStorage too, because the next page can read another set.
  */
 export class BlockFloor {
   private floor: LiveBlock | undefined;
+  private hasLiveBlock = false;
+  private readonly key: string;
+
+  /** `chainKey` identifies the chain and its endpoint. The item has the prefix and the leading time of a floor, so `deleteOldestFloors` covers it. */
+  constructor(chainKey: string) {
+    this.key = getFloorKey(`block ${chainKey}`);
+  }
 
   getBlockNumber(): number {
     return this.floor?.blockNumber ?? 0;
@@ -22,16 +31,42 @@ export class BlockFloor {
 
   /** Moves the floor to the highest of `blocks`, unless that is lower and nothing shows that the floor was withdrawn. Reports whether it did. */
   update(blocks: LiveBlock[]): boolean {
-    const { floor } = this;
     const head = blocks.reduce<LiveBlock | undefined>((best, block) => (best && best.blockNumber >= block.blockNumber ? best : block), undefined);
-    if (!head || (floor && head.blockNumber < floor.blockNumber && !isWithdrawn(floor, blocks))) return false;
+    // Another page may have gone further while this one had no live block.
+    const stored = head && !this.hasLiveBlock ? this.readStoredFloor() : undefined;
+    if (stored && stored.blockNumber > this.getBlockNumber()) this.floor = stored;
+    this.hasLiveBlock = head !== undefined;
+    if (!head || !isAllowed(this.floor, head, blocks)) return false;
+    if (head.blockNumber !== this.floor?.blockNumber && isAllowed(this.readStoredFloor(), head, blocks)) this.storeFloor(head);
     this.floor = head;
     return true;
   }
+
+  private readStoredFloor(): LiveBlock | undefined {
+    try {
+      const [, blockNumber, timestamp, epoch, feedHash] = /^\d+ (\d{1,16}) (\d{1,16}) (\d{1,16}) (\w+)$/.exec(localStorage.getItem(this.key) ?? '') ?? [];
+      return feedHash ? { blockNumber: Number(blockNumber), timestamp: Number(timestamp), epoch: Number(epoch), feedHash } : undefined;
+    } catch {
+      return undefined; // The user blocks site data.
+    }
+  }
+
+  private storeFloor({ blockNumber, timestamp, epoch, feedHash }: LiveBlock): void {
+    try {
+      localStorage.setItem(this.key, [Date.now(), blockNumber, timestamp, epoch, feedHash].join(' '));
+    } catch {
+      // The user blocks site data, or localStorage is full.
+    }
+  }
+}
+
+/** `head` is the highest of `blocks`. */
+function isAllowed(floor: LiveBlock | undefined, head: LiveBlock, blocks: LiveBlock[]): boolean {
+  return !floor || head.blockNumber >= floor.blockNumber || isWithdrawn(floor, blocks);
 }
 
 /** `blocks` are all lower than `floor`. */
 function isWithdrawn(floor: LiveBlock, blocks: LiveBlock[]): boolean {
   const isInFuture = floor.timestamp * 1000 > Math.max(Date.now(), ...blocks.map(({ timestamp }) => timestamp * 1000)) + WALL_CLOCK_TOLERANCE;
-  return isInFuture || blocks.some(({ timestamp, feedId, epoch }) => timestamp > floor.timestamp || (feedId === floor.feedId && epoch > floor.epoch));
+  return isInFuture || blocks.some(({ timestamp, feedHash, epoch }) => timestamp > floor.timestamp || (feedHash === floor.feedHash && epoch > floor.epoch));
 }

@@ -3,6 +3,7 @@ import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
+import { hashStorageKey } from '../value-store.ts';
 import { BlockFloor } from './block-floor.ts';
 import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
@@ -39,6 +40,7 @@ interface Member {
 
 interface Group {
   feed: Feed<EthereumCallResults>;
+  feedHash?: string;
   /** The index of each call's result, by the call's key. */
   indexes: Map<string, number>;
   unsubscribe?: () => void;
@@ -82,7 +84,7 @@ export class CallSet {
   /** The feed without calls, while one with calls fails. If it is live, a call is the cause and not the node. */
   private controlGroup: Group | undefined;
   private controlFailedAt = -Infinity;
-  private readonly floor = new BlockFloor();
+  private readonly floor: BlockFloor;
   private readonly excludedCalls = new ExcludedCalls();
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
@@ -100,6 +102,7 @@ export class CallSet {
   constructor(mesh: Mesh, source: Ethereum) {
     this.mesh = mesh;
     this.source = source;
+    this.floor = new BlockFloor(source.calls([]).id);
   }
 
   /** Calls `listener` when the status may have changed. Returns the function that unsubscribes. */
@@ -219,7 +222,10 @@ export class CallSet {
       const data = group && this.getLiveData(group);
       return data ? [{ group, data }] : [];
     });
-    const blocks = liveGroups.map(({ group, data: { blockNumber, timestamp } }) => ({ blockNumber, timestamp, feedId: group.feed.id, epoch: this.getState(group).epoch ?? 0 }));
+    const blocks = liveGroups.map(({ group, data: { blockNumber, timestamp } }) => {
+      group.feedHash ??= hashStorageKey(group.feed.id);
+      return { blockNumber, timestamp, feedHash: group.feedHash, epoch: this.getState(group).epoch ?? 0 };
+    });
     if (!this.floor.update(blocks)) return undefined;
     let best: CallAnswer | undefined;
     for (const { group, data } of liveGroups) {

@@ -1,5 +1,7 @@
+import { areBytesEqual } from '../bytes.ts';
 import type { WorkerMessage } from '../engine/messages.ts';
-import { ValueStore } from '../value-store.ts';
+import { withTimeout } from '../errors.ts';
+import { STORAGE_TIMEOUT_MS, ValueStore, type Entry, type Row } from '../value-store.ts';
 
 /** How long telemetry waits for another message to travel with. */
 const TELEMETRY_DELAY_MS = 500;
@@ -12,6 +14,8 @@ export class Outbox {
   private isFlushQueued = false;
   private telemetryTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly storageKeys = new Map<number, string>();
+  /** The row that each subscription found before its first write, until it writes another version. */
+  private readonly initialRows = new Map<number, Promise<Row | undefined>>();
   /** The last pending write of each subscription, which its later messages follow. */
   private readonly writes = new Map<number, Promise<void>>();
   private readonly store = new ValueStore(({ message }) => this.post({ type: 'error', message }));
@@ -35,6 +39,7 @@ export class Outbox {
 
   /** With a key, each record of the subscription is stored before the page receives it. */
   setStorageKey(handle: number, storageKey: string | undefined): void {
+    this.initialRows.delete(handle);
     if (storageKey === undefined) this.storageKeys.delete(handle);
     else this.storageKeys.set(handle, storageKey);
   }
@@ -46,7 +51,7 @@ export class Outbox {
     const previous = this.writes.get(handle);
     if (message.type === 'record' && storageKey !== undefined) {
       message.isStored = true;
-      const written = this.store.write(storageKey, message.entry);
+      const written = this.writeEntry(handle, storageKey, message.entry);
       const write = Promise.all([previous, written]).then(() => {
         if (this.writes.get(handle) === write) this.writes.delete(handle);
       });
@@ -55,6 +60,16 @@ export class Outbox {
     const pending = this.writes.get(handle);
     if (pending) void pending.then(() => this.post(message));
     else this.post(message);
+  }
+
+  /** The core delivers the stored version again after each subscription. It keeps its date, from which a newer version is due. */
+  private async writeEntry(handle: number, storageKey: string, entry: Entry): Promise<void> {
+    const reading = this.initialRows.get(handle) ?? withTimeout('reading', STORAGE_TIMEOUT_MS, this.store.read(storageKey)).catch(() => undefined);
+    this.initialRows.set(handle, reading);
+    const row = await reading;
+    const isRepeated = row?.epoch === entry.epoch && row.version === entry.version && areBytesEqual(row.content, entry.content);
+    if (row && !isRepeated && this.initialRows.get(handle) === reading) this.initialRows.set(handle, reading.then(() => undefined));
+    await this.store.write(storageKey, entry, isRepeated ? row.storedAt : undefined);
   }
 
   private flush(): void {
