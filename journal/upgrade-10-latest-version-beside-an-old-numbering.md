@@ -1,6 +1,6 @@
 # upgrade-10: an old directory made holders delete the latest saved version
 
-**Found by** the upgrade tester (a model), on real processes. **Fixed**, except for a fast clock in a feed without times.
+**Found by** the upgrade tester (a model), on real processes. **Fixed**, except where a fast clock makes two numberings look like one.
 
 **Symptom.** Holders with a mesh epoch stopped, and others saved later versions with 0.2.0, in epoch 0. After the upgrade one old holder returned.
 With nobody watching, `Get` of the latest version failed 11 minutes later, in 9 of 9 unsigned feeds.
@@ -21,6 +21,13 @@ A root also took a missing revision for a very old one, and did not copy the ver
 
 **Wrong first tries.** Letting any dated record supersede one of 0.2.0 still lost a feed without times after a rollback, on real processes. The copy of a returning holder's last record made the root's history look young, so the root copied all the expired ones. That copy now counts as expired.
 
-**Open.** A feed has no times, and an old mesh's clock was ahead by more than the pause between the meshes. One mesh with correct clocks writes the same records when the provider lowers its numbering,
-so only keeping withdrawn numberings for good would cover it. `TestDiskOfAFastClockDoesNotExpireTheLatestVersionWithoutTimes` is expected to fail.
-By reading, the same holds for a signed feed whose provider set its clock back by more than that pause: its records look like a new numbering.
+**A clock that was ahead.** In a feed without times, an old mesh whose clock was ahead by more than the pause between the meshes still won, by ids and by revisions. So did the signed records from before a provider
+set its clock back. One mesh with correct clocks writes the same records when the provider changes its numbering, so holders now keep both (`store/other_numbering.go`).
+A version stays while each successor has a lower number, another epoch, or a gap in its numbers and of over 10 minutes in its times. A successor whose time is within a minute of the holder's wall clock at its first receipt ends that.
+In a feed with reorgs only a lower number counts, so that no orphan outlasts its replacement. A history that was given no wall clock, as in the older tests of the store, keeps the earlier rule.
+
+`TestDiskOfAFastClockDoesNotExpireTheLatestVersionWithoutTimes`, `TestDiskFromBeforeAProvidersClockCorrectionDoesNotExpireTheLatestSignedVersion` and `store/other_numbering_test.go` fail without it.
+This part was shown on the core's test network only. A holder keeps up to 8 more versions per feed, until the feed is watched again, or for longer while the feed's clock differs from the holder's.
+
+**What remains.** The old numbering is still taken for a continuation in three cases: it has the same epoch, higher numbers and times within 10 minutes of the latest version's; it has higher numbers in a feed with reorgs;
+or it returns in the very minute that its clock had reached. Those are the records of one ordinary numbering, whose versions must expire.

@@ -1,13 +1,14 @@
 package core
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // writeDiskEntries returns the storage of a run that received last and the two versions before it, with interval between them.
@@ -89,12 +90,64 @@ func TestDiskWithAnEarlierNumberingDoesNotExpireTheLatestVersion(t *testing.T) {
 	}
 }
 
-// A mesh with correct clocks writes the same records if the provider lowers its numbering after version 520.
+// A mesh with correct clocks writes the same records if the provider lowers or raises its numbering after version 520.
 func TestDiskOfAFastClockDoesNotExpireTheLatestVersionWithoutTimes(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "upgrade-10", "Get of version 520 returned no record", func(t *testing.T) {
-		requireLatestBesideOldDisk(t, 0, "olll", Record{Epoch: 1, Version: 510, Revision: uint64(laterMeshTime + 1000)}, Record{Version: 520, Revision: uint64(laterMeshTime)})
-	})
+	const later, hour = uint64(laterMeshTime), 3_600_000
+	for name, test := range map[string]struct{ old, latest Record }{
+		"higher epoch":   {Record{Epoch: 1, Version: 510, Revision: later + 1000}, Record{Version: 520, Revision: later}},
+		"higher version": {Record{Version: 1010, Revision: later + hour/2}, Record{Version: 520, Revision: later}},
+	} {
+		runWithAndWithoutBatches(t, name, func(t *testing.T, batchLimit int) {
+			for _, layout := range []string{"lllo", "olll", "o--lll"} {
+				requireLatestBesideOldDisk(t, batchLimit, layout, test.old, test.latest)
+			}
+		})
+	}
+}
+
+// writeSignedEntries returns the storage of a run that received the provider's records of lastVersion and the two before it.
+func (s *orderedSource) writeSignedEntries(run, lastVersion uint64, publishedAt int64) []store.Entry {
+	versions := store.New(store.Options{HasStorage: true, Run: run})
+	history := versions.Open(s.id, s.descriptor)
+	for distance := range uint64(3) {
+		held := Record{Version: lastVersion - distance, PublishedAt: publishedAt - int64(distance), HasContent: true, Content: fmt.Append(nil, "run ", run)}
+		held.Hash = sha256.Sum256(held.Content)
+		held.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, s.descriptor.Name, held.Version, held.Hash, held.PublishedAt, 0, 0))
+		verified, err := record.Verify(s.id, s.descriptor, held.Encode())
+		if err != nil {
+			s.network.t.Fatal(err)
+		}
+		history.Add(verified, time.Hour-time.Duration(distance)*time.Second)
+	}
+	return versions.StartWrite(0).Puts
+}
+
+func TestDiskFromBeforeAProvidersClockCorrectionDoesNotExpireTheLatestSignedVersion(t *testing.T) {
+	for _, oldVersion := range []uint64{510, 1010} {
+		for _, layout := range []string{"lllo", "olll", "o--lll"} {
+			t.Run(fmt.Sprint("version ", oldVersion, "/", layout), func(t *testing.T) {
+				t.Parallel()
+				n := newTestNetwork(t, 0)
+				s := &orderedSource{network: n, descriptor: newTestDescriptor("eth")}
+				s.id = s.descriptor.ComputeID("test")
+				for range layout {
+					(&testDisk{entries: map[store.Key][]byte{}}).start(n, Options{})
+				}
+				n.run(10 * time.Second)
+				for index, tab := range n.listClosestTabs(s.id) {
+					switch layout[index] {
+					case 'o':
+						getDisk(tab).restoreEntries(s.writeSignedEntries(1, oldVersion, laterMeshTime))
+					case 'l':
+						getDisk(tab).restoreEntries(s.writeSignedEntries(2, 520, earlierMeshTime))
+					}
+				}
+				n.run(2 * (n.config.Retention + retentionSlack))
+				s.requireRetrievedContent(520, "run 2")
+				s.requireStoredContent(520, "run 2")
+			})
+		}
+	}
 }
 
 // restoreEntries passes entries to the running tab as those of an earlier run.

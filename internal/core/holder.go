@@ -91,6 +91,7 @@ func (p *Peer) activateHolding(f *feed) *holding {
 // storeRecord adds a verified record with content to the history of a public feed, and reports whether it is new.
 func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 	h := f.holding
+	h.history.SetStoredWallClock(p.getWallClock() - (p.now - storedAt).Milliseconds())
 	if !h.history.Admit(held, storedAt, p.now) || !h.history.Add(held, storedAt) {
 		return false
 	}

@@ -45,6 +45,8 @@ type Version struct {
 	isLastServed bool
 	isCandidate  bool
 	supersededAt wire.Time
+	// isOutranked marks a candidate with a successor that may be of another numbering. hasConfirmedTime is the result of matchesWallClock.
+	isOutranked, hasConfirmedTime bool
 	// sequence is the value of Store.sequence after the record was added.
 	sequence uint64
 	// outranked has the last ids of other contents that Record was served after. Ids alone do not show that.
@@ -68,6 +70,8 @@ type History struct {
 	// candidates has the records that no other is known to have been served after.
 	candidates    []*record.Record
 	openWallClock uint64
+	// storedWallClock is the argument of SetStoredWallClock.
+	storedWallClock uint64
 	// supersededAt is when the peer learned of a version after the last one, or zero.
 	supersededAt wire.Time
 	isDirty      bool // The history is in Store.dirty.
@@ -237,6 +241,7 @@ func (h *History) GetExpiry(index int) wire.Time {
 
 // DropExpired drops the versions whose retention has ended.
 func (h *History) DropExpired(now wire.Time) {
+	h.limitCandidates(now)
 	keptCount := 0
 	for index := range h.versions {
 		if now >= h.GetExpiry(index) {

@@ -10,7 +10,10 @@ import (
 // because disks can have the numberings of several meshes. A version without such a record is a candidate for the feed's latest.
 
 // SetOpenWallClock takes the Unix milliseconds at which h was opened. It must precede the first Add.
-func (h *History) SetOpenWallClock(wallClock int64) { h.openWallClock = uint64(max(wallClock, 0)) }
+func (h *History) SetOpenWallClock(wallClock int64) {
+	h.SetStoredWallClock(wallClock)
+	h.openWallClock = h.storedWallClock
+}
 
 // isServedBefore reports whether earlier precedes later by id, and neither their times nor a lack of them leaves that in doubt.
 func (h *History) isServedBefore(earlier, later *record.Record) bool {
@@ -39,16 +42,25 @@ func (h *History) isServedBefore(earlier, later *record.Record) bool {
 // updateCandidates follows the insertion of the version at index.
 func (h *History) updateCandidates(index int) {
 	added := &h.versions[index]
+	added.hasConfirmedTime = h.matchesWallClock(added)
 	h.candidates = slices.DeleteFunc(h.candidates, func(candidate *record.Record) bool {
 		if !h.isServedBefore(candidate, added.Record) {
 			return false
 		}
 		v := h.GetAnyRevision(GetID(candidate))
+		if h.mayBeOtherNumbering(candidate, added) {
+			v.isOutranked = true
+			return false
+		}
 		v.isCandidate, v.supersededAt = false, max(v.supersededAt, added.StoredAt)
 		return true
 	})
 	for later := index + 1; later < len(h.versions); later++ {
 		if h.isServedBefore(added.Record, h.versions[later].Record) {
+			if h.mayBeOtherNumbering(added.Record, &h.versions[later]) {
+				added.isOutranked = true
+				continue
+			}
 			if later > index+1 {
 				added.supersededAt = h.versions[later].StoredAt
 			}
