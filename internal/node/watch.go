@@ -56,6 +56,8 @@ type watch struct {
 	pending *core.Value
 	shown   core.Value
 	stored  core.Value
+	// intact is the restored value if no run has shown a later one and it is not hidden. It shows if the first write fails.
+	intact core.Value
 	// liveUntil is the end of the lease of shown.
 	liveUntil          core.Time
 	fetchErr, storeErr error
@@ -175,6 +177,9 @@ func (n *Node) writePendingValues() {
 		n.call(func(core.Time) {
 			for w, written := range writes {
 				if w.storeErr = err; err != nil {
+					if w.shown.Record == nil {
+						w.shown, w.liveUntil = w.intact, 0
+					}
 					continue
 				}
 				if w.shown, w.liveUntil = *written.value, written.liveUntil; n.sleepCount != written.sleepCount {
@@ -229,6 +234,9 @@ func (n *Node) Subscribe(feed Feed) (*Subscription, error) {
 			w.foreignFloor = separateForeignValue(w.owner, &restored)
 			if w.owner == nil && !w.foreignFloor.isRestoredHidden && !restored.isFromCopy {
 				w.stored = decodeStoredValue(restored)
+			}
+			if restored.isIntact && !w.foreignFloor.isRestoredHidden {
+				w.intact = decodeStoredValue(restored)
 			}
 			n.watches[id] = w
 			options := feed.BuildSubscribeOptions(restored.record)
