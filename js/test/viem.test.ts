@@ -63,6 +63,7 @@ function answerProvider({ method, params }: { method: string; params: [{ data: H
   if (method === 'eth_getTransactionReceipt' || method === 'eth_sendRawTransactionSync') return Promise.resolve(receipt);
   if (method === 'wallet_getCallsStatus') return Promise.resolve({ status: 200, receipts: [receipt] });
   if (method === 'eth_blockNumber') return Promise.resolve(numberToHex(getHead()));
+  if (method === 'eth_getBlockByNumber') return Promise.resolve({ number: numberToHex(getHead()), transactions: [] });
   if (method === 'eth_getLogs') return Promise.resolve([{ ...receipt, topics: [], data: '0x' }]);
   if (method === 'eth_newFilter') return Promise.reject(new Error('filters are not supported'));
   const isAggregate = method === 'eth_call' && params[0].data.startsWith('0x82ad56cb');
@@ -484,6 +485,35 @@ test.fails('pages-1: on a device that is 2 minutes slow, a new set of calls does
   await advance(100);
   await getWorker().display(93, { ...encodeResults(93, 2), timestamp: timestamp - 90 });
   expect(await settle(read)).toBe('pending');
+});
+
+test('browsers-3: a block watcher reports no lower number than getBlockNumber has returned after a receipt', async () => {
+  const { client } = openReads();
+  await settle(client.getBlockNumber());
+  node.startTime -= BLOCK_TIME_MS;
+  await settle(client.waitForTransactionReceipt({ hash: toWord(1) }));
+  expect(await settle(client.getBlockNumber())).toBe(101n);
+  const [onBlockNumber, onError] = [vi.fn(), vi.fn()];
+  client.watchBlockNumber({ onBlockNumber, onError });
+  await advance(4000);
+  expect([onBlockNumber.mock.calls, onError.mock.calls]).toEqual([[[101n, undefined]], []]);
+});
+
+test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
+  ['watchEvent', 102n, (client) => new Promise((onLogs) => client.watchEvent({ onLogs, pollingInterval: 20 }))],
+  ['watchBlocks', 101n, (client) => new Promise((onBlock) => client.watchBlocks({ onBlock, emitOnBegin: true }))],
+  ['getLogs', 101n, (client) => client.getLogs()],
+  ['getBlock', 101n, (client) => client.getBlock()],
+  ['a pending block', 100n, (client) => client.getBlock({ blockTag: 'pending' })],
+])('browsers-1: after %s, a shared read waits for block %d', async ([name, expected, observeChain]) => {
+  const { client } = openReads();
+  await settle(client.readContract(supply));
+  node.startTime -= BLOCK_TIME_MS;
+  const read = observeChain(client).then(() => client.readContract(supply));
+  await advance(name === 'watchEvent' ? 5000 : 100);
+  if (name === 'watchEvent') node.startTime -= BLOCK_TIME_MS;
+  expect(await settle(read, 8000)).toBe(expected);
+  expect(node.providerMethods).not.toContain('eth_call');
 });
 
 test('a new set of calls follows a chain that has a lower block with a later timestamp', async () => {

@@ -1,8 +1,24 @@
 import { RawContractError, type Abi, type Address, type BaseError, type Client, type Hex, type MulticallParameters, type PublicActions, type ReadContractParameters } from 'viem';
-import { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent } from 'viem/actions';
+import {
+  getBalance,
+  getBlock,
+  getBlockNumber,
+  getContractEvents,
+  getFilterChanges,
+  getLogs,
+  getTransactionConfirmations,
+  multicall,
+  readContract,
+  waitForTransactionReceipt,
+  watchBlockNumber,
+  watchBlocks,
+  watchContractEvent,
+  watchEvent,
+} from 'viem/actions';
 import { decodeFunctionResult, encodeFunctionData, getAction, getContractError } from 'viem/utils';
 import type { EthereumCall } from '../sources/ethereum.ts';
 import type { Allowlist, ContractRead } from './allowlist.ts';
+import { observeBlocks } from './block-observer.ts';
 import type { CallAnswer, CallSet } from './call-set.ts';
 import type { ReceiptBarrier } from './receipt-barrier.ts';
 
@@ -21,12 +37,17 @@ interface SharedRead {
 
 type ActionName =
   | 'getBalance'
+  | 'getBlock'
   | 'getBlockNumber'
+  | 'getContractEvents'
+  | 'getFilterChanges'
+  | 'getLogs'
   | 'getTransactionConfirmations'
   | 'multicall'
   | 'readContract'
   | 'waitForTransactionReceipt'
   | 'watchBlockNumber'
+  | 'watchBlocks'
   | 'watchContractEvent'
   | 'watchEvent';
 
@@ -42,7 +63,8 @@ export interface ActionContext {
 /** Returns the actions that `client` has, or else viem's own for it. */
 function bindProviderActions(client: Client): SharedActions {
   const actions = { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
-  return Object.fromEntries(Object.entries(actions).map(([name, action]) => [name, getAction(client, action as never, name)])) as unknown as SharedActions;
+  const blockActions = { getBlock, getContractEvents, getFilterChanges, getLogs, watchBlocks };
+  return Object.fromEntries(Object.entries({ ...actions, ...blockActions }).map(([name, action]) => [name, getAction(client, action as never, name)])) as unknown as SharedActions;
 }
 
 /**
@@ -67,6 +89,12 @@ export function createSharedClient(client: Client, context: ActionContext): Clie
 function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }: ActionContext): SharedActions {
   const provider = bindProviderActions(client);
   const fetchHead = (): Promise<bigint> => provider.getBlockNumber({ cacheTime: 0 });
+
+  async function returnProviderHead(): Promise<bigint> {
+    const head = await fetchHead();
+    barrier.addReturnedBlock(Number(head));
+    return head;
+  }
 
   /** Reports whether a read with these further `options` is for the latest block, with no caller or override. */
   function isShareable({ blockTag = client.experimental_blockTag ?? 'latest', ...others }: { blockTag?: string | undefined }): boolean {
@@ -148,6 +176,7 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
 
   return {
     ...provider,
+    ...observeBlocks(provider, barrier),
     readContract: ((parameters: ReadContractParameters) => {
       const { address, abi, functionName, args, ...options } = parameters;
       const read = address && isShareable(options) && prepareSharedRead({ address, abi, functionName, args });
@@ -164,11 +193,11 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
       };
       return routeCall(call, () => provider.getBalance(parameters), readFromFeed) as Promise<bigint>;
     },
-    getBlockNumber: () => routeRead(fetchHead, async () => BigInt(((await readCall(undefined)) as CallAnswer).blockNumber)),
+    getBlockNumber: () => routeRead(returnProviderHead, async () => BigInt(((await readCall(undefined)) as CallAnswer).blockNumber)),
     watchBlockNumber(parameters) {
       // A feed may skip blocks.
       if (parameters.emitMissed) return provider.watchBlockNumber(parameters);
-      return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error));
+      return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error), () => barrier.getReturnedBlock());
     },
     async waitForTransactionReceipt(parameters) {
       const receipt = await provider.waitForTransactionReceipt(parameters);

@@ -150,10 +150,13 @@ export class CallSet {
   /**
    * Calls `onBlockNumber` with each new live block number, and `onError` each time that the number stops being live.
    * A lower number is reported too: it begins a new epoch, in which the application must refetch.
+   * Numbers below `getMinBlockNumber` are left out.
    */
-  watchBlockNumber(onBlockNumber: (blockNumber: bigint, previous: bigint | undefined) => void, onError: (error: Error) => void): () => void {
+  watchBlockNumber(onBlockNumber: (blockNumber: bigint, previous: bigint | undefined) => void, onError: (error: Error) => void, getMinBlockNumber: () => number): () => void {
     let reported: bigint | undefined;
     let hasFailed = false;
+    /** Does not rise while the watcher waits for it, so that a provider that stays ahead cannot silence the watcher. */
+    let minBlockNumber = Infinity;
     const check = (): void => {
       if (!this.readers.has(check)) return;
       const answer = this.answer(undefined, 0);
@@ -162,6 +165,9 @@ export class CallSet {
       hasFailed = !answer && (reported !== undefined || state.error !== undefined);
       if (hasFailed && !wasFailing) onError(new StaleReadError(state));
       if (!answer || BigInt(answer.blockNumber) === reported) return;
+      minBlockNumber = Math.min(minBlockNumber, getMinBlockNumber());
+      if (answer.blockNumber < minBlockNumber) return;
+      minBlockNumber = Infinity;
       const previous = reported;
       reported = BigInt(answer.blockNumber);
       onBlockNumber(reported, previous);

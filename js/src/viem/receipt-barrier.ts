@@ -29,6 +29,8 @@ class RecentBlocks {
 export class ReceiptBarrier {
   private readonly receiptBlocks = new RecentBlocks();
   private readonly providerBlocks = new RecentBlocks();
+  /** The results of `getBlockNumber` that came from the provider. */
+  private readonly returnedBlocks = new RecentBlocks();
   private bypassedReadCount = 0;
   /** The `bypassedReadCount` that `providerBlocks` accounts for. */
   private coveredReadCount = 0;
@@ -47,6 +49,21 @@ export class ReceiptBarrier {
   addReceiptBlock(blockNumber: number, isOwnTransaction: boolean): void {
     const liveBlockNumber = this.getLiveBlockNumber() ?? -1;
     if (blockNumber > liveBlockNumber || (isOwnTransaction && blockNumber > liveBlockNumber - MAX_REORG_DEPTH)) this.receiptBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
+  }
+
+  /** Makes shared reads wait for a block that the application has seen, or of which it has seen a log. */
+  addObservedBlock(blockNumber: number): void {
+    this.providerBlocks.add(blockNumber);
+  }
+
+  /** Takes in a result of `getBlockNumber` that came from the provider. */
+  addReturnedBlock(blockNumber: number): void {
+    this.returnedBlocks.add(blockNumber);
+  }
+
+  /** Returns the highest recent argument of `addReturnedBlock`, or -1. */
+  getReturnedBlock(): number {
+    return this.returnedBlocks.getHighest();
   }
 
   isBlocking(): boolean {
