@@ -26,6 +26,8 @@ type Clock struct {
 	isConfirmed bool
 	// isExact means that some sample was no whole second. Otherwise the clock can be up to a second ahead of the upper bound.
 	isExact bool
+	// hasDeferredNarrowing means that a sample which may be a version behind has been kept from lowering the upper bound. A second one lowers it.
+	hasDeferredNarrowing bool
 	// reported is a lower bound from reportCount other peers, or zero.
 	reported    time.Duration
 	reportCount int
@@ -58,18 +60,23 @@ func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Rec
 	if c.sampledAt == 0 || low > c.low+2*resolution {
 		c.raisedAt = receivedAt
 	}
-	switch {
-	case c.sampledAt == 0 || isWithdrawn || low > c.low+c.width+drift:
-		c.low, c.width, c.sampledAt = low, width, receivedAt
-	case low+width >= c.low-drift:
-		c.low, c.width, c.sampledAt = max(low, c.low-drift), min(width, c.width+2*drift), receivedAt
-	}
-	c.isExact = c.isExact || fetched.AsOf%1000 != 0
-	hasAdvanced := previous != nil && previous.AsOf != 0 && fetched.AsOf > previous.AsOf
 	// A replica that is a version behind reports a time at which the next version was due.
 	isBeforeNext := fetched.AsOf < fetched.NextAt-1 ||
 		(fetched.PublishedAt != 0 && toDuration(fetched.AsOf-fetched.PublishedAt+1) < getMinInterval(contract, contract.Jitter))
-	c.isConfirmed = c.isConfirmed || hasAdvanced || (isRecent && (isBeforeNext || contract.Timing == record.TimingSampled))
+	seemsCurrent := isBeforeNext || contract.Timing == record.TimingSampled
+	switch {
+	case c.sampledAt == 0 || isWithdrawn || low > c.low+c.width+drift:
+		c.low, c.width, c.sampledAt, c.hasDeferredNarrowing = low, width, receivedAt, false
+	case low+width >= c.low-drift:
+		low = max(low, c.low-drift)
+		if keptWidth := c.low + c.width + drift - low; !seemsCurrent && !c.hasDeferredNarrowing && keptWidth > width+resolution {
+			width, c.hasDeferredNarrowing = keptWidth, true
+		}
+		c.low, c.width, c.sampledAt = low, min(width, c.width+2*drift), receivedAt
+	}
+	c.isExact = c.isExact || fetched.AsOf%1000 != 0
+	hasAdvanced := previous != nil && previous.AsOf != 0 && fetched.AsOf > previous.AsOf
+	c.isConfirmed = c.isConfirmed || hasAdvanced || (isRecent && seemsCurrent)
 }
 
 // SetReported replaces the lower bound that count other peers report. It confirms the clock, and overrules samples that lag behind it.

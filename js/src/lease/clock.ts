@@ -28,6 +28,8 @@ export class Clock {
   private sampledAt = 0;
   /** Set if the samples do not all come from a replica that is stuck or a version behind. */
   private isConfirmed = false;
+  /** A sample that may be a version behind has been kept from lowering the upper bound. A second one lowers it. */
+  private hasDeferredNarrowing = false;
   private shortfall = new Shortfall();
   /** The largest step that the provider's own times have shown during the shortfall. */
   private contradiction = 0;
@@ -68,17 +70,22 @@ export class Clock {
       this.lastStep = { seenAt: this.shortfall.startedAt || receivedAt, acceptedAt: receivedAt, size: bound - low };
       [this.shortfall, this.contradiction, this.reversal] = [new Shortfall(), 0, 0];
     }
-    if (this.sampledAt === 0 || isWithdrawn || low > this.low + this.width + drift) {
-      [this.low, this.width, this.sampledAt] = [low, width, receivedAt];
-    } else if (low + width >= this.low - drift) {
-      [this.low, this.width, this.sampledAt] = [Math.max(low, this.low - drift), Math.min(width, this.width + 2 * drift), receivedAt];
-    }
-    this.isExact ||= fetched.asOf % 1000 !== 0;
-    const hasAdvanced = previous !== undefined && previous.asOf !== 0 && fetched.asOf > previous.asOf;
     // A replica that is a version behind reports a time at which the next version was due.
     const isBeforeNext =
       fetched.asOf < fetched.nextAt - 1 || (fetched.publishedAt !== 0 && fetched.asOf - fetched.publishedAt + 1 < getMinInterval(contract, contract.jitter));
-    this.isConfirmed ||= hasAdvanced || (isRecent && (isBeforeNext || contract.timing === 'sampled'));
+    const seemsCurrent = isBeforeNext || contract.timing === 'sampled';
+    if (this.sampledAt === 0 || isWithdrawn || low > this.low + this.width + drift) {
+      [this.low, this.width, this.sampledAt, this.hasDeferredNarrowing] = [low, width, receivedAt, false];
+    } else if (low + width >= this.low - drift) {
+      const raisedLow = Math.max(low, this.low - drift);
+      const keptWidth = this.low + this.width + drift - raisedLow;
+      const isDeferred = !seemsCurrent && !this.hasDeferredNarrowing && keptWidth > width + RESOLUTION;
+      this.hasDeferredNarrowing ||= isDeferred;
+      [this.low, this.width, this.sampledAt] = [raisedLow, Math.min(isDeferred ? keptWidth : width, this.width + 2 * drift), receivedAt];
+    }
+    this.isExact ||= fetched.asOf % 1000 !== 0;
+    const hasAdvanced = previous !== undefined && previous.asOf !== 0 && fetched.asOf > previous.asOf;
+    this.isConfirmed ||= hasAdvanced || (isRecent && seemsCurrent);
   }
 
   /** Takes in a sample that is behind `bound`, and reports whether the clock has been set back. Replicas that have begun to lag look the same, so a step needs a witness. */
