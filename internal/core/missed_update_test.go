@@ -7,7 +7,6 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
-	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // heldPollHost holds a long poll until the next version, and sends heartbeats meanwhile.
@@ -51,10 +50,6 @@ func (s *stoppableSource) runWithCountCheck(t *testing.T, duration time.Duration
 
 func TestLongPollCountsNoEarlierVersionsWhileHoldersChange(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "missed update", "answers for version", checkLongPollCountWhileHoldersChange)
-}
-
-func checkLongPollCountWhileHoldersChange(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			n := newSeededTestNetwork(t, seed, 2)
@@ -77,10 +72,6 @@ func checkLongPollCountWhileHoldersChange(t *testing.T) {
 // The holders are reset to a paused version with most of its requests used, as if they had received nothing since.
 func TestHolderThatMissedAnUpdateDoesNotAddItsRequestsToTheNextVersion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "missed update", "answers for version", checkCountAfterMissedUpdate)
-}
-
-func checkCountAfterMissedUpdate(t *testing.T) {
 	for name, response := range map[string]FetchResult{"failure": {Outcome: OutcomeFailed}, "lagging": {Version: 19, Content: []byte("19")}} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 6)

@@ -195,7 +195,7 @@ func (p *Peer) releaseRequest(f *feed, fetcher PeerID, done *result, current *Re
 func (p *Peer) completeRound(f *feed, fetcher PeerID, done *result) {
 	e := f.election
 	timing := p.getTiming(f)
-	p.settleRequest(f, &e.round, done.round.record, &done.observation)
+	p.settleRequest(f, p.settleMissedUpdate(f, done), done.round.record, &done.observation)
 	e.shortlist.Complete(fetcher, p.id, p.now, timing)
 	if done.deferral > 0 {
 		e.shortlist.Defer(fetcher, done.servedAt+done.deferral, p.now)
