@@ -24,6 +24,8 @@ const (
 	// A newcomer that sees over minBacklogCount tabs wait defers its subscriptions for at most maxDeferral.
 	minBacklogCount = 100
 	maxDeferral     = 20 * time.Second
+	// rejoinWindow is how long after a pause drawFounderFraction favors this peer.
+	rejoinWindow = 30 * time.Second
 	// fallbackDelay is how long a tab is isolated before Options.HasDirectFallback applies.
 	fallbackDelay = 10 * time.Second
 )
@@ -33,6 +35,7 @@ type joinState struct {
 	joinedAt      Time // Zero while the peer is isolated.
 	firstJoinedAt Time
 	isolatedAt    Time
+	resumedAt     Time // The end of the last pause of at least longPause, or zero.
 	tracker       bootstrap.Tracker
 	attempts      bootstrap.Attempts
 	term          bootstrap.Term
@@ -302,7 +305,7 @@ func (p *Peer) announce() {
 		offerCount, j.announceAt = 0, p.now+p.addJitter(bootstrap.TermDuration/2)
 	case j.joinedAt != 0:
 		offerCount, j.announceAt = 1, p.now+p.addJitter(bootstrap.MergeOfferInterval)
-	case p.mayFoundMesh() && a.DrawFounder(memberCount, p.drawFraction):
+	case p.mayFoundMesh() && a.DrawFounder(memberCount, p.drawFounderFraction):
 		p.foundMesh()
 		return
 	case a.IsExhausted():
@@ -315,6 +318,15 @@ func (p *Peer) announce() {
 	if p.createTrackerOffers(offerCount) == 0 {
 		p.sendAnnounce(nil)
 	}
+}
+
+// drawFounderFraction is drawFraction for bootstrap.Attempts.DrawFounder. After a pause of all peers, none is alone
+// on the tracker, so only that draw founds a mesh, and nearly half of the attempts would have no winner.
+func (p *Peer) drawFounderFraction() float64 {
+	if j := &p.join; j.resumedAt != 0 && p.now-j.resumedAt < rejoinWindow {
+		return p.drawFraction() / j.attempts.GetFounderFactor()
+	}
+	return p.drawFraction()
 }
 
 // createTrackerOffers starts an attempt with up to count offers, and returns their number.

@@ -33,15 +33,29 @@ func TestMeshRejoinsAfterAllPeersArePausedTogether(t *testing.T) {
 
 func TestMeshRejoinsWithinTwentySecondsOfACommonPause(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "soak-1", "no tab is joined", func(t *testing.T) {
+	for seed := range uint64(300) {
+		n := newSeededTestNetwork(t, seed, 6)
+		n.loss = 0.02
+		n.run(time.Minute)
+		n.pauseTabs(15*time.Second, n.tabs...)
+		n.run(20 * time.Second)
+		if !slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }) {
+			t.Fatalf("seed %d: no tab is joined 20 s after the pause", seed)
+		}
+	}
+}
+
+// A second tab founds a mesh while the first one's links open. After their merge, the share has to be claimed again.
+func TestEveryTabRejoinsWithinTwentySecondsOfACommonPause(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "soak-1", "is not joined", func(t *testing.T) {
 		for seed := range uint64(300) {
-			n := newSeededTestNetwork(t, seed, 6)
-			n.loss = 0.02
+			n := newSeededTestNetwork(t, seed, 12)
 			n.run(time.Minute)
 			n.pauseTabs(15*time.Second, n.tabs...)
 			n.run(20 * time.Second)
-			if !slices.ContainsFunc(n.tabs, func(tab *testTab) bool { return tab.peer.GetStats().IsJoined }) {
-				t.Fatalf("seed %d: no tab is joined 20 s after the pause", seed)
+			if index := slices.IndexFunc(n.tabs, func(tab *testTab) bool { return !tab.peer.GetStats().IsJoined }); index >= 0 {
+				t.Fatalf("seed %d: tab %d is not joined 20 s after the pause", seed, index)
 			}
 		}
 	})

@@ -135,6 +135,7 @@ func (p *Peer) recoverShareFromPause(gap time.Duration) {
 	p.join.announceAt = p.now
 	p.join.tracker.NotePause(p.now)
 	if gap >= longPause {
+		p.join.resumedAt = p.now
 		p.startCorrection()
 		p.forgetShare()
 		return

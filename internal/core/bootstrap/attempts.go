@@ -118,3 +118,12 @@ func (a *Attempts) DrawFounder(memberCount int, drawFraction func() float64) boo
 	isFirstOfCrowd := a.count == 1 && a.candidateOfferCount > 2*fewCandidateCount
 	return hasWaited && (candidateCount == 1 || isFirstOfCrowd || drawFraction()*candidateCount < founderCount)
 }
+
+// GetFounderFactor returns by how much a tab that has just resumed raises its chance in DrawFounder.
+// Unless a router has answered, it is 2 after the third attempt and 4 after later ones.
+func (a *Attempts) GetFounderFactor() float64 {
+	if a.answerCount > 0 {
+		return 1
+	}
+	return float64(int(1) << min(max(a.count-2, 0), 2))
+}
