@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
@@ -36,6 +37,18 @@ func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
 			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingHint, isBatched: true, isLagging: true, hasGlitches: true})
 			n.runFaults()
 			n.requireLimits(deliveryLimit)
+		}
+	})
+}
+
+// The audit had a blind batched feed without a request for 6 minutes after a split. It stops at the first seed with such a feed.
+func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K21 (blind)", "lacked a version for", func(t *testing.T) {
+		for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
+			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingNone, isBatched: true, isLagging: true})
+			n.runFaults()
+			n.requireLimits(4 * time.Minute)
 		}
 	})
 }
