@@ -331,7 +331,7 @@ func (p *Peer) publishItem(group *feed, outcome *itemOutcome, dueAt Time) {
 	n, _ := view.election.buildNotice(&view.descriptor.Contract)
 	if n.dueAt = dueAt; !group.isLocalGroup() {
 		item := outcome.item
-		n.requestCount = item.CountRequests(p.now)
+		n.requestCount = item.CountLastingRequests(p.now)
 		n.group = groupNotice{level: group.descriptor.Batch.GroupLevel, rootTag: uint8(item.Tree.Root), popularity: item.Tree.Popularity}
 		p.sendVersion(view, n, outcome.isNew || outcome.isFirst, false)
 		if outcome.isNew {

@@ -84,3 +84,41 @@ func TestFeedContinuesWhenItsWatchersRestartAfterAHang(t *testing.T) {
 		}
 	})
 }
+
+// resume-1. The feed has no times, and all peers restart three times from its first version after a hang on.
+func TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang(t *testing.T) {
+	t.Parallel()
+	runCountedCases(t, func(t *testing.T, newSource func(*testNetwork) *stoppableSource) {
+		for seed := range uint64(8) {
+			n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(4)
+			s, recoveredAt := newSource(n), n.now
+			if s.descriptor.Contract.IsUnversioned {
+				// Without a longest interval, the requests of a hang count for 10 minutes (bill-5).
+				return
+			}
+			restartTabs := func() {
+				n.restartAll(disks, s.descriptor)
+				for _, disk := range disks {
+					disk.tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+						result.AsOf = 0
+						return result, max(recoveredAt-n.now, 0)
+					}
+				}
+			}
+			restartTabs()
+			n.run(30 * time.Second)
+			recoveredAt = n.now + time.Duration(70+6*seed)*time.Second
+			n.run(recoveredAt - n.now)
+			id, version := s.descriptor.ComputeID("test"), s.getVersion()
+			for disks[0].tab.values[id].Record.Version+3 < version && n.now < recoveredAt+time.Minute {
+				n.run(100 * time.Millisecond)
+			}
+			for range 3 {
+				n.run(time.Duration(1+seed) * time.Second)
+				restartTabs()
+			}
+			n.run(50 * time.Second)
+			s.requireCurrentVersion(t)
+		}
+	})
+}

@@ -65,7 +65,7 @@ func (p *Peer) postponeRestoredItem(group *feed, item *batch.Item) {
 func (p *Peer) adoptGroupLedger(group *feed) {
 	if stored := p.findRestoredLedger(group.id); stored != nil && p.canStoreLedger(group) {
 		if !group.election.hasRound() {
-			group.election.ledger.Merge(stored.restored, p.now)
+			p.mergeLedger(group, stored.restored)
 		}
 		stored.restored = nil
 	}

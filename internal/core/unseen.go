@@ -76,5 +76,7 @@ func (p *Peer) mergeLedger(f *feed, other *schedule.Ledger) {
 		if ledger.AddAnswers(other, p.now); f.election.record != nil {
 			ledger.RemoveStandIns(f.computeStandInID(f.election.record))
 		}
+	} else {
+		ledger.RemoveEarlierHang()
 	}
 }

@@ -34,6 +34,15 @@ func (i *Item) CountRequests(now wire.Time) uint8 {
 	return uint8(i.getLedger().CountRequests(now, &i.Contract))
 }
 
+// CountLastingRequests is CountRequests for the feed's tree, whose watchers store each request as an answer for 10 minutes.
+// It omits the unanswered requests of a hang if they stop counting when the version is due to be replaced.
+func (i *Item) CountLastingRequests(now wire.Time) uint8 {
+	if ledger := i.getLedger(); ledger.FollowsHang() {
+		return uint8(ledger.CountLastingRequests(now, &i.Contract))
+	}
+	return i.CountRequests(now)
+}
+
 // Inherit takes in the count that the feed's tree has for displayed. otherLevel is that of the group which made
 // the last of those requests, or zero if this group did. Repeating it changes nothing.
 func (i *Item) Inherit(displayed *record.Record, count Count, otherLevel uint8) {

@@ -223,6 +223,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 	transfer := cost(math.Round(min(max(answer.Transfer, -maxUpdateCount), maxUpdateCount) * float64(requestCost)))
 	l.addVersionToExcess(at, &answer, cost(updateCount)*updateIncome+transfer)
 	l.previousCount, l.recentCount, l.heartbeatAt, l.isWoken, l.hasWokenRequest = 0, 0, 0, false, false
+	earliestAt := l.getEarliestCountedTime(at, &answer)
 	for index, other := range l.entries[:l.entryCount] {
 		if other.isSlow {
 			// It may have been answered together with this one.
@@ -236,7 +237,7 @@ func (l *Ledger) Settle(id uint32, at wire.Time, answer Answer) {
 		if other.heldTag != 0 {
 			return other.heldTag != answer.Tag
 		}
-		return other.id != id && (other.kind != unsettled || other.at < answer.PublishedAfter-timeTolerance-time.Second)
+		return other.id != id && (other.kind != unsettled || other.at < earliestAt)
 	})
 	l.recentCount = l.clearHeldTags() + l.listSlowRequests().count
 	l.window.add(at, bucket{income: transfer})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -68,5 +69,42 @@ func TestRequestsOfAHangFromAnotherLedgerAreNotLost(t *testing.T) {
 	l.AddRequest(101, now, 1)
 	if end := l.GetLostRequestsEnd(now, &declaredContract); end > now {
 		t.Errorf("the next request waits for %v, expected no delay", end-now)
+	}
+}
+
+// buildLedgerAfterHang returns a ledger whose version, which has no publish time, was found at foundAt after six unanswered requests.
+func buildLedgerAfterHang() (l Ledger, foundAt wire.Time) {
+	l.Settle(100, testStart, Answer{Kind: AnswerNew, UpdateCount: 1})
+	for index, seconds := range []time.Duration{4, 7, 10, 18, 35, 68} {
+		l.AddRequest(uint32(200+index), testStart+seconds*time.Second, 1)
+		l.MarkSlow(uint32(200 + index))
+	}
+	foundAt = testStart + 100*time.Second
+	l.Settle(101, foundAt, Answer{Kind: AnswerNew, UpdateCount: 1, PublishedAfter: testStart})
+	return l, foundAt
+}
+
+// resume-1
+func TestRequestsOfAHangCountOnlyTowardTheVersionThatEndedIt(t *testing.T) {
+	l, foundAt := buildLedgerAfterHang()
+	if count := l.CountRequests(foundAt, &declaredContract); count != 7 {
+		t.Errorf("the first version counts %d requests, expected 7", count)
+	}
+	now := foundAt + testPeriod
+	l.Settle(102, now, Answer{Kind: AnswerNew, UpdateCount: 1, PublishedAfter: foundAt})
+	if count := l.CountRequests(now, &declaredContract); count != 1 {
+		t.Errorf("the second version counts %d requests, expected 1", count)
+	}
+}
+
+// resume-1. A member of a group restores its ledger from the end of a hang, and merges one with a later answer.
+func TestLaterAnswerOfAGroupRemovesTheRequestsOfAHang(t *testing.T) {
+	l, foundAt := buildLedgerAfterHang()
+	later, now := l, foundAt+3*testPeriod
+	later.SettleBatch(102, now, 1, time.Second)
+	l.Merge(&later, now)
+	l.RemoveEarlierHang()
+	if delay := l.GetNextRequestTime(now, &declaredContract, 1) - now; delay > testPeriod {
+		t.Errorf("the next request waits for %v, expected at most %v", delay, testPeriod)
 	}
 }
