@@ -18,6 +18,16 @@ A side that exceeds either can exceed the limits together with the others, whose
 Seeds 50 to 199 were compared when [relayed links began to become direct](history-relayed-links-after-a-split.md): 11 failed without that, and 17 with it, by up to 49 s in both. The further failures are all in the last splits, and were not traced.
 In seed 51 every version arrives in time, but one feed is not live for the last 36 s.
 
+## Blind batched feeds that stop for minutes (open)
+
+The [audit](audit-1-runs-at-5bfd440.md) had one without a request for 6 minutes. On the core's test network, with lagging replicas, a rolling restart and two splits, 9 of 40 seeds have one of their 8 feeds without a version for 4 to 7 minutes.
+
+Four were traced, all in the rolling restart. The version's sixth request is made when the contract says that it is replaced, and its answer is unchanged, as from a lagging replica. That starts the 50 s wait of a pause.
+A share under 1 in that time charges the seventh request to a possible other side, and the eighth is kept until 5 minutes after the version was found. The audit's cause may differ.
+
+A feed that has paused has the same inputs. Making the eighth request after 50 s would stop that feed for 10 minutes in place of 5, and omitting the charge would allow a ninth in a real split. Neither was tried.
+`TestBlindBatchedFeedsContinueAfterSplits` is expected to fail.
+
 ## Other schedules (simulated)
 
 | run | what failed | cause |

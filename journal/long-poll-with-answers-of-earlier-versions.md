@@ -1,4 +1,4 @@
-# A long poll stopped after a split, on the requests of earlier versions (open)
+# A long poll stopped after a split, on the requests of earlier versions
 
 **Found by** `TestRandomSplits` seed 1 at 9fefab1: one long poll had no request in the last 230 s of the run. The next commit changed the packets, and the seed passed.
 
@@ -9,12 +9,16 @@
 
 Merges spread those entries, which made 4. After the split, the members that had only the tree's update added 4 stand-ins for that count, and the merge kept both sets.
 
-**Tests.** Both tests of `missed_update_test.go` are expected to fail.
+**Fix** (`missed_update.go`). Such a result first settles the request that its fetcher's ledger lists as having found the version. The rate at which reports count as updates applies as before.
 
-**Attempt.** In `completeRound`, such a result first settled the request that its fetcher's ledger lists as having found the version, and then its own request against a round with that version. Both tests and the core's suite passed, and so did seed 1 at 9fefab1.
-It was left out because the changed packets make `TestRandomSplits` seed 9 fail: a `Get` of tab 190 for feed 104 starts 4 s into a split in 12 sides, while the tracker is down, and fails after 30 s.
-One holder, tab 7, is on its side and has a path of links throughout. That failure of `Get` is not traced, and must be fixed first.
+**Tests.** `missed_update_test.go`. With only this fix added to 9fefab1, seed 1 passes.
 
-**A second cause.** Stand-ins are removed only if a merged request is within 450 ms of them, and clocks can differ by more after a split. Real requests can then count twice. In the trace with the attempt, that made a count of 1 into 2.
+**Cost.** None measured.
 
-The fix is 0206b0f, which is reverted: beside 670c62d, seed 3 of `TestRandomSplits` has 98.83% of its updates on time, against 99%. That was not traced.
+**Two earlier attempts** had the same code, whose packets shift every seed's trace. `TestRandomSplits` passes with it since 69ce059, which shows no fix of either failure.
+
+- Seed 9 had a `Get` that failed in a split: see [get-omitted-from-every-flood](get-omitted-from-every-flood.md).
+- At 0206b0f, seed 3 has 98.83% on time after its faults, against 99%. All late updates are in one interval of 10 s, over two minutes after the last fault and 4 to 14 s after a router has crashed in ordinary churn.
+  The feeds that were stale in two samples of that time were blind ones, one of them behind a lagging replica. No ledger of theirs was at its limit. The late updates were not traced one by one.
+
+**What remains.** Stand-ins are removed only if a merged request is within 450 ms of them, and clocks can differ by more after a split. Real requests can then count twice. In the trace with the fix, that made a count of 1 into 2.
