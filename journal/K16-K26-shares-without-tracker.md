@@ -10,6 +10,9 @@ A group that has lost its other neighbors and the tracker has the same inputs in
 K26 asks the group to pay in the first case. In the second the others see only a loss, as if the group had crashed, and must claim its share, or every departure would lower the share for good. K16 then asks the group not to pay.
 Even where all knew of the outage, twelve groups of a twelfth each have the inputs of the last twelfth of a mesh, and 8 requests per version cannot pay for them all.
 
+Orderly departures cost less, but are not exempt: a router with few links counts a closed one as lost, because it may be a small group's last link to a larger mesh that goes on paying.
+When 22 of 24 tabs closed a second apart during an outage, the other two kept a share of 0.22 to 0.51, and stayed live in 19 of 20 seeds.
+
 ## The fix of K16
 
 Routers gossip a sequence number, which a router that fails to reach the tracker makes odd, and one that is connected makes even (`share/outage.go`). Once it has been odd for 5 s, a component
