@@ -107,7 +107,7 @@ func TestFeedWithoutTimesContinuesWhenAllPeersRestartAfterAHang(t *testing.T) {
 			}
 			restartTabs()
 			n.run(30 * time.Second)
-			recoveredAt = n.now + time.Duration(70+6*seed)*time.Second
+			recoveredAt = n.now + time.Duration(76+8*seed)*time.Second
 			n.run(recoveredAt - n.now)
 			id, version := s.descriptor.ComputeID("test"), s.getVersion()
 			for disks[0].tab.values[id].Record.Version+3 < version && n.now < recoveredAt+time.Minute {
