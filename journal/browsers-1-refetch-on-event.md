@@ -1,6 +1,6 @@
 # browsers-1: a refetch for an event or a block returned the state of an earlier block, live
 
-**Found by** the browsers tester (a model), with wagmi and anvil, in both modes and without a fault.
+**Found by** the tabs tester (a model), with wagmi and anvil, in both modes and without a fault.
 
 **Symptom.** A page that refetches a read from `onLogs` or `useBlock({ watch })` kept the value from before the event, with the status `live`, until the next event. Plain wagmi did not.
 

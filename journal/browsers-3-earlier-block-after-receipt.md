@@ -1,6 +1,6 @@
 # browsers-3: after a receipt, `watchBlockNumber` reported a lower number than `getBlockNumber` had
 
-**Found by** the browsers tester (a model), with viem and anvil, in both modes.
+**Found by** the tabs tester (a model), with viem and anvil, in both modes.
 
 **Cause.** After a receipt `getBlockNumber` goes to the provider, and a watcher reported the feed's block regardless.
 

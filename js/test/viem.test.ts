@@ -442,6 +442,9 @@ test.for([
   await advance(4000);
   expect(reads.getStatus().status).toBe('stale');
   for (let index = 0; index < 30; index++) await readSupply();
+  expect(blockNumbers.at(-1), 'browsers-2: the node is still 36 s behind').toBe(highest);
+  lagBlockCount = 0;
+  for (let index = 0; index < 8; index++) await readSupply();
   expect(blockNumbers).toEqual(blockNumbers.toSorted((a, b) => Number(a - b)));
   expect(blockNumbers.at(-1)).toBeGreaterThan(highest ?? Infinity);
 });
@@ -514,6 +517,41 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   if (name === 'watchEvent') node.startTime -= BLOCK_TIME_MS;
   expect(await settle(read, 8000)).toBe(expected);
   expect(node.providerMethods).not.toContain('eth_call');
+});
+
+/** Has 2 s blocks live, and then reads another call, from a node that is `lagMs` behind. Returns the function that delivers its next block and gives the status. */
+async function changeSetBehindNode(lagMs: number, blockTimeMs = 2000): Promise<() => Promise<string>> {
+  const { client, reads } = openReads({ mesh: openMesh(), blockTimeMs });
+  const displayBlock = (time: number, callCount: number): Promise<void> => {
+    const blockNumber = Math.floor((time - node.startTime) / 2000) + 100;
+    return getWorker().display(blockNumber, { ...encodeResults(blockNumber, callCount), timestamp: node.startTime / 1000 + 2 * (blockNumber - 100) });
+  };
+  client.watchBlockNumber({ onBlockNumber: () => undefined });
+  await advance(100);
+  await displayBlock(Date.now(), 0);
+  await advance(28_000);
+  await settle(client.readContract(decimals));
+  return async () => {
+    vi.advanceTimersByTime(2000);
+    void client.readContract(decimals).catch(() => undefined);
+    await displayBlock(Date.now() - lagMs, 1);
+    return reads.getStatus().status;
+  };
+}
+
+test('browsers-2: a new set of calls is live at once behind a current node', async () => {
+  expect(await (await changeSetBehindNode(0))()).toBe('live');
+});
+
+test('browsers-2: a new set of calls is stale behind a node that lags and has passed the floor, until the earlier blocks are 10 minutes old', async () => {
+  const deliverBlock = await changeSetBehindNode(24_000);
+  for (let index = 0; index < 280; index++) expect(await deliverBlock()).toBe('stale');
+  for (let index = 0; index < 10; index++) await deliverBlock();
+  expect(await deliverBlock(), 'the chain may have set its clock back').toBe('live');
+});
+
+test.fails('browsers-2: nor is it live on a chain whose blocks are sampled', async () => {
+  expect(await (await changeSetBehindNode(24_000, 1000))()).toBe('stale');
 });
 
 test('a new set of calls follows a chain that has a lower block with a later timestamp', async () => {

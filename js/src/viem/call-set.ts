@@ -2,8 +2,10 @@ import { callListener, toError } from '../errors.ts';
 import { MAX_CALL_COUNT } from '../sources/batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from '../sources/call-data.ts';
 import type { Ethereum, EthereumCall, EthereumCallResults } from '../sources/ethereum.ts';
+import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from '../types.ts';
 import { hashStorageKey } from '../value-store.ts';
+import { BlockClock } from './block-clock.ts';
 import { BlockFloor } from './block-floor.ts';
 import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
@@ -85,6 +87,7 @@ export class CallSet {
   private controlGroup: Group | undefined;
   private controlFailedAt = -Infinity;
   private readonly floor: BlockFloor;
+  private readonly clock: BlockClock;
   private readonly excludedCalls = new ExcludedCalls();
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
@@ -102,7 +105,9 @@ export class CallSet {
   constructor(mesh: Mesh, source: Ethereum) {
     this.mesh = mesh;
     this.source = source;
-    this.floor = new BlockFloor(source.calls([]).id);
+    const { id, contract } = source.calls([]) as unknown as FeedDefinition;
+    this.floor = new BlockFloor(id);
+    this.clock = new BlockClock(contract.timing === 'declared' ? contract.period + contract.jitter : Infinity);
   }
 
   /** Calls `listener` when the status may have changed. Returns the function that unsubscribes. */
@@ -232,7 +237,11 @@ export class CallSet {
       group.feedHash ??= hashStorageKey(group.feed.id);
       return { blockNumber, timestamp, feedHash: group.feedHash, epoch: this.getState(group).epoch ?? 0 };
     });
+    const previousFloor = this.floor.getBlockNumber();
     if (!this.floor.update(blocks)) return undefined;
+    if (this.floor.getBlockNumber() < previousFloor) this.clock.reset();
+    const head = liveGroups.find(({ data }) => data.blockNumber === this.floor.getBlockNumber());
+    if (head && !this.clock.accept(head.data.timestamp * 1000, head.group)) return undefined;
     let best: CallAnswer | undefined;
     for (const { group, data } of liveGroups) {
       if (!hasKey(group, key) || data.blockNumber <= (best?.blockNumber ?? -1)) continue;
