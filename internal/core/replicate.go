@@ -247,7 +247,7 @@ func (p *Peer) reviewSpares(f *feed) {
 		// Such spares stay for good, so a lost one must not count.
 		h.spares = slices.DeleteFunc(h.spares, func(r replica) bool { return !r.link.isUsable() })
 	}
-	replicas, spareLimit := f.listReplicas(), maxSpareCount+volatileCount+p.countRefusingSpares(f)
+	replicas, spareLimit := f.listReplicas(), max(maxSpareCount, p.countFailingHolders(f))+volatileCount+p.countRefusingSpares(f)
 	isStalled := volatileCount > 0 || p.store.HasFailedWrite() || slices.ContainsFunc(replicas, func(r *replica) bool { return r.queryDelay >= stalledQueryDelay })
 	overdue := p.listOverdue(h, func(v *store.Version) bool {
 		return (isStalled || (!v.IsSaved && !v.IsRestored && p.now-v.StoredAt < savedReportWindow)) && p.countDurableHolders(v, replicas) < HolderCount
@@ -274,6 +274,15 @@ func (p *Peer) reviewSpares(f *feed) {
 	if len(links) == 0 && len(h.spares) < volatileCount {
 		p.findStorage(f)
 	}
+}
+
+// countFailingHolders counts the storages that fail among this root, its replicas and its spares.
+func (p *Peer) countFailingHolders(f *feed) int {
+	count := compareBools(p.store.HasFailedWrite(), false)
+	for _, r := range f.listReplicas() {
+		count += compareBools(r.hasFailedWrite, false)
+	}
+	return count
 }
 
 // countRefusingSpares counts the spares of an oracle's feed that store nothing although their storage works, as one without its signers does.

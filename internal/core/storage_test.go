@@ -225,7 +225,7 @@ func TestSlowDisksDelaySavingButNotDisplay(t *testing.T) {
 }
 
 func TestSpareTakesThePartOfAHolderWhoseDiskFails(t *testing.T) {
-	for _, ranks := range [][]int{{0}, {2}, {0, 1}} {
+	for _, ranks := range [][]int{{0}, {2}, {0, 1}, {0, 1, 2}, {0, 2, 3}, {1, 2, 3, 4}} {
 		n, descriptor, id := newDiskNetwork(t, 1, 12)
 		closest := n.listClosestTabs(id)
 		for _, rank := range ranks {

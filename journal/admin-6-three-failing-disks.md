@@ -1,0 +1,11 @@
+# admin-6: a feed saved nothing if three of its five closest routers had failing storage
+
+**Found by** the operator tester (a model), in 6 of 6 runs with full or deleted state directories: 2 to 7 of 12 feeds saved no version, beside 3 to 6 healthy peers. No `saved` was false.
+
+**Cause.** The root took at most two spares, whatever the number of storages that failed.
+
+**Fix.** It takes as many spares as there are failing storages among itself, its replicas and its spares, within its 16 closest neighbors.
+
+**Test.** Three more rows of `TestSpareTakesThePartOfAHolderWhoseDiskFails`.
+
+**Cost.** Each further spare gets a copy of every version while the storages fail.
