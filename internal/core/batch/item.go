@@ -228,6 +228,9 @@ func (i *Item) Succeed(a *Answer, verdict record.Verdict) {
 		i.removeEarlierRequests()
 		i.assumeEarlierRequests(a)
 	} else if verdict == record.VerdictSame {
+		if i.wasFoundOverdueInSplit() {
+			i.assumeEarlierRequests(a)
+		}
 		i.reserveLastRequest(a)
 	}
 	i.noteAnswer(a)

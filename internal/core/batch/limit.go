@@ -102,6 +102,8 @@ func (i *Item) assumeEarlierRequests(a *Answer) {
 	case limit == schedule.MaxRequestsPerVersion:
 	case a.Share >= SplitShare && i.hasHistory && a.At-i.answeredAt <= abandonmentDelay:
 		// This group has just seen the version before it, so it lacks only the requests that CountUnseenRequests adds.
+	case i.isPausedAt(a.At) && i.isOverdueOnlyByLag(a):
+		// The next answer shows whether the version has paused.
 	case limit <= schedule.MaxRequestsPerVersion/2 && a.At-i.answeredAt > abandonmentDelay && i.isPausedByDate(a.Date):
 		// This side has not followed the feed, so the return of its share does not bring the count either.
 		i.inherited = Count{RequestCount: schedule.MaxRequestsPerVersion, At: a.ServedAt}
@@ -125,7 +127,7 @@ func (t *Table) CountUnseenRequests(a *Answer) {
 			// However small the other side is, it can make a request before it has noticed the split.
 			i.unseenCount = max(i.unseenCount, uint8(i.Ledger.CountOtherSidesRequests(a.At, &i.Contract, a.Share)))
 		}
-		if i.unseenCount > i.addedCount && isOverdue && i.isChargeable(a.At) {
+		if i.unseenCount > i.addedCount && isOverdue && i.isChargeable(a.At) && !i.isOverdueOnlyByLag(a) {
 			count := min(i.CountRequests(a.At)+i.unseenCount-i.addedCount, schedule.MaxRequestsPerVersion)
 			i.inherited, i.addedCount = Count{RequestCount: count, At: a.ServedAt + TimeTolerance}, i.unseenCount
 			if dueAt := i.Plan.GetDueTime(); i.requestID == a.RequestID {
