@@ -60,3 +60,59 @@ func TestEveryTabRejoinsWithinTwentySecondsOfACommonPause(t *testing.T) {
 		}
 	})
 }
+
+// newNetworkInTrackerOutage returns tabCount tabs that have watched descriptor for 50 s with a tracker, and for 40 s without one.
+func newNetworkInTrackerOutage(t *testing.T, seed uint64, tabCount int, descriptor *Descriptor) *testNetwork {
+	n := newSeededTestNetwork(t, seed, tabCount)
+	n.subscribeAll(descriptor)
+	n.run(50 * time.Second)
+	n.stopTracker()
+	n.run(40 * time.Second)
+	return n
+}
+
+func checkCommonPauseWithoutTracker(t *testing.T, tabCount int) {
+	for seed := range uint64(5) {
+		descriptor := newTestDescriptor("eth")
+		n := newNetworkInTrackerOutage(t, seed, tabCount, descriptor)
+		n.pauseTabs(time.Duration(6+4*seed)*time.Second, n.tabs...)
+		n.run(20 * time.Second)
+		n.requireLive(n.tabs, descriptor)
+	}
+}
+
+// quota-3
+func TestSmallMeshResumesAfterACommonPauseWithoutATracker(t *testing.T) {
+	t.Parallel()
+	for _, tabCount := range []int{1, 2, 3, 5} {
+		checkCommonPauseWithoutTracker(t, tabCount)
+	}
+}
+
+func TestLargerMeshResumesAfterACommonPauseWithoutATracker(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "quota-3", "expected live version", func(t *testing.T) { checkCommonPauseWithoutTracker(t, 24) })
+}
+
+func TestSplitDuringACommonPauseWithoutATrackerLeavesOneBudget(t *testing.T) {
+	t.Parallel()
+	for _, tabCount := range []int{2, 3, 5, 12} {
+		n := newNetworkInTrackerOutage(t, 1, tabCount, newTestDescriptor("eth"))
+		n.partition(func(tab *testTab) int { return tab.index % 2 })
+		// pauseTabs would deliver the packets of the pause across the split.
+		for _, tab := range n.tabs {
+			tab.isStopped = true
+		}
+		n.run(7 * time.Second)
+		for _, tab := range n.tabs {
+			tab.isStopped = false
+			tab.call(tab.peer.HandleTimer)
+		}
+		for range 400 {
+			n.run(100 * time.Millisecond)
+			if sum := n.tabs[0].peer.getShare() + n.tabs[1].peer.getShare(); sum > 1 {
+				t.Fatalf("%d tabs: the shares add up to %.2f, expected at most 1", tabCount, sum)
+			}
+		}
+	}
+}
