@@ -11,7 +11,7 @@ Merges spread those entries, which made 4. After the split, the members that had
 
 **Fix** (`missed_update.go`). Such a result first settles the request that its fetcher's ledger lists as having found the version. The rate at which reports count as updates applies as before.
 
-**Tests.** `missed_update_test.go`. With only this fix added to 9fefab1, seed 1 passes.
+**Tests.** `missed_update_test.go`. With only this fix added to 9fefab1, seed 1 passes. Seed 4052 had a blind feed with the answers of an earlier version. It passes too, but with a shifted trace.
 
 **Cost.** None measured.
 
