@@ -247,7 +247,7 @@ func (s diskStore) load(feed, format1ID core.FeedID) (value storedValue, err err
 		if entry := getEntry(transaction, checksumsBucket, feed); entry != nil {
 			return verifyChecksum(transaction, encodeKey(feed), entry)
 		}
-		return nil
+		return verifyFetcherSignature(value.record, feed, format1ID)
 	})
 	if err == nil && needsMigration {
 		err = s.database.Update(func(transaction *bbolt.Tx) error {
