@@ -1,6 +1,8 @@
 package core
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
@@ -97,8 +99,17 @@ func (p *Peer) signRebased(f *feed, rebased, original *Record) *Record {
 // isRestoredAhead reports whether the restored value of an unversioned feed has a version above f.record's, and that is a time which has passed.
 // The fetchers' clock is then behind the one that numbered it.
 func (p *Peer) isRestoredAhead(f *feed) bool {
-	return f.floor != nil && f.descriptor.Contract.IsUnversioned && f.record.Version < f.displayed.Version &&
+	return f.floor != nil && f.descriptor.Contract.IsUnversioned && f.record.Version < p.getRestoredVersion(f) &&
 		f.displayed.Version <= uint64(max(p.getWallClock()+record.WallClockTolerance.Milliseconds(), 0))
+}
+
+// getRestoredVersion returns the highest version of an unversioned feed that an earlier run may have shown. For a copy that is the
+// peer's start, once a response has shown its own record to be current after that.
+func (p *Peer) getRestoredVersion(f *feed) uint64 {
+	if !f.isRestoredFromCopy() || f.notice.leaseAt <= f.floor.restoredAt || p.signingKey == nil || !bytes.Equal(f.record.Signer, p.signingKey[ed25519.SeedSize:]) {
+		return f.displayed.Version
+	}
+	return max(f.displayed.Version, uint64(max(p.getWallClock()-(p.now-p.startedAt).Milliseconds(), 0)))
 }
 
 // rebaseOnRestored renumbers f.record above the restored value if it was current after the restore, and reports whether it did.
@@ -109,7 +120,7 @@ func (p *Peer) rebaseOnRestored(f *feed) bool {
 	}
 	latest := f.proof
 	renumbered, n := &Record{
-		Epoch: latest.Epoch, Version: f.displayed.Version + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
+		Epoch: latest.Epoch, Version: p.getRestoredVersion(f) + 1, Hash: latest.Hash, PublishedAt: latest.PublishedAt, AsOf: latest.AsOf, NextAt: latest.NextAt,
 	}, f.notice
 	n.redateRebased(renumbered, latest, f.displayed)
 	rebased := p.signRebased(f, renumbered, f.record)

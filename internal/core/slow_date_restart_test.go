@@ -120,3 +120,37 @@ func checkVersionsAboveRestoredValue(n *testNetwork, contract Contract) {
 		}
 	}
 }
+
+// backups-3. A slow Date dates the first response before the versions of the run that followed the backup.
+func TestRestoredCopyNumbersItsOwnResponseAfterItsStart(t *testing.T) {
+	t.Parallel()
+	for _, isPrivate := range []bool{false, true} {
+		const dateLag = 70 * time.Second
+		n := newTestNetwork(t, 1)
+		s := newStoppableSource(n, Contract{Timing: record.TimingSampled, Period: 2 * time.Second, IsUnversioned: true}, 20*time.Second)
+		respond := n.respond
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			result := respond(descriptor)
+			result.AsOf, result.PublishedAt, result.Date = 0, 0, testEpoch+(n.now-dateLag).Truncate(time.Second).Milliseconds()
+			return result
+		}
+		lost := n.tabs[0]
+		id := lost.subscribe(s.descriptor, SubscribeOptions{IsPrivate: isPrivate})
+		n.run(time.Minute)
+		backup := lost.values[id].Record
+		n.run(3*time.Minute + 2*time.Second)
+		lost.call(lost.peer.Close)
+		lost.isStopped, lost.isOnTracker = true, false
+		restored := n.addTab(Options{})
+		restored.subscribe(s.descriptor, SubscribeOptions{IsPrivate: isPrivate, Restored: backup.Encode(), RestoredAge: 3 * time.Minute, IsRestoredFromCopy: true})
+		for range 600 {
+			n.run(100 * time.Millisecond)
+			if shown := restored.values[id].Record; shown != nil && (shown.Version < lost.values[id].Record.Version || shown.Version > uint64(testEpoch+n.now.Milliseconds()+250)) {
+				t.Fatalf("private %v: version %d shows at %v, expected one from %d to the present", isPrivate, shown.Version, n.now, lost.values[id].Record.Version)
+			}
+		}
+		if restored.values[id].Record == nil {
+			t.Errorf("private %v: the restored peer has no value", isPrivate)
+		}
+	}
+}

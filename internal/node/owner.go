@@ -143,15 +143,25 @@ func buildForeignFloor(stored storedValue) foreignFloor {
 // withholdValue keeps value, which may be a lagging replica's, from starting an epoch until hiddenValueTimeout after the first such value.
 func (n *Node) withholdValue(w *watch, value core.Value) {
 	if w.foreignFloor.withheld == nil {
-		time.AfterFunc(hiddenValueTimeout, func() {
-			n.call(func(core.Time) {
-				if withheld := w.foreignFloor.withheld; withheld != nil && n.watches[withheld.Feed] == w {
-					w.acceptValue(*withheld)
-				}
-			})
-		})
+		n.reviewWithheldValue(w, value.Record, 0)
 	}
 	w.foreignFloor.withheld = &value
+}
+
+// reviewWithheldValue accepts the withheld value once a response after first has advanced or confirmed it, or else after maxCatchUpTime.
+func (n *Node) reviewWithheldValue(w *watch, first *core.Record, elapsed time.Duration) {
+	delay := max(hiddenValueTimeout-elapsed, time.Second)
+	time.AfterFunc(delay, func() {
+		n.call(func(core.Time) {
+			switch withheld := w.foreignFloor.withheld; {
+			case withheld == nil || n.watches[withheld.Feed] != w:
+			case w.fetchErr == nil && (withheld.Record.Version != first.Version || w.status == core.StatusLive || elapsed >= maxCatchUpTime):
+				w.acceptValue(*withheld)
+			default:
+				n.reviewWithheldValue(w, first, elapsed+delay)
+			}
+		})
+	})
 }
 
 // limitHiddenValue takes stored for another owner's if the provider has answered for timeout without confirming or replacing it.

@@ -111,8 +111,18 @@ func TestHiddenValueOfAnEarlierReleaseStaysTheFloorWhileAReplicaApproachesIt(t *
 	}
 }
 
-// durable-5.
+// A replica that lags for longer than hiddenValueTimeout needs this floor.
 func TestValueOfTheOtherScopeIsTheFloor(t *testing.T) {
+	knownbug.ExpectFailure(t, "durable-5", "is no floor", func(t *testing.T) {
+		stored := storedValue{record: (&core.Record{Version: 7, HasContent: true, Content: []byte("1")}).Encode(), ownerTag: publicOwnerTag}
+		if separateForeignValue(&owner{}, &stored); stored.record == nil {
+			t.Error("the public record is no floor of the private feed, so a lower version starts an epoch")
+		}
+	})
+}
+
+// durable-5.
+func TestLowerVersionWaitsAfterAChangeOfScope(t *testing.T) {
 	t.Parallel()
 	for _, scopes := range [][2]string{{"public", "private"}, {"private", "public"}} {
 		t.Run(scopes[1], func(t *testing.T) {
@@ -134,7 +144,7 @@ func TestValueOfTheOtherScopeIsTheFloor(t *testing.T) {
 				n.call(func(core.Time) { hasRecord = n.peer.GetLatestRecord(second.id) != nil })
 				return hasRecord
 			})
-			time.Sleep(500 * time.Millisecond)
+			time.Sleep(5 * time.Second)
 			if state := second.GetState(); state.Record != nil || state.Status == core.StatusLive {
 				t.Errorf("got a value in epoch %d with status %v, expected none below version 7", state.Epoch, state.Status)
 			}
@@ -143,6 +153,38 @@ func TestValueOfTheOtherScopeIsTheFloor(t *testing.T) {
 				t.Errorf("got epoch %d, expected 0", state.Epoch)
 			}
 		})
+	}
+}
+
+// backups-1.
+func TestOneLowerResponseAfterAChangeOfScopeStartsNoEpoch(t *testing.T) {
+	t.Parallel()
+	var isChanged atomic.Bool
+	var requestCount atomic.Int64
+	url := meshtest.StartServer(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		switch {
+		case !isChanged.Load():
+			fmt.Fprint(writer, `{"v":7}`)
+		case requestCount.Add(1) == 1:
+			fmt.Fprint(writer, `{"v":6}`)
+		default:
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	n := startNode(t, meshtest.StartTracker(t), Options{})
+	subscribeInScope := func(scope string) *Subscription {
+		subscription, _ := subscribeDocument(t, n, `{"key":"k","scope":"`+scope+`","trust":"trustPeers","url":"`+url+`","response":{"version":"v"},"timing":{"mode":"sampled","periodMs":200}}`)
+		return subscription
+	}
+	first := subscribeInScope("private")
+	waitUntilLive(t, first, 7)
+	first.Close()
+	isChanged.Store(true)
+	second := subscribeInScope("public")
+	meshtest.WaitUntil(t, "a request has followed the lower version", func() bool { return requestCount.Load() > 1 })
+	time.Sleep(hiddenValueTimeout + 2*time.Second)
+	if state := second.GetState(); state.Record != nil {
+		t.Errorf("got version %d in epoch %d, expected no value", state.Record.Version, state.Epoch)
 	}
 }
 
