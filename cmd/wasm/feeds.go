@@ -58,6 +58,7 @@ func (d *driver) findSubscription(id core.FeedID) *subscription {
 }
 
 // Subscribe takes the arguments source document, parameters and restored record, which may be empty.
+// For a handle that has the same feed, it only replaces the headers and secrets of later requests.
 //
 //go:wasmexport subscribe
 func Subscribe(nowMs float64, handle uint32, restoredEpoch, restoredAgeMs float64) {
@@ -72,7 +73,10 @@ func (d *driver) addSubscription(handle uint32, restoredEpoch uint64, restoredAg
 		return err
 	}
 	s := &subscription{handle: handle, id: feed.Descriptor.ComputeID(d.namespace), feed: feed, status: core.StatusUnconfirmed}
-	if d.findSubscription(s.id) != nil {
+	if existing := d.findSubscription(s.id); existing != nil && existing.handle == handle {
+		existing.feed = feed
+		return nil
+	} else if existing != nil {
 		return errors.New(`two different sources have the key "` + feed.Source.Key + `"`)
 	}
 	options := feed.BuildSubscribeOptions(arguments[2])

@@ -236,6 +236,7 @@ export class FeedController<T> implements EngineSubscriber {
         this.restartTimer = undefined;
         this.updateCredentials(this.feed);
       }, MIN_RESTART_INTERVAL_MS);
+      const isSubscriptionKept = this.canKeepSubscription(feed);
       this.feed = feed;
       const { poller, pollOutcome } = this;
       if (poller) {
@@ -243,9 +244,19 @@ export class FeedController<T> implements EngineSubscriber {
         this.poller = this.createPoller();
         this.pollOutcome = this.poller.inheritSchedule(poller) ? pollOutcome : undefined;
       }
-      this.leaveEngine();
+      if (isSubscriptionKept) this.context.engine.updateCredentials(this);
+      else this.leaveEngine();
       this.update();
     }
+  }
+
+  /** Reports whether the core can take the headers and secrets of `next` and keep its election. A failure or an open long poll needs a restart. */
+  private canKeepSubscription({ options, contract, format }: FeedDefinition<T>): boolean {
+    const { options: previous } = this.feed;
+    const isHealthy = (this.meshStatus === 'live' || this.meshStatus === 'expired') && !this.meshRequestError && !this.sourceError;
+    const isSameTransport = options.url === previous.url && options.maxRequestsPerMinute === previous.maxRequestsPerMinute && options.pollIntervalMs === previous.pollIntervalMs;
+    // A new Worker defers an oracle's subscription until it has the verifier, and a second message would replace the first.
+    return isHealthy && isSameTransport && contract.timing !== 'long_poll' && !format.prepare;
   }
 
   /** Keeps the feed out of the engine until its stored entry has been read. */

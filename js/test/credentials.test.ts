@@ -319,3 +319,24 @@ test.fails.for([
   expect(status).toBe('live');
   expect(requestCount).toBeLessThanOrEqual(16);
 });
+
+test.for([
+  ['live', []],
+  ['provider_rejected', ['unsubscribe']],
+] as const)('a feed of the mesh that is %s gets new headers with the messages %j and subscribe', async ([status, expectedTypes]) => {
+  const declareFeed = (user: string): Feed<string> => httpSource<string>({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices', headers: { Authorization: user } });
+  const mesh = openMesh({ mode: 'mesh' });
+  const unsubscribe = mesh.subscribe(declareFeed('alice'), () => undefined);
+  await advance(100);
+  const worker = getWorker();
+  const handle = worker.getHandle();
+  await worker.display(1, 'price');
+  worker.send({ type: 'freshness', handle, status, leaseMs: 5000, sentAtWallMs: Date.now() });
+  const previousCount = worker.received.length;
+  unsubscribe();
+  mesh.subscribe(declareFeed('bob'), () => undefined);
+  await advance(100);
+  expect(worker.received.slice(previousCount).flatMap(({ type }) => (type.endsWith('subscribe') ? type : []))).toEqual([...expectedTypes, 'subscribe']);
+  expect(worker.findMessages('subscribe').at(-1)?.document).toContain('bob');
+  expect(worker.getHandle() === handle).toBe(status === 'live');
+});

@@ -81,6 +81,26 @@ test('the Worker sends a request relative to the page, and aborts it on unsubscr
   expect(findMessage('fetch_sent')).toMatchObject({ handle });
 });
 
+test('a second subscribe with the same handle replaces the headers of the next request', { timeout: 30_000 }, async () => {
+  const handle = nextHandle++;
+  const subscribeAs = (user: string): void => {
+    const { document } = getDefinition(declareFeed({ key: 'renewed', scope: 'private', url: 'https://api.test/', headers: { Authorization: user }, timing: { mode: 'sampled', periodMs: 1000 } }));
+    driver.handleMessage({ type: 'subscribe', handle, document, parameters: '{}', restored: undefined });
+  };
+  messages.length = 0;
+  subscribeAs('alice');
+  const { request } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 10_000, interval: 2 });
+  messages.length = 0;
+  subscribeAs('bob');
+  driver.handleMessage({ type: 'response', request, status: 200, headers: '', body: new TextEncoder().encode('1') });
+  await waitForTask();
+  if (findMessage('check_content')) driver.handleMessage({ type: 'content_accepted', request });
+  const { httpRequest } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 15_000, interval: 2 });
+  driver.handleMessage({ type: 'unsubscribe', handle });
+  expect([findMessage('subscription_failed'), findMessage('record')?.handle]).toEqual([undefined, handle]);
+  expect(httpRequest.headers.flat()).toContain('bob');
+});
+
 // A private feed is fetched at once and alone. Each has its own key, so that no backoff is shared.
 const declarePrivateFeed = (source: object, parameters = {}): Feed<unknown> => declareFeed({ ...source, key: `source-${nextHandle++}`, scope: 'private' }, parameters);
 

@@ -146,6 +146,13 @@ export class Engine {
     };
   }
 
+  /** Gives later requests the headers and secrets that the subscriber's feed has now. The core must have taken the subscription. */
+  updateCredentials(changed: EngineSubscriber): void {
+    for (const [handle, subscriber] of this.subscribers) {
+      if (subscriber === changed) this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), restored: undefined, workerBaseUrl: this.getWorkerBaseUrl(subscriber) });
+    }
+  }
+
   /** Applies a change in the result of the subscriber's `getStorageKey`. */
   updateStorageKey(changed: EngineSubscriber): void {
     for (const [handle, subscriber] of this.subscribers) {
@@ -221,8 +228,12 @@ export class Engine {
     if (this.session?.isRunning) this.session.worker.postMessage(message);
   }
 
+  private getWorkerBaseUrl({ feed }: EngineSubscriber): string | undefined {
+    return canWorkerFetch(feed) && !this.client.retryDelays.get(feed) ? document.baseURI : undefined;
+  }
+
   private sendSubscription(handle: number, subscriber: EngineSubscriber): void {
-    const workerBaseUrl = canWorkerFetch(subscriber.feed) && !this.client.retryDelays.get(subscriber.feed) ? document.baseURI : undefined;
+    const workerBaseUrl = this.getWorkerBaseUrl(subscriber);
     this.post({ type: 'subscribe', handle, ...describeFeed(subscriber.feed), ...subscriber.startSubscription(), workerBaseUrl });
     this.post({ type: 'set_storage_key', handle, storageKey: subscriber.getStorageKey() });
   }
