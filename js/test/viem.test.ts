@@ -519,6 +519,45 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   expect(node.providerMethods).not.toContain('eth_call');
 });
 
+/** Returns the outcome of a refetch for each of 4 blocks, within 100 ms. The feed stays 2 blocks behind the application's transport. */
+async function refetchAheadOfFeed(action: 'getBlock' | 'getLogs'): Promise<unknown[]> {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(100, encodeResults(100, 1));
+  node.startTime -= BLOCK_TIME_MS;
+  const outcomes = [];
+  for (let blockNumber = 101; blockNumber <= 104; blockNumber++) {
+    node.startTime -= BLOCK_TIME_MS;
+    await settle<unknown>(action === 'getBlock' ? client.getBlock() : client.getLogs());
+    const read = client.readContract(supply);
+    await advance(100);
+    await getWorker().display(blockNumber, encodeResults(blockNumber, 1));
+    outcomes.push(await settle(read));
+  }
+  return outcomes;
+}
+
+test('reads-1: refetches that each block cancels get values although the feed stays behind', async () => {
+  expect(await refetchAheadOfFeed('getBlock')).toEqual(['pending', 102n, 'pending', 104n]);
+});
+
+test('reads-1: refetches for logs that the feed stays behind go to the provider', async () => {
+  expect(await refetchAheadOfFeed('getLogs')).toEqual(['pending', PROVIDER_VALUE, PROVIDER_VALUE, PROVIDER_VALUE]);
+});
+
+test.fails("reads-1: the refetch for the last of several blocks that the feed lacks has that block's state", async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(100, encodeResults(100, 1));
+  for (let index = 0; index < 2; index++) {
+    node.startTime -= BLOCK_TIME_MS;
+    await settle(client.getBlock());
+  }
+  const read = client.readContract(supply);
+  for (const blockNumber of [101, 102]) await getWorker().display(blockNumber, encodeResults(blockNumber, 1));
+  expect(await settle(read)).toBe(102n);
+});
+
 /** Has 2 s blocks live, and then reads another call, from a node that is `lagMs` behind. Returns the function that delivers its next block and gives the status. */
 async function changeSetBehindNode(lagMs: number, blockTimeMs = 2000): Promise<() => Promise<string>> {
   const { client, reads } = openReads({ mesh: openMesh(), blockTimeMs });

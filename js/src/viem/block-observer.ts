@@ -17,7 +17,7 @@ function findBlockNumber(result: unknown): number {
 export function observeBlocks(provider: SharedActions, barrier: ReceiptBarrier): Partial<SharedActions> {
   function observeResult(result: unknown, parameters: Record<string, unknown> | undefined): unknown {
     const blockNumber = findBlockNumber(result);
-    if (blockNumber >= 0 && parameters?.blockTag !== 'pending' && parameters?.toBlock !== 'pending') barrier.addObservedBlock(blockNumber);
+    if (blockNumber >= 0 && parameters?.blockTag !== 'pending' && parameters?.toBlock !== 'pending') barrier.addObservedBlock(blockNumber, Array.isArray(result));
     return result;
   }
 

@@ -51,9 +51,16 @@ export class ReceiptBarrier {
     if (blockNumber > liveBlockNumber || (isOwnTransaction && blockNumber > liveBlockNumber - MAX_REORG_DEPTH)) this.receiptBlocks.add(Math.max(blockNumber, liveBlockNumber + 1));
   }
 
-  /** Makes shared reads wait for a block that the application has seen, or of which it has seen a log. */
-  addObservedBlock(blockNumber: number): void {
-    this.providerBlocks.add(blockNumber);
+  /**
+   * Makes shared reads wait for a block that the application has seen, or of which it has seen a log. A refetch cancels the previous one,
+   * so the minimum does not rise while the feed is below it. A log, which may be the last, then sends reads to the provider.
+   */
+  addObservedBlock(blockNumber: number, isLog: boolean): void {
+    const liveBlockNumber = this.getLiveBlockNumber() ?? Infinity;
+    const minBlockNumber = this.providerBlocks.getHighest();
+    const isFeedBehind = liveBlockNumber < minBlockNumber && blockNumber > minBlockNumber;
+    if (isLog && (isFeedBehind || (liveBlockNumber < blockNumber && this.isBlocking()))) this.receiptBlocks.add(blockNumber);
+    else if (!isFeedBehind) this.providerBlocks.add(blockNumber);
   }
 
   /** Takes in a result of `getBlockNumber` that came from the provider. */
