@@ -64,7 +64,7 @@ function answerProvider({ method, params }: { method: string; params: [{ data: H
   if (method === 'wallet_getCallsStatus') return Promise.resolve({ status: 200, receipts: [receipt] });
   if (method === 'eth_blockNumber') return Promise.resolve(numberToHex(getHead()));
   if (method === 'eth_getBlockByNumber') return Promise.resolve({ number: numberToHex(getHead()), transactions: [] });
-  if (method === 'eth_getLogs') return Promise.resolve([{ ...receipt, topics: [], data: '0x' }]);
+  if (method === 'eth_getLogs' || method === 'eth_getFilterLogs') return Promise.resolve([{ ...receipt, topics: [], data: '0x' }]);
   if (method === 'eth_newFilter') return Promise.reject(new Error('filters are not supported'));
   const isAggregate = method === 'eth_call' && params[0].data.startsWith('0x82ad56cb');
   return Promise.resolve(isAggregate ? answerAggregate(params[0].data, () => PROVIDER_VALUE) : toWord(PROVIDER_VALUE));
@@ -506,6 +506,8 @@ test.for<[string, bigint, (client: TestClient) => Promise<unknown>]>([
   ['watchEvent', 102n, (client) => new Promise((onLogs) => client.watchEvent({ onLogs, pollingInterval: 20 }))],
   ['watchBlocks', 101n, (client) => new Promise((onBlock) => client.watchBlocks({ onBlock, emitOnBegin: true }))],
   ['getLogs', 101n, (client) => client.getLogs()],
+  ['getFilterLogs', 101n, (client) => client.getFilterLogs({ filter: { id: '0x1', type: 'event', request: client.request } as never })],
+  ['emitMissed', 101n, (client) => new Promise((onBlockNumber) => client.watchBlockNumber({ onBlockNumber, emitMissed: true, emitOnBegin: true }))],
   ['getBlock', 101n, (client) => client.getBlock()],
   ['a pending block', 100n, (client) => client.getBlock({ blockTag: 'pending' })],
 ])('browsers-1: after %s, a shared read waits for block %d', async ([name, expected, observeChain]) => {
@@ -587,6 +589,25 @@ test('browsers-2: a new set of calls is stale behind a node that lags and has pa
   for (let index = 0; index < 280; index++) expect(await deliverBlock()).toBe('stale');
   for (let index = 0; index < 10; index++) await deliverBlock();
   expect(await deliverBlock(), 'the chain may have set its clock back').toBe('live');
+});
+
+test('reads-2: a new set of calls behind a node that lags by one block notifies its listeners 5 s after each successor', async () => {
+  const { client, reads } = openReads({ mesh: openMesh() });
+  const displayBlock = (index: number, callCount: number): Promise<void> =>
+    getWorker().display(100 + index, { ...encodeResults(100 + index, callCount), timestamp: (node.startTime + index * BLOCK_TIME_MS) / 1000 }, { leaseMs: 16_000 });
+  let notifiedStatus = '';
+  reads.subscribe(() => (notifiedStatus = reads.getStatus().status));
+  client.watchBlockNumber({ onBlockNumber: () => void client.readContract(supply).catch(() => undefined) });
+  await settle(client.readContract(supply));
+  await displayBlock(0, 1);
+  await advance(2 * BLOCK_TIME_MS - 100);
+  for (let index = 1; index <= 8; index++) {
+    await settle(client.readContract(decimals));
+    await displayBlock(index, 2);
+    await advance(5250);
+    expect(notifiedStatus, `block ${100 + index}`).toBe('stale');
+    await advance(BLOCK_TIME_MS - 5350);
+  }
 });
 
 test.fails('browsers-2: nor is it live on a chain whose blocks are sampled', async () => {

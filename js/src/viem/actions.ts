@@ -5,6 +5,7 @@ import {
   getBlockNumber,
   getContractEvents,
   getFilterChanges,
+  getFilterLogs,
   getLogs,
   getTransactionConfirmations,
   multicall,
@@ -41,6 +42,7 @@ type ActionName =
   | 'getBlockNumber'
   | 'getContractEvents'
   | 'getFilterChanges'
+  | 'getFilterLogs'
   | 'getLogs'
   | 'getTransactionConfirmations'
   | 'multicall'
@@ -63,7 +65,7 @@ export interface ActionContext {
 /** Returns the actions that `client` has, or else viem's own for it. */
 function bindProviderActions(client: Client): SharedActions {
   const actions = { getBalance, getBlockNumber, getTransactionConfirmations, multicall, readContract, waitForTransactionReceipt, watchBlockNumber, watchContractEvent, watchEvent };
-  const blockActions = { getBlock, getContractEvents, getFilterChanges, getLogs, watchBlocks };
+  const blockActions = { getBlock, getContractEvents, getFilterChanges, getFilterLogs, getLogs, watchBlocks };
   return Object.fromEntries(Object.entries({ ...actions, ...blockActions }).map(([name, action]) => [name, getAction(client, action as never, name)])) as unknown as SharedActions;
 }
 
@@ -196,7 +198,13 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
     getBlockNumber: () => routeRead(returnProviderHead, async () => BigInt(((await readCall(undefined)) as CallAnswer).blockNumber)),
     watchBlockNumber(parameters) {
       // A feed may skip blocks.
-      if (parameters.emitMissed) return provider.watchBlockNumber(parameters);
+      if (parameters.emitMissed) {
+        const onBlockNumber = (blockNumber: bigint, previous: bigint | undefined): void => {
+          barrier.addObservedBlock(Number(blockNumber), false);
+          parameters.onBlockNumber(blockNumber, previous);
+        };
+        return provider.watchBlockNumber({ ...parameters, onBlockNumber });
+      }
       return calls.watchBlockNumber(parameters.onBlockNumber, (error) => parameters.onError?.(error), () => barrier.getReturnedBlock());
     },
     async waitForTransactionReceipt(parameters) {

@@ -10,14 +10,16 @@ const SAMPLE_RENEWAL_MS = 60_000;
  * has seen no punctual block, and would take the lag for a fast device.
  */
 export class BlockClock {
+  /** The `performance.now()` from which `accept` refuses its last arguments, or Infinity. */
+  overdueAt = Infinity;
   /** `receivedAt` is a `performance.now()`. */
   private sample: { timestampMs: number; receivedAt: number; subscription: object } | undefined;
   private lastTimestampMs = 0;
-  private readonly maxIntervalMs: number;
+  private readonly periodMs: number;
 
-  /** `maxIntervalMs` is the longest time between two blocks, or Infinity. */
-  constructor(maxIntervalMs: number) {
-    this.maxIntervalMs = maxIntervalMs;
+  /** `periodMs` is the declared time between two blocks, or Infinity. */
+  constructor(periodMs: number) {
+    this.periodMs = periodMs;
   }
 
   /** Takes in the highest live block. Returns false if the blocks of another subscription show that its successor has been due for FRESHNESS_BOUND_MS. */
@@ -26,10 +28,12 @@ export class BlockClock {
     const now = performance.now();
     const sampleAgeMs = now - (sample?.receivedAt ?? -Infinity);
     const blockAgeMs = sample && sampleAgeMs < SAMPLE_LIFETIME_MS ? sample.timestampMs + sampleAgeMs - timestampMs : 0;
-    if (sample?.subscription !== subscription && blockAgeMs > this.maxIntervalMs + FRESHNESS_BOUND_MS) return false;
-    if (blockAgeMs <= 0 || (sampleAgeMs >= SAMPLE_RENEWAL_MS && timestampMs !== this.lastTimestampMs)) this.sample = { timestampMs, receivedAt: now, subscription };
+    // A late block of another subscription must not end the comparison.
+    const isRenewal = sampleAgeMs >= SAMPLE_RENEWAL_MS && timestampMs !== this.lastTimestampMs && (sample?.subscription === subscription || blockAgeMs <= FRESHNESS_BOUND_MS);
+    if (blockAgeMs <= 0 || isRenewal) this.sample = { timestampMs, receivedAt: now, subscription };
     this.lastTimestampMs = timestampMs;
-    return true;
+    this.overdueAt = this.sample?.subscription === subscription ? Infinity : now - blockAgeMs + this.periodMs + FRESHNESS_BOUND_MS;
+    return now < this.overdueAt;
   }
 
   /** Discards the sample, whose block has been withdrawn. */

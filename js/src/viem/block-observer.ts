@@ -1,7 +1,7 @@
 import type { SharedActions } from './actions.ts';
 import type { ReceiptBarrier } from './receipt-barrier.ts';
 
-const QUERY_NAMES = ['getBlock', 'getContractEvents', 'getFilterChanges', 'getLogs'] as const;
+const QUERY_NAMES = ['getBlock', 'getContractEvents', 'getFilterChanges', 'getFilterLogs', 'getLogs'] as const;
 /** The callback that receives each watcher's results. */
 const CALLBACK_NAMES = { watchBlocks: 'onBlock', watchContractEvent: 'onLogs', watchEvent: 'onLogs' } as const;
 

@@ -99,6 +99,7 @@ export class CallSet {
   private regroupTimer: ReturnType<typeof setTimeout> | undefined;
   private idleTimer: ReturnType<typeof setTimeout> | undefined;
   private failureTimer: ReturnType<typeof setTimeout> | undefined;
+  private overdueTimer: ReturnType<typeof setTimeout> | undefined;
   private readonly mesh: Mesh;
   private readonly source: Ethereum;
 
@@ -107,7 +108,7 @@ export class CallSet {
     this.source = source;
     const { id, contract } = source.calls([]) as unknown as FeedDefinition;
     this.floor = new BlockFloor(id);
-    this.clock = new BlockClock(contract.timing === 'declared' ? contract.period + contract.jitter : Infinity);
+    this.clock = new BlockClock(contract.timing === 'declared' ? contract.period : Infinity);
   }
 
   /** Calls `listener` when the status may have changed. Returns the function that unsubscribes. */
@@ -373,6 +374,9 @@ export class CallSet {
     if (this.regroupTimer === undefined) this.excludeFailingCalls();
     const blockNumber = this.getBlockNumber();
     const isNewBlock = blockNumber !== undefined && blockNumber !== this.lastBlockNumber;
+    clearTimeout(this.overdueTimer);
+    const { overdueAt } = this.clock;
+    if (blockNumber !== undefined && overdueAt < Infinity) this.overdueTimer = setTimeout(() => this.handleChange(), Math.ceil(overdueAt - performance.now()));
     if (isNewBlock) {
       this.lastBlockNumber = blockNumber;
       this.blockCount++;
