@@ -560,6 +560,18 @@ test.fails("reads-1: the refetch for the last of several blocks that the feed la
   expect(await settle(read)).toBe(102n);
 });
 
+test('reads-4: reads do not wait for an observed block after the chain has gone back', async () => {
+  const { client } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply));
+  await getWorker().display(100, encodeResults(100, 1));
+  node.startTime -= BLOCK_TIME_MS;
+  await settle(client.getBlock());
+  const pendingRead = client.readContract(supply);
+  await advance(6000);
+  await getWorker().display(7, { ...encodeResults(7, 1), timestamp: 2 }, { epoch: 1 });
+  expect([await settle(pendingRead), await settle(client.readContract(supply))]).toEqual([7n, 7n]);
+});
+
 /** Has 2 s blocks live, and then reads another call, from a node that is `lagMs` behind. Returns the function that delivers its next block and gives the status. */
 async function changeSetBehindNode(lagMs: number, blockTimeMs = 2000): Promise<() => Promise<string>> {
   const { client, reads } = openReads({ mesh: openMesh(), blockTimeMs });

@@ -78,6 +78,9 @@ function findEmptyFailure({ results }: EthereumCallResults): number {
  * a live version, and from no earlier block than any that had been live when the read began, unless that has been withdrawn.
  */
 export class CallSet {
+  /** Called when the live block number has fallen, because the chain has withdrawn the higher one. */
+  onWithdrawal: (() => void) | undefined;
+  private withdrawalCount = 0;
   private readonly members = new Map<string, Member>();
   /** The feeds of `members`. */
   private currentGroups: Group[] = [];
@@ -129,16 +132,17 @@ export class CallSet {
   }
 
   /**
-   * Answers `call` or, without one, the block number, from `earliestBlockNumber` or later. Resolves with undefined if the call is
+   * Answers `call` or, without one, the block number, from `earliestBlockNumber` or later unless the chain goes back. Resolves with undefined if the call is
    * or becomes excluded. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`.
    */
   read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer | undefined> {
     const key = getKey(call);
     const initialBlockNumber = this.getBlockNumber() ?? this.floor.getBlockNumber();
+    const { withdrawalCount } = this;
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const isExcluded = this.isExcluded(call);
-        const minBlockNumber = Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), earliestBlockNumber);
+        const minBlockNumber = Math.max(Math.min(initialBlockNumber, this.getBlockNumber() ?? Infinity), withdrawalCount === this.withdrawalCount ? earliestBlockNumber : 0);
         const answer = isExcluded ? undefined : this.answer(call, minBlockNumber);
         const state = this.getCurrentState(key);
         if (!isExcluded && !answer && !isTimedOut && (!state.error || this.regroupTimer !== undefined || this.isControlPending())) return;
@@ -240,7 +244,11 @@ export class CallSet {
     });
     const previousFloor = this.floor.getBlockNumber();
     if (!this.floor.update(blocks)) return undefined;
-    if (this.floor.getBlockNumber() < previousFloor) this.clock.reset();
+    if (this.floor.getBlockNumber() < previousFloor) {
+      this.withdrawalCount++;
+      this.clock.reset();
+      this.onWithdrawal?.();
+    }
     const head = liveGroups.find(({ data }) => data.blockNumber === this.floor.getBlockNumber());
     if (head && !this.clock.accept(head.data.timestamp * 1000, head.group)) return undefined;
     let best: CallAnswer | undefined;

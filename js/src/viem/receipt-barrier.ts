@@ -11,6 +11,10 @@ class RecentBlocks {
     if (blockNumber > this.getHighest() || !this.expiryTimes.has(blockNumber)) this.expiryTimes.set(blockNumber, performance.now() + BARRIER_TIMEOUT_MS);
   }
 
+  clear(): void {
+    this.expiryTimes.clear();
+  }
+
   /** Returns -1 if there is none. */
   getHighest(): number {
     let highest = -1;
@@ -71,6 +75,12 @@ export class ReceiptBarrier {
   /** Returns the highest recent argument of `addReturnedBlock`, or -1. */
   getReturnedBlock(): number {
     return this.returnedBlocks.getHighest();
+  }
+
+  /** Ends the waits for blocks that the chain may have withdrawn. */
+  handleWithdrawal(): void {
+    this.providerBlocks.clear();
+    this.returnedBlocks.clear();
   }
 
   isBlocking(): boolean {

@@ -62,6 +62,7 @@ export function createSharedReads(options: SharedReadsOptions): SharedReads {
   checkRange('timeoutMs', timeoutMs, 0, 86_400_000);
   const calls = new CallSet(mesh, source);
   const context = { calls, timeoutMs, allowlist: new Allowlist({ contracts, addresses, functionsWithPublicArguments }), barrier: new ReceiptBarrier(() => calls.getBlockNumber()) };
+  calls.onWithdrawal = () => context.barrier.handleWithdrawal();
   const observer = new ReceiptObserver(context.barrier, chain.id);
   // wagmi compares clients by identity.
   const extendedClients = new WeakMap<object, unknown>();
