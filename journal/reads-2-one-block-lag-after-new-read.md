@@ -10,4 +10,5 @@
 
 **Cost.** For a minute after a change of the set, a block that is over 5 s late makes the reads stale.
 
-**Limits.** The bound is low by the delay of the block that gave it, up to a poll interval, and the mark is late by as much.
+**Limits.** The bound is low by the delay of the block that gave it, up to a poll interval, and the mark is late by as much. The tester's script still shows that in `direct` mode: live until 8 s after the successor, for about 4 s of 90. In `mesh` mode it passes.
+Only the feed's own evidence has the phase more exactly, and no state passes it on. The test of this is expected to fail.

@@ -622,6 +622,17 @@ test('reads-2: a new set of calls behind a node that lags by one block notifies 
   }
 });
 
+test.fails('reads-2: the mark is not late although the block that bounds the clock arrived 3 s late', async () => {
+  const { client, reads } = openReads({ mesh: openMesh() });
+  await settle(client.readContract(supply), 3000);
+  await getWorker().display(100, { ...encodeResults(100, 1), timestamp: node.startTime / 1000 });
+  await advance(BLOCK_TIME_MS);
+  await settle(client.readContract(decimals), 3000);
+  await getWorker().display(100, { ...encodeResults(100, 2), timestamp: node.startTime / 1000 });
+  await advance(1);
+  expect(reads.getStatus().status).toBe('stale');
+});
+
 test.fails('browsers-2: nor is it live on a chain whose blocks are sampled', async () => {
   expect(await (await changeSetBehindNode(24_000, 1000))()).toBe('stale');
 });
