@@ -103,3 +103,14 @@ func TestRecentlyStoredItemsRefuteAReplicaThatAdvances(t *testing.T) {
 	b.run(3 * time.Second)
 	b.requireLiveness(3, true, time.Minute)
 }
+
+func TestRecoveredBatchIsLiveSoonAfterItsOlderItemsWereUnsubscribed(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "reads-5", "expected live to be true", func(t *testing.T) {
+		b := restoreBehindStuckReplica(t, 3*time.Second)
+		b.unsubscribeOlderItems()
+		b.versions[1], b.versions[2], b.versions[4] = 101, 101, 101
+		b.run(20 * time.Second)
+		b.requireLiveness(3, true, time.Second)
+	})
+}
