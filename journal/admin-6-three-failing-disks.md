@@ -9,3 +9,8 @@
 **Test.** Three more rows of `TestSpareTakesThePartOfAHolderWhoseDiskFails`.
 
 **Cost.** Each further spare gets a copy of every version while the storages fail.
+
+## oracle-2: no neighbor with working storage
+
+The tester of that fix (a model) filled the disks of 9 of 12 peers, and 6 to 9 of 16 feeds still saved nothing. A root asked its neighbors for theirs only in place of peers without a state directory.
+It now does so for failing storages too, and keeps those links. Test: `TestRootDialsPeersWithStorageWhenItsNeighborsDisksFail`. The tester's script passes.

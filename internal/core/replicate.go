@@ -99,7 +99,7 @@ func (p *Peer) isReplicaLink(l *link) bool {
 		if root == nil {
 			return false
 		}
-		needsSpares := entry.feed.holding != nil && p.countVolatileHolders(entry.feed) > 0
+		needsSpares := entry.feed.holding != nil && p.lacksHolder(entry.feed)
 		return root.replicas[0].link == l || root.replicas[1].link == l ||
 			(needsSpares && slices.ContainsFunc(entry.feed.holding.spares, func(r replica) bool { return r.link == l }))
 	})
@@ -271,7 +271,7 @@ func (p *Peer) reviewSpares(f *feed) {
 	if len(links) > 0 && len(h.spares) < spareLimit && p.takeRepairToken() {
 		h.spares = append(h.spares, p.newReplica(f, links[0]))
 	}
-	if len(links) == 0 && len(h.spares) < volatileCount {
+	if len(links) == 0 && len(h.spares) < volatileCount+p.countFailingHolders(f) {
 		p.findStorage(f)
 	}
 }
