@@ -84,9 +84,11 @@ func checkCommonPauseWithoutTracker(t *testing.T, tabCount int) {
 // quota-3
 func TestSmallMeshResumesAfterACommonPauseWithoutATracker(t *testing.T) {
 	t.Parallel()
-	for _, tabCount := range []int{1, 2, 3, 5} {
-		checkCommonPauseWithoutTracker(t, tabCount)
-	}
+	knownbug.ExpectFailure(t, "quota-3", "expected live version", func(t *testing.T) {
+		for _, tabCount := range []int{1, 2, 3, 5} {
+			checkCommonPauseWithoutTracker(t, tabCount)
+		}
+	})
 }
 
 func TestLargerMeshResumesAfterACommonPauseWithoutATracker(t *testing.T) {
@@ -113,6 +115,21 @@ func TestSplitDuringACommonPauseWithoutATrackerLeavesOneBudget(t *testing.T) {
 			if sum := n.tabs[0].peer.getShare() + n.tabs[1].peer.getShare(); sum > 1 {
 				t.Fatalf("%d tabs: the shares add up to %.2f, expected at most 1", tabCount, sum)
 			}
+		}
+	}
+}
+
+// rejoin-1
+func TestSplitJustAfterACommonPauseWithoutATrackerLeavesOneBudget(t *testing.T) {
+	t.Parallel()
+	for delay := 100 * time.Millisecond; delay <= time.Second; delay += 100 * time.Millisecond {
+		n := newNetworkInTrackerOutage(t, 1, 4, newTestDescriptor("eth"))
+		n.pauseTabs(8*time.Second, n.tabs...)
+		n.run(delay)
+		n.partition(func(tab *testTab) int { return tab.index % 2 })
+		n.run(time.Minute)
+		if sum := n.tabs[0].peer.getShare() + n.tabs[1].peer.getShare(); sum > 1 {
+			t.Errorf("split after %v: the shares add up to %.2f, expected at most 1", delay, sum)
 		}
 	}
 }

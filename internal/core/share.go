@@ -64,9 +64,7 @@ type shareState struct {
 	joinStatus Status
 	sample     linkSample
 	awaited    []awaitedRouter
-	// beforePause is the state that resumeWholeMesh may restore, or the zero value.
-	beforePause share.State
-	splits      splitHistory
+	splits     splitHistory
 }
 
 // getShare returns the fraction of the deployment's request budget that this peer's component may spend.
@@ -139,7 +137,6 @@ func (p *Peer) recoverShareFromPause(gap time.Duration) {
 	if gap >= longPause {
 		p.join.resumedAt = p.now
 		p.startCorrection()
-		p.saveWholeShare(gap)
 		p.forgetShare()
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/share"
 	"github.com/fetchmesh/fetchmesh/internal/core/transport"
 )
 
@@ -78,7 +77,6 @@ func (p *Peer) reviewAwaitedRouters() {
 			p.sendFind(p.selectRandomRouter(), uint64(a.link.peer), prefixExact, 0)
 		}
 	}
-	p.resumeWholeMesh()
 	if s.account.HasCorrection() && p.role == roleRouter && !slices.ContainsFunc(s.awaited, func(a awaitedRouter) bool { return a.isForPause }) {
 		s.account.ApplyCorrection()
 		p.spreadShare()
@@ -91,31 +89,5 @@ func (p *Peer) noteFoundRouter(peer PeerID, sentAt Time) {
 		if a := &p.share.awaited[index]; a.link.peer == peer && sentAt > a.since {
 			a.isFound = true
 		}
-	}
-}
-
-// saveWholeShare follows startCorrection. It keeps the state of a router that has the whole share and a link to every other router.
-func (p *Peer) saveWholeShare(gap time.Duration) {
-	s := &p.share
-	s.beforePause = share.State{}
-	if p.role == roleRouter && gap < transport.LinkTimeout && s.account.HasCorrection() && p.getRecordedShare() == 1 && float64(len(s.awaited)+1) > p.estimatePeerCount()-0.5 {
-		s.beforePause = s.account.GetState()
-	}
-}
-
-// resumeWholeMesh restores that state if every other router has answered since the pause, and none is still a router. They have
-// then all paused, so no split lies between them and none has kept a share. Without a tracker, no peer could found a mesh again.
-func (p *Peer) resumeWholeMesh() {
-	s, j := &p.share, &p.join
-	switch {
-	case s.beforePause.Grant == 0:
-	case p.role == roleRouter || !s.account.HasCorrection() || j.tracker.IsConnected() || p.now-j.resumedAt > rejoinWindow:
-		s.beforePause = share.State{}
-	case j.joinedAt == 0 && len(s.awaited) == 0:
-		state := s.beforePause
-		s.beforePause = share.State{}
-		p.foundMesh()
-		s.account.Inherit(p.now, state, share.Limit{})
-		p.spreadShare()
 	}
 }
