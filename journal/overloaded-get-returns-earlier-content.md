@@ -13,10 +13,19 @@ Five attempts alone would make a burst of calls late whenever no root is caught 
 
 **Tests.** `get_receipt_test.go`.
 
-**What remains.** A caller that gets no answer from the later content's holders in five attempts has the same inputs as one whose other holders have crashed, and that one must answer within 10 s.
-`TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement` is expected to fail. Requiring a receipt for every call would narrow that to a route that ends at a false root, and make a sole survivor late whose routes are broken. We did not try it.
+**Second fix.** Five lost attempts still counted as the lack of a replacement: an overloaded audit (`unreliable`, seed 631) had 22 wrong results, all after 16 to 19 s. A busy call now fails without a receipt, whatever its attempts.
+A caller that was not busy returned its own content even after the root had confirmed another. It now waits for that content, for up to 27.5 s.
+`TestBusyCallerFailsIfAllAnswersWithTheRootsContentAreLost` and `TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement` fail without it. That audit was not run again.
+The cost is that more calls of an overloaded caller fail, and that a modified root can delay a call, or make a busy one fail.
 
-**Cost.** An overloaded caller waits longer or fails where it returned an unconfirmed record, and its retries add to the load. In one run each of that audit on 4 shared cores, wrong results fell from 192 to 6, all after over 10 s.
+**A receipt for every call was tried, and undone.** Waiting 27.5 s for it made calls late that had the right content, one of them in `outage` at 30 tabs. Waiting 9.5 s, with a retry every second, kept those on time.
+But the changed packets then made `TestRandomSplits` seed 4 miss its 99% of updates on time (97.84%), and `outage` at 300 tabs fetch one version of a blind feed 9 times. Neither was traced.
+
+**What remains.** `Get` can return replaced content if a receipt is from a false root, if a caller that is not busy gets no confirmation and no later content in 7 s, or if the caller has lost all but six neighbors.
+It then has the same inputs as one whose other holders have crashed, and that one must answer within 10 s. So a fix could only move the 7 s toward 10 s.
+A call also returns its content if the confirmed one does not arrive in 27.5 s, because its last holder may have crashed. `TestCallerDoesNotTakeAnswersLostForTheWholeCallForTheLackOfAReplacement` is expected to fail.
+
+**Cost of the first fix.** An overloaded caller waits longer or fails where it returned an unconfirmed record, and its retries add to the load. In one run each of that audit on 4 shared cores, wrong results fell from 192 to 6, all after over 10 s.
 Failed calls of the sweep rose from 212 of 15,386 to 2,535 of 16,810, and late or failed calls from 1,667 to 6,440. Other changes lie between the two runs.
 
 The first version counted all pending calls, also the old ones of a partition, which take no token from a new one. Its receipts changed the packets of seed 1 of `TestRandomSplits`, where a long poll then was 230 s late after the splits.

@@ -1,9 +1,13 @@
-# soak-3: `Get` failed after 30 s for a saved version that the caller held (open)
+# soak-3: `Get` failed after 30 s for a saved version that the caller held
 
-**Found by** the tester who repeated the load record (a model): 3 of 336 and 6 of 366 calls, at 6 calls a second after a restart and during a split. It is a cost of the [receipt](overloaded-get-returns-earlier-content.md).
+**Found by** the tester who repeated the load record (a model): 3 of 336 and 6 of 366 calls, at 6 calls a second after a restart and during a split. It was a cost of the [receipt](overloaded-get-returns-earlier-content.md).
 
-**Cause, by reading.** A busy call needs a receipt or five attempts. Newer calls get the retry tokens first, so under a steady rate an old call has neither, and completes without its content.
+**Cause.** A busy call needs a confirmation or a receipt. A root that was caught up sent no receipt, so a confirmation that a replica stopped or lost needed another attempt.
+Newer calls got the retry tokens first, so under a steady rate an old call had no further attempt, and completed without its content.
 
-**No test.** With 100 pending calls, 15 more a second, two crashed holders and 30% loss, the core's test network returned the version in time on 30 seeds.
+**Fix.** Every root sends the receipt to a busy caller. In every other second, the tokens go first to the oldest calls that have content and have waited 7 s. The rest of the time keeps calls without content from starving.
 
-**To try.** Give the tokens first to the calls that have content and await only a receipt. Returning the content at the timeout would bring back the replaced contents.
+**Test.** `TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls` fails without the order of the tokens. `many-splits` at 30 tabs had 39 late or failed calls on 11 of 30 seeds before, and 13 on 6 seeds after.
+The tester's script is gone, so the case was not repeated on real processes.
+
+**Cost.** A busy caller's calls without content can get half as many retries. One that no root answers for 30 s still fails for a version that it holds, because returning it would bring back the replaced contents.

@@ -7,8 +7,10 @@ import (
 )
 
 // A call takes settleTime without a later record to mean that no holder has one. With many pending calls that is no evidence: they
-// share the tokens for their retries, and may overload their routes. Such a call also needs a root's receipt, or all of its retries.
+// share the tokens for their retries, and may overload their routes. Such a call also needs a root's receipt, and fails without one.
 const (
+	// receiptTimeout bounds the wait of any other call for a content that a root has confirmed, because its last holder may have crashed since.
+	receiptTimeout = GetTimeout - minSettleTime
 	// minBusyGets calls need more retries than the tokens allow.
 	minBusyGets = 16
 	// settleAttemptCount is the number of attempts in settleTime of a call that has a record.
@@ -39,13 +41,27 @@ func (p *Peer) hasCompetingGets() bool {
 	return count >= minBusyGets && p.hasWorkingLink()
 }
 
-// awaitsReceipt reports whether get may lack a later content only because of the caller's load.
+// awaitsConfirmedContent reports whether get has a record, and waits for another content that a root has confirmed.
+func (p *Peer) awaitsConfirmedContent(get *pendingGet) bool {
+	return get.content != nil && get.confirmedDigest != 0 && !slices.Contains(get.seenDigests, get.confirmedDigest) && p.now < get.startedAt+receiptTimeout
+}
+
+// awaitsReceipt reports whether get may lack a later content only because answers were lost.
 // After a mass failure the root may be gone, and the first attempts have reached all remaining neighbors without tokens.
 func (p *Peer) awaitsReceipt(get *pendingGet) bool {
 	hasRootContent := get.hasReceipt && (get.rootDigest == 0 || slices.Contains(get.seenDigests, get.rootDigest))
 	f := p.feeds.get(get.feed)
-	return get.needsReceipt && !hasRootContent && get.attemptCount < settleAttemptCount && p.hasWorkingLink() && (f == nil || !f.isPrivate) &&
-		len(p.listRemainingLinks()) == 0
+	return ((get.needsReceipt && !hasRootContent) || p.awaitsConfirmedContent(get)) &&
+		p.hasWorkingLink() && (f == nil || !f.isPrivate) && len(p.listRemainingLinks()) == 0
+}
+
+// getTokenRank is lowest for the oldest call that has a record and would fail for lack of a receipt, because a steady rate of newer calls
+// would take all of its tokens. That applies in every second getRetryInterval, which leaves half of the tokens to the other calls.
+func (p *Peer) getTokenRank(get *pendingGet) Time {
+	if get.needsReceipt && get.content != nil && p.now >= get.settleAt && p.now/getRetryInterval%2 == 0 {
+		return get.startedAt
+	}
+	return never
 }
 
 // sendReceipt answers with a confirmation that has no witness.

@@ -54,11 +54,65 @@ func TestBusyCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.
 
 func TestCallerDoesNotTakeItsLostAnswersForTheLackOfAReplacement(t *testing.T) {
 	t.Parallel()
+	for seed := range uint64(3) {
+		checkGetWithLateAnswers(t, seed, 0)
+	}
+}
+
+func TestCallerWithoutTheRootsContentWaitsOnlyUntilTheReceiptTimeout(t *testing.T) {
+	t.Parallel()
+	n, caller, version := startOutdatedHolder(t, 1)
+	n.dropAnswers(n.tabs, GetTimeout)
+	var request RequestID
+	caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, version) })
+	if n.run(receiptTimeout - getPollInterval); caller.gets[request] != nil {
+		t.Fatal("Get returned before receiptTimeout, expected it to wait for the root's content")
+	}
+	if n.run(2 * getPollInterval); caller.gets[request] == nil {
+		t.Error("Get returned no record after receiptTimeout, expected the only one that it can reach")
+	}
+}
+
+func TestCallerDoesNotTakeAnswersLostForTheWholeCallForTheLackOfAReplacement(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "K12", "returned publication", func(t *testing.T) {
-		for seed := range uint64(3) {
-			checkGetWithLateAnswers(t, seed, 0)
-		}
+		n, caller, version := startOutdatedHolder(t, 1)
+		n.dropAnswers(n.tabs, GetTimeout)
+		n.checkGet(caller, version, GetTimeout)
+		n.run(GetTimeout + time.Second)
 	})
+}
+
+func TestBusyCallerFailsIfAllAnswersWithTheRootsContentAreLost(t *testing.T) {
+	t.Parallel()
+	n, caller, version := startOutdatedHolder(t, 1)
+	n.dropAnswers(n.tabs, GetTimeout)
+	for index := range uint64(minBusyGets) {
+		caller.call(func(now Time) { _, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
+	}
+	n.checkGet(caller, version, GetTimeout)
+	n.run(GetTimeout + time.Second)
+}
+
+func TestCallThatLacksOnlyAReceiptGetsTokensBesideNewerCalls(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		n, holder, version := startOutdatedHolder(t, seed)
+		caller, withdrawn := n.listClosestTabs(n.id)[6], holder.peer.feeds.get(n.id).findVersion(version)
+		// The first retries of these calls need more than all tokens.
+		for index := range uint64(1000) {
+			n.after(time.Duration(index)*time.Second/20, func() {
+				var request RequestID
+				caller.call(func(now Time) { request, _ = caller.peer.Get(now, n.descriptor, 1000+index) })
+				n.after(5*time.Second, func() { caller.peer.CancelGet(request) })
+			})
+		}
+		n.run(15 * time.Second)
+		n.dropAnswers(n.tabs, settleTime)
+		n.checkGet(caller, version, 2*settleTime)
+		caller.peer.gets[len(caller.peer.gets)-1].addRecord(withdrawn)
+		n.run(GetTimeout)
+	}
 }
 
 func TestLateGetDoesNotReturnItsFirstAnswerAtOnce(t *testing.T) {

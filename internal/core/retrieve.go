@@ -90,7 +90,7 @@ type getQuery struct {
 	isFinal bool
 	// isFlooded marks an attempt that a peer has flooded, and its copies.
 	isFlooded bool
-	// needsReceipt asks a root that is not caught up to say which content it has.
+	// needsReceipt asks the root to say which content it has.
 	needsReceipt bool
 	// budget is the number of messages that may follow from a flooded copy, and reached has the low bits of the ids of peers that have one.
 	budget  int
@@ -170,11 +170,11 @@ func (p *Peer) CancelGet(id RequestID) {
 }
 
 // retryGets completes what the peer can answer itself, and sends the due attempts, those of the calls with the fewest first.
-// A call that has failed often probably has no holder, and must not take the token of another's first retry.
+// A call that has failed often probably has no holder, and must not take the token of another's first retry. See getTokenRank for the exception.
 func (p *Peer) retryGets() {
 	p.getAt = never
 	slices.SortStableFunc(p.gets, func(a, b *pendingGet) int {
-		return cmp.Or(cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
+		return cmp.Or(cmp.Compare(p.getTokenRank(a), p.getTokenRank(b)), cmp.Compare(a.attemptCount, b.attemptCount), cmp.Compare(a.retryAt, b.retryAt))
 	})
 	isBusy := p.hasCompetingGets()
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool {
@@ -203,6 +203,8 @@ func (p *Peer) retryGets() {
 		p.getAt = min(p.getAt, max(get.retryAt, p.now+getPollInterval), get.startedAt+GetTimeout)
 		if get.settleAt > p.now {
 			p.getAt = min(p.getAt, get.settleAt)
+		} else if p.awaitsConfirmedContent(get) {
+			p.getAt = min(p.getAt, get.startedAt+receiptTimeout)
 		}
 	}
 }
@@ -498,7 +500,8 @@ func (p *Peer) handleGet(m *routed) {
 	if isAnswered && !m.isScattered {
 		return
 	}
-	if !isAnswered && q.needsReceipt && m.excluded == 0 {
+	if q.needsReceipt && m.excluded == 0 {
+		// A replica can stop or lose the confirmation of a root that is caught up.
 		p.sendReceipt(m, q)
 	}
 	if isFound && !m.isScattered {
