@@ -11,4 +11,5 @@ The order of the links is fixed, so all four floods omitted the holder.
 **Attempt.** A recipient that had lost links, and had at most six neighbors for which it had no budget, asked those too, once per flood and for one hop. The test passed, and so did seed 9, whose answer arrived 13 s into the call.
 It was left out with the long poll's fix, because with both `TestRandomSplits` seed 3 had 98.83% of its updates on time after the faults, where 99% are required. That failure is not traced.
 
-The fix is 670c62d, which is reverted: with it one `Get` of `many-splits` at 30 tabs is late or fails. That was not traced.
+The fix is 670c62d, which is reverted: with it one `Get` of `many-splits` at 30 tabs is late or fails. That call was [soak-3](soak-3-busy-caller-that-holds-the-version.md): a holder with 112 pending calls had no receipt, and a token for its third attempt only after 16 s.
+On top of a first version of that bug's fix, the scenario had 25 late or failed calls on 5 of 30 seeds with 670c62d, and 7 on 6 seeds without it. No time was left to run the other acceptance tests with it, so it stays out.

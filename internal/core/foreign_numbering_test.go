@@ -9,6 +9,7 @@ import (
 
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // writeDiskEntries returns the storage of a run that received last and the two versions before it, with interval between them.
@@ -103,6 +104,22 @@ func TestDiskOfAFastClockDoesNotExpireTheLatestVersionWithoutTimes(t *testing.T)
 			}
 		})
 	}
+}
+
+// The disks are the same if the numbering up to version 521 was the later one.
+func TestDiskOfAnOverlappingNumberingWithoutRevisionsDoesNotExpireTheLatestVersion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "admin-3", "Get of version 520 returned no record", func(t *testing.T) {
+		requireLatestBesideOldDisk(t, 0, "lllo", Record{Version: 521}, Record{Version: 520})
+	})
+}
+
+func TestDiskFromBeforeAProvidersClockCorrectionDoesNotReplaceARepeatedVersion(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "backups-2", `Get returned "run 1"`, func(t *testing.T) {
+		old := Record{Version: 520, Revision: uint64(earlierMeshTime), PublishedAt: testEpoch + 3_600_000}
+		requireLatestBesideOldDisk(t, 0, "lllo", old, Record{Version: 520, Revision: uint64(laterMeshTime), PublishedAt: laterMeshTime})
+	})
 }
 
 // writeSignedEntries returns the storage of a run that received the provider's records of lastVersion and the two before it.
