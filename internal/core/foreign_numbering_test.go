@@ -196,3 +196,10 @@ func TestRootKeepsNoExpiredVersionOfAReturningHolder(t *testing.T) {
 		t.Error("the returning holder has no confirmed inventory, or is not superseded")
 	}
 }
+
+// These disks also result if the provider's clock was fast for run 2, and run 1 came after its correction (backups-2).
+func TestContentThatAMeshWithASlowClockFetchedLaterReplacesTheEarlierOne(t *testing.T) {
+	t.Parallel()
+	old := Record{Version: 520, Revision: uint64(earlierMeshTime + 60_000), PublishedAt: earlierMeshTime + 60_000}
+	requireLatestBesideOldDisk(t, 0, "lllo", old, Record{Version: 520, Revision: uint64(earlierMeshTime), PublishedAt: laterMeshTime})
+}
