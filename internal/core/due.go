@@ -1,8 +1,10 @@
 package core
 
 import (
+	"slices"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/lease"
 	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
@@ -163,10 +165,12 @@ func (p *Peer) settleRequest(f *feed, previous *round, current *Record, o *obser
 	}
 }
 
-// listWatchedContracts requires f to be a group.
+// listWatchedContracts requires f to be a group. It omits the feeds that have stopped, unless all have: they have no updates to pay with.
 func (f *feed) listWatchedContracts() (contracts []*Contract) {
-	for _, item := range f.getTable().ListItems() {
-		if item.IsWatched() {
+	items := f.getTable().ListItems()
+	hasUpdates := slices.ContainsFunc(items, (*batch.Item).IsPublishing)
+	for _, item := range items {
+		if item.IsPublishing() || (!hasUpdates && item.IsWatched()) {
 			contracts = append(contracts, &item.Contract)
 		}
 	}

@@ -151,3 +151,41 @@ func checkCostOfRedirectedIrregularBatch(t *testing.T, hopCount int, minCost flo
 		}
 	}
 }
+
+// quota-1.
+func TestRedirectedBatchWithQuietFeedsKeepsTheAverageCost(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"declared", "blind"} {
+		contract := countedContracts[name]
+		for _, test := range []struct{ quietCount, hopCount int }{{0, 3}, {1, 1}, {2, 2}, {5, 3}} {
+			s := newSiblingFeeds(t, contract, 1+test.quietCount, true)
+			n, active := s.network, s.feeds[0]
+			for _, feed := range s.feeds[1:] {
+				feed.stoppedAt = n.now
+			}
+			if contract.Timing == record.TimingNone {
+				s.randomizeIntervals(active)
+			}
+			for _, tab := range n.tabs {
+				tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+					for _, q := range tab.peer.fetcher.requests {
+						for range test.hopCount {
+							tab.peer.CountExtraRequest(q.id)
+						}
+					}
+					return result, 0
+				}
+			}
+			n.run(time.Minute)
+			for index := range 3 {
+				firstVersion := active.getVersion()
+				n.requestTimes = nil
+				n.run(10 * time.Minute)
+				paidCount, updateCount := (1+test.hopCount)*len(n.requestTimes), int(active.getVersion()-firstVersion)
+				if maxCount := updateCount*3/2 + schedule.MaxRequestsPerVersion*max(test.quietCount, 1-index); paidCount > maxCount || paidCount < updateCount/2 {
+					t.Errorf("%s, %+v: %d requests in window %d, expected %d to %d", name, test, paidCount, index, updateCount/2, maxCount)
+				}
+			}
+		}
+	}
+}

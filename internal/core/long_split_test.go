@@ -63,3 +63,61 @@ func TestLedgersThatMergeAfterASplitAreNotChargedForUnseenRequests(t *testing.T)
 		}
 	}
 }
+
+// checkCountAfterSplitWithDisks stops the feed 25 s into a split of 90 s, after which one side leaves.
+// If hasRestarts is set, the other side's tabs then restart one at a time.
+func checkCountAfterSplitWithDisks(t *testing.T, seed uint64, contract Contract, isBatched, hasRestarts bool) {
+	n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(6)
+	s := newStoppableSource(n, contract, 4*time.Second)
+	if isBatched {
+		s.makeBatched()
+	}
+	n.restartAll(disks, s.descriptor)
+	n.run(time.Minute)
+	n.isCut = func(from, to *testTab) bool { return from.index/3 != to.index/3 }
+	s.stoppedAt = n.now + 25*time.Second
+	n.run(90 * time.Second)
+	for _, disk := range disks[3:] {
+		disk.tab.isStopped = true
+	}
+	n.isCut = nil
+	n.run(25 * time.Second)
+	for index := 0; hasRestarts && index < 3; index++ {
+		n.restartAll(disks[index:index+1], s.descriptor)
+		n.run(15 * time.Second)
+	}
+	n.run(9 * time.Minute)
+	s.checkVersionLimit(t)
+	s.stoppedAt = never
+	n.run(s.getResumeTimeout())
+	s.requireCurrentVersion(t)
+}
+
+// quota-4.
+func TestChargeForASideThatHasLeftOutlastsRestarts(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "quota-4", versionLimitFailure, func(t *testing.T) {
+		for seed := range uint64(4) {
+			for _, contract := range []Contract{countedContracts["declared"], countedContracts["blind"]} {
+				checkCountAfterSplitWithDisks(t, seed, contract, false, true)
+			}
+		}
+	})
+}
+
+// No answer has shown the stop when the share returns, and without a request none can.
+func TestVersionThatIsNotChargedInALongSplitKeepsItsLimit(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		contract  Contract
+		isBatched bool
+	}{"default": {Contract{}, false}, "batched default": {Contract{}, true}, "batched blind": {countedContracts["blind"], true}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "quota-5", versionLimitFailure, func(t *testing.T) {
+				for seed := uint64(0); seed < 30 && !t.Failed(); seed++ {
+					checkCountAfterSplitWithDisks(t, seed, test.contract, test.isBatched, false)
+				}
+			})
+		})
+	}
+}

@@ -42,6 +42,9 @@ func (i *Item) getPauseEnd() wire.Time {
 	return max(ledger.GetLastRequestTime(&i.Contract), i.Ledger.GetStoppedRetryTime(&i.Contract))
 }
 
+// IsPublishing reports whether the feed is watched, and its last answer was neither an error nor a paused version.
+func (i *Item) IsPublishing() bool { return i.IsWatched() && !i.hasFailed && !i.isPaused() }
+
 // NoteShare precedes a request that would reach the provider at arrivesAt. It bounds the other sides' requests for the paused versions that are due.
 func (t *Table) NoteShare(arrivesAt wire.Time, share float64) {
 	if share >= 1 {

@@ -52,16 +52,19 @@ func (l *Ledger) AddGroupExtraRequests(contracts []*record.Contract, id uint32, 
 	isPaidBy := func(updateCount int) bool {
 		return cost(min(updateCount, maxUpdateCount))*updateIncome >= cost(1+count)*requestCost
 	}
-	if isPaidBy(updateCount) {
+	// In a group of few feeds, a request finds that many updates only after a delay, and the next one would come at once and find fewer.
+	// Without a longest interval, pacing it would lengthen the mean interval further.
+	combined := combineContracts(contracts)
+	if isPaidBy(updateCount) && (isPaidBy(len(contracts)) || combined.MaxInterval == 0) {
 		l.AddExtraRequests(id, count)
 		return
 	}
 	if e := l.findEntry(id); count > 1 && e != nil && l.getBalance(e.at) < 0 {
-		l.PaceExtraRequests(combineContracts(contracts), id, count)
+		l.PaceExtraRequests(combined, id, count)
 	} else {
 		l.AddExtraRequests(id, count)
 	}
-	if e := l.findEntry(id); e != nil && l.window.hasStart(e.at) && !isPaidBy(len(contracts)) {
+	if e := l.findEntry(id); e != nil && l.window.hasStart(e.at) && !isPaidBy(max(len(contracts), updateCount)) {
 		// The buckets before the group's start have the surplus of requests without extra ones. This cancels it for a group of few feeds.
 		l.AddExtraRequests(id, count)
 	}
