@@ -1,4 +1,4 @@
-import { useEffect, useMemo, useSyncExternalStore } from 'react';
+import { useEffect, useLayoutEffect, useMemo, useReducer, useSyncExternalStore } from 'react';
 import { getDefinition } from './sources/feed-definition.ts';
 import type { Feed, FeedState, Mesh } from './types.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
@@ -61,6 +61,23 @@ function createPrivateStore<T>(mesh: Mesh, feed: Feed<T>, restarts: Restarts): F
   };
 }
 
+/** React 18 warns about `useLayoutEffect` on a server, where no effect runs. */
+const useClientLayoutEffect = typeof document === 'undefined' ? useEffect : useLayoutEffect;
+
+/**
+ * `useSyncExternalStore` with a check of the snapshot before each paint that reveals the component. `<Activity>` ends the
+ * subscription of hidden children, and React reveals memoized ones without a render and subscribes only after the paint.
+ */
+function useCurrentSnapshot<Snapshot extends { status: string }>(subscribe: (onChange: () => void) => () => void, getSnapshot: () => Snapshot, getServerSnapshot: () => Snapshot): Snapshot {
+  const snapshot = useSyncExternalStore(subscribe, getSnapshot, getServerSnapshot);
+  const [, forceRender] = useReducer((renderCount: number) => renderCount + 1, 0);
+  useClientLayoutEffect(() => {
+    // `loading` and `idle` have no value that can be outdated, and hydration renders only those.
+    if (snapshot.status !== 'loading' && snapshot.status !== 'idle' && getSnapshot() !== snapshot) forceRender();
+  }, [snapshot, getSnapshot]);
+  return snapshot;
+}
+
 /**
  * Subscribes to a feed while the component is mounted. `feed` may be a new object in every render, but a private feed's
  * `fetch`, headers and secrets must stay the same. On a server, during hydration and while `feed` is undefined the state is `loading`.
@@ -72,7 +89,7 @@ export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, 
     () => (!feed || !definition ? DISABLED_STORE : definition.options.scope === 'public' ? createPublicStore(mesh, feed) : createPrivateStore(mesh, feed, restarts)),
     [mesh, feed?.id, restarts, definition?.requestSettings, definition?.options.fetch],
   );
-  const state = useSyncExternalStore<FeedState<T>>(subscribe, getState, getLoadingState);
+  const state = useCurrentSnapshot<FeedState<T>>(subscribe, getState, getLoadingState);
   useEffect(() => {
     if (state.version !== undefined || state.staleReason !== undefined || state.error?.name === 'ProviderError') restarts.count = 0;
   }, [state, restarts]);
@@ -83,5 +100,5 @@ export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, 
 
 /** Returns the status of a result of `createSharedReads` from `fetchmesh/viem`, for the page's stale mark. */
 export function useReadStatus({ subscribe, getStatus }: ReadStatusStore): ReadStatus {
-  return useSyncExternalStore(subscribe, getStatus, () => IDLE_STATUS);
+  return useCurrentSnapshot(subscribe, getStatus, () => IDLE_STATUS);
 }

@@ -1,9 +1,11 @@
 // @vitest-environment happy-dom
 import { act, cleanup, renderHook } from '@testing-library/react';
-import { StrictMode } from 'react';
-import { afterEach, expect, test, vi } from 'vitest';
-import { useFeed } from '../src/react.ts';
-import { advance, declarePrices, getWorker, openMesh } from './page.ts';
+import { Activity, createElement, StrictMode, useLayoutEffect, type ReactNode } from 'react';
+import { createRoot } from 'react-dom/client';
+import { afterEach, expect, onTestFinished, test, vi } from 'vitest';
+import { useFeed, useReadStatus } from '../src/react.ts';
+import type { ReadStatus } from '../src/viem/read-status.ts';
+import { advance, declarePrices, formatState, getWorker, openMesh, server } from './page.ts';
 
 afterEach(cleanup);
 
@@ -67,4 +69,44 @@ test('after close the hook keeps its value, stale', async () => {
   await act(() => advance(1));
   act(() => mesh.close());
   expect(result.current).toMatchObject({ status: 'stale', staleReason: 'suspended', data: 100 });
+});
+
+/** Renders `useText` in a memoized child of `<Activity>`. The result sets its mode, and returns the text that the browser would paint first. */
+function renderInActivity(useText: () => string): (mode: 'visible' | 'hidden') => Promise<string | null> {
+  const container = document.createElement('div');
+  const root = createRoot(container);
+  onTestFinished(() => root.unmount());
+  const child = createElement(() => useText());
+  function Parent({ mode, onPaint }: { mode: 'visible' | 'hidden'; onPaint: () => void }): ReactNode {
+    // A microtask runs after the commit and its synchronous updates, and before the passive effects.
+    useLayoutEffect(() => queueMicrotask(onPaint));
+    return createElement(Activity, { mode, children: createElement('p', null, child) });
+  }
+  return (mode) => new Promise((resolve) => root.render(createElement(Parent, { mode, onPaint: () => resolve(container.textContent) })));
+}
+
+// oracle-5.
+test.each(['public', 'private'] as const)('a %s feed that Activity reveals is not painted with its state from before it was hidden', async (scope) => {
+  const mesh = openMesh({ mode: 'direct' });
+  const feed = declarePrices({ scope });
+  const setMode = renderInActivity(() => formatState(useFeed(mesh, feed)));
+  await setMode('visible');
+  await advance(1);
+  expect(await setMode('hidden')).toBe('live v1 100');
+  await advance(12_000);
+  server.version = 2;
+  expect(await setMode('visible')).toBe('loading');
+  await advance(1);
+  expect(await setMode('visible')).toBe('live v2 100');
+});
+
+test('a read status that Activity reveals is painted with its current value', async () => {
+  let status: ReadStatus = { status: 'live' };
+  const store = { subscribe: () => () => undefined, getStatus: () => status };
+  const setMode = renderInActivity(() => useReadStatus(store).status);
+  await setMode('visible');
+  await setMode('hidden');
+  await advance(1);
+  status = { status: 'stale', staleReason: 'expired' };
+  expect(await setMode('visible')).toBe('stale');
 });
