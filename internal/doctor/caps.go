@@ -16,7 +16,7 @@ type requestCaps struct {
 
 	mutex       sync.Mutex
 	publicTimes []time.Time
-	// sourceTimes is by the source's key, to which a cap belongs.
+	// sourceTimes is by Source.GetCapKey.
 	sourceTimes map[string][]time.Time
 }
 
@@ -25,7 +25,7 @@ func (c *requestCaps) admitRequest(source *provider.Source) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	if source.MaxRequestsPerMinute > 0 && !hasRoom(c.sourceTimes[source.Key], source.MaxRequestsPerMinute, now) {
+	if source.MaxRequestsPerMinute > 0 && !hasRoom(c.sourceTimes[source.GetCapKey()], source.MaxRequestsPerMinute, now) {
 		return false
 	}
 	if !source.IsPrivate {
@@ -34,7 +34,7 @@ func (c *requestCaps) admitRequest(source *provider.Source) bool {
 		}
 		c.publicTimes = append(c.publicTimes, now)
 	}
-	c.sourceTimes[source.Key] = append(c.sourceTimes[source.Key], now)
+	c.sourceTimes[source.GetCapKey()] = append(c.sourceTimes[source.GetCapKey()], now)
 	return true
 }
 

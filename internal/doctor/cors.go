@@ -105,7 +105,7 @@ func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provid
 	for _, field := range request.Headers {
 		name := strings.ToLower(field.Name)
 		mediaType, _, _ := strings.Cut(strings.ToLower(field.Value), ";")
-		if !slices.Contains(safeRequestHeaders, name) && (name != "content-type" || !slices.Contains(safeContentTypes, mediaType)) {
+		if !slices.Contains(safeRequestHeaders, name) && !forbiddenHeaderPattern.MatchString(name) && (name != "content-type" || !slices.Contains(safeContentTypes, mediaType)) {
 			unsafeNames = append(unsafeNames, name)
 		}
 	}
@@ -117,9 +117,22 @@ func (c *check) checkCORS(ctx context.Context, client *http.Client, feed *provid
 	}
 	if slices.Sort(unsafeNames); len(unsafeNames) > 0 {
 		c.checkPreflight(ctx, client, request, unsafeNames, origin)
+		// UncachedFetcher in js/src/http-cache.ts adds the header only to these requests.
+		if request.Method == http.MethodGet && !isLongPolled(feed) && !c.HasFailure() && !slices.Contains(unsafeNames, "cache-control") {
+			c.checkCacheControlPreflight(ctx, client, request, unsafeNames, origin)
+		}
 	}
 	if !c.HasFailure() {
 		c.add(LevelOK, "CORS allows %s", origin)
+	}
+}
+
+// checkCacheControlPreflight sends the preflight of a tab's later requests, which add Cache-Control to names. A tab works without it, so a refusal is a warning.
+func (c *check) checkCacheControlPreflight(ctx context.Context, client *http.Client, request provider.Request, names []string, origin string) {
+	var trial check
+	trial.checkPreflight(ctx, client, request, slices.Sorted(slices.Values(append([]string{"cache-control"}, names...))), origin)
+	if trial.HasFailure() {
+		c.add(LevelWarn, "CORS preflight fails with the request header cache-control, so a tab needs a preflight for every request: add it to Access-Control-Allow-Headers")
 	}
 }
 

@@ -23,10 +23,16 @@ type sample struct {
 	servedBy int64
 	// delay is how far asOf is behind Date.
 	delay time.Duration
+	// date and age are the Date and Age headers, or 0.
+	date int64
+	age  time.Duration
+	// isDelayed is core.FetchResult.IsDelayed.
+	hasAsOf, isDelayed bool
 }
 
 func newSample(sentAt time.Time, result *core.FetchResult) sample {
 	s := sample{sentAt: sentAt, receivedAt: time.Now(), version: result.Version, hash: sha256.Sum256(result.Content), publishedAt: result.PublishedAt, nextAt: result.NextAt}
+	s.date, s.age, s.hasAsOf, s.isDelayed = result.Date, result.Age, result.AsOf != 0, result.IsDelayed
 	if providerTime := max(result.Date, result.AsOf); providerTime != 0 {
 		s.servedBy = providerTime + (time.Second + result.Age).Milliseconds() // Either may be in whole seconds.
 	}
@@ -42,11 +48,13 @@ func (c *check) checkSource(ctx context.Context, groups [][]*provider.Feed, opti
 	if !feed.Source.IsPrivate && !feed.Descriptor.IsSigned() {
 		c.add(LevelWarn, "trust is trustPeers, so any peer can forge the content: confirm with fetchDirect before acting on it")
 	}
+	c.checkForbiddenHeaders(feed)
 	var meanGap time.Duration
 	if strings.HasPrefix(feed.BuildRequest(core.FetchRequest{}).URL, "/") {
 		c.add(LevelWarn, "url is relative, so only a browser can use it and it is not checked")
 	} else if samples := c.collectSamples(ctx, groups[0], options); len(samples) > 0 {
 		meanGap = c.checkCadence(samples, feed.Descriptor.Contract)
+		c.checkStaleness(samples, &feed.Descriptor.Contract)
 	}
 	for _, group := range groups {
 		if bill, ok := estimateBill(group[0], len(group), meanGap, options); ok {
@@ -101,10 +109,12 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 		return nil
 	}}
 	var lastStatus int
+	var isHTTP1 bool
 	probe := node.Feed{Feed: feed, Proofs: options.Proofs, Fetch: func(request *http.Request) (*http.Response, error) {
+		removeForbiddenHeaders(request.Header, isSameOrigin(feed, options.Origin))
 		response, err := client.Do(request)
 		if lastStatus = 0; err == nil {
-			headers, lastStatus = append(headers, response.Header), response.StatusCode
+			headers, lastStatus, isHTTP1 = append(headers, response.Header), response.StatusCode, response.ProtoMajor == 1
 		}
 		return response, err
 	}}
@@ -162,6 +172,9 @@ func (c *check) collectSamples(ctx context.Context, group []*provider.Feed, opti
 	}
 	if !isSameOrigin(feed, options.Origin) {
 		c.checkHiddenHeaders(headers, options.Origin)
+	}
+	if isHTTP1 {
+		c.checkConnectionLimit(feed, options.Feeds)
 	}
 	return samples
 }
