@@ -1,9 +1,9 @@
-# reads-5: a recovered batch is stale for up to 2 minutes although its items advance (open)
+# reads-5: a recovered batch was stale for up to 2 minutes although its items advanced
 
-**Found by** the reads tester (a model), in a browser in `mesh` mode. It is the joint cost of the fixes of retest-3 and pages-9, which stay because they keep outdated values from showing live.
+**Found by** the reads tester (a model), in a browser in `mesh` mode. A regression from the fixes of retest-3 and pages-9.
 
-**Cause.** After a reload, two items were behind versions that had just been stored, and were then unsubscribed. An advance of the others counts only from 2 minutes after that storing.
+**Cause.** After a reload, two items were behind versions that had just been stored, and were then unsubscribed. An advance of the others counted only from 2 minutes after that storing.
 
-**Why no fix exists without requesting those items.** A replica that still lags and advances gives the same responses for the remaining ones. Polling keeps the older items in the request (tabs-5), and is live at once.
+**Fix.** It counts at once if the item has passed its own stored version, and that was stored no more than a second before the older item's. No replica that lacks the second can be past the first. The page had this rule for polled values.
 
-**Test.** `TestRecoveredBatchIsLiveSoonAfterItsOlderItemsWereUnsubscribed` is expected to fail.
+**Test.** `TestRecoveredBatchIsLiveSoonAfterItsOlderItemsWereUnsubscribed`. `TestRecentlyStoredItemsRefuteAReplicaThatAdvances` had let such an item advance, which no lagging replica does. Its advancing item now has no stored version.

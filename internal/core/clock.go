@@ -109,6 +109,17 @@ func (p *Peer) changeClock(provider providerKey, change func(*providerClock)) {
 	}
 }
 
+// resetClocksAfterSleep keeps only the bounds that the calendar carries over a sleep. previousWallClock is what it would read without that.
+func (p *Peer) resetClocksAfterSleep(previousWallClock int64) {
+	previous := p.clocks
+	p.clocks = nil
+	for index := range previous {
+		if bounds, hasFloor := previous[index].bounds.CarryOverSleep(previousWallClock, p.getWallClock(), p.now); hasFloor {
+			p.clocks = append(p.clocks, providerClock{provider: previous[index].provider, bounds: bounds})
+		}
+	}
+}
+
 // evictClock makes room for another clock. Any neighbor can name providers, so the clock of a watched feed is never dropped.
 func (p *Peer) evictClock() {
 	if len(p.clocks) < maxClockCount {

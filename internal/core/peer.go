@@ -132,7 +132,9 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	if !p.beginCall(now) {
 		return
 	}
-	p.clocks, p.options.WallClock = nil, wallClock.Add(p.startedAt-p.now)
+	previousWallClock := p.getWallClock()
+	p.options.WallClock = wallClock.Add(p.startedAt - p.now)
+	p.resetClocksAfterSleep(previousWallClock)
 	p.cancelFetches()
 	for _, entry := range p.feeds.entries {
 		p.forgetTimes(entry.feed)

@@ -13,6 +13,8 @@ import (
 const (
 	// maxRestoredLag is the most by which a replica whose versions advance is taken to lag behind a stored version.
 	maxRestoredLag = 2 * time.Minute
+	// sameResponseTolerance is the time within which the items of one response are stored.
+	sameResponseTolerance = time.Second
 	// regressionMemoryTime is how long an item that was behind still refutes its batch after its subscription has ended.
 	regressionMemoryTime = 2 * time.Minute
 )
@@ -66,8 +68,12 @@ func areBatchSiblings(a, b *feed) bool {
 // reviewRestoredBatch follows an update of the display of f, and updates its siblings if the set of items that are behind has changed.
 // hasAdvanced means that f has replaced a version that the provider returned since the restore, so that the provider is not stuck.
 func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
-	// Until then a replica that lags advances too.
-	isRefuted := func(storedAt Time) bool { return hasAdvanced && p.now-storedAt >= maxRestoredLag }
+	// A replica that lags advances too. It is behind no response whose stored version of f it has passed.
+	passedAt := p.now - maxRestoredLag
+	if lag := f.restoredLag; hasAdvanced && lag != nil && lag.storedAt != 0 && f.displayed.Version > lag.restored.Version {
+		passedAt = max(passedAt, lag.storedAt+sameResponseTolerance)
+	}
+	isRefuted := func(storedAt Time) bool { return hasAdvanced && storedAt <= passedAt }
 	previousCount := len(p.itemsBehindRestored) + len(p.unsubscribedItems)
 	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool {
 		isReplaced := u.id == f.id && (f.isBehindRestored() || (f.floor == nil && f.displayed != nil && f.displayed.Version >= u.version))

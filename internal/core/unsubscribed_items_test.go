@@ -93,24 +93,25 @@ func TestStuckReplicaIsNotLiveLongAfterItsOlderItemsWereUnsubscribed(t *testing.
 func TestRecentlyStoredItemsRefuteAReplicaThatAdvances(t *testing.T) {
 	t.Parallel()
 	b := restoreBehindStuckReplica(t, 3*time.Second)
+	// A replica that lacks the stored versions cannot pass one that was stored with them, so an item without a stored version advances.
+	b.addItem(nil)
+	b.run(3 * time.Second)
 	for range 10 {
-		b.versions[4]++
+		b.versions[8]++
 		b.requireLiveness(3, false, 10*time.Second)
 	}
 	// A replica that advances would have reached the stored versions by now, so they were withdrawn.
 	b.run(10 * time.Second)
-	b.versions[4]++
+	b.versions[8]++
 	b.run(3 * time.Second)
 	b.requireLiveness(3, true, time.Minute)
 }
 
 func TestRecoveredBatchIsLiveSoonAfterItsOlderItemsWereUnsubscribed(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "reads-5", "expected live to be true", func(t *testing.T) {
-		b := restoreBehindStuckReplica(t, 3*time.Second)
-		b.unsubscribeOlderItems()
-		b.versions[1], b.versions[2], b.versions[4] = 101, 101, 101
-		b.run(20 * time.Second)
-		b.requireLiveness(3, true, time.Second)
-	})
+	b := restoreBehindStuckReplica(t, 3*time.Second)
+	b.unsubscribeOlderItems()
+	b.versions[1], b.versions[2], b.versions[4] = 101, 101, 101
+	b.run(20 * time.Second)
+	b.requireLiveness(3, true, time.Second)
 }

@@ -220,3 +220,29 @@ test('a lagging replica does not renew a lease', async () => {
   await advance(9000);
   expect(states).toEqual(['loading', 'live v5 100', 'stale expired v5 100']);
 });
+
+test.for([
+  ['a sleep', 0, 0, false, 'live'],
+  ['a sleep and a lag', 0, 20_000, false, 'stale'],
+  ['a sleep of a fast device', 20_000, 20_000, false, 'live'],
+  ['the correction of a slow device', -25_000, 0, false, 'live'],
+  ['a wrong step and a Date header', 0, 25_000, true, 'live'],
+] as const)('oracle-1: the status after %s', async ([, lagBeforeMs, lagAfterMs, hasDate, expectedStatus]) => {
+  let lagMs: number = lagBeforeMs;
+  const fetch = (): Promise<Response> => {
+    const time = Date.now() - lagMs;
+    return Promise.resolve(Response.json({ version: time, price: 100, time }, { headers: hasDate ? { Date: new Date(time).toUTCString() } : {} }));
+  };
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, pollIntervalMs: 2000, response: { content: 'price', version: 'version', asOf: 'time' } })];
+  await watchFeed(mesh, feed);
+  await advance(11_000);
+  lagMs = lagAfterMs;
+  vi.setSystemTime(Date.now() + 25_000);
+  for (let index = 0; index < 4; index++) {
+    await advance(5000);
+    expect(mesh.getState(feed).status).toBe(expectedStatus);
+  }
+  // A wrong step of the device's clock looks like the sleep with a lag.
+  if (expectedStatus === 'stale') await advance(290_000);
+  expect(mesh.getState(feed).status).toBe('live');
+});

@@ -14,6 +14,9 @@ const driftDivisor = 10_000
 // ReportLifetime is how long a peer reports a bound after its last sample, and how long a report counts.
 const ReportLifetime = 5 * time.Minute
 
+// sleepFloorLifetime is finite because a wrong step of the device's calendar looks like a sleep during which a lag has begun.
+const sleepFloorLifetime = 5 * time.Minute
+
 // Clock bounds the offset of a provider's clock, which is its reading minus the local time. All feeds of one provider
 // share it, and it never leaves its peer. Its zero value has no sample.
 //
@@ -32,6 +35,9 @@ type Clock struct {
 	reported    time.Duration
 	reportCount int
 	reportedAt  wire.Time
+	// sleepFloor is a lower bound from before a sleep. It counts until sleepFloorUntil, or until a Date header or a report is a better witness.
+	sleepFloor      time.Duration
+	sleepFloorUntil wire.Time
 	steps
 }
 
@@ -45,6 +51,9 @@ func (c *Clock) Observe(contract *record.Contract, previous, fetched *record.Rec
 	receivedAt := s.ReceivedAt
 	low, width := toDuration(fetched.AsOf)-receivedAt, max(receivedAt-s.CheckedAt, 0)
 	wallOffset, drift := toDuration(s.WallClock)-receivedAt, (receivedAt-c.sampledAt)/driftDivisor
+	if s.Date != 0 || low+min(width, resolution) >= c.sleepFloor {
+		c.sleepFloorUntil = 0
+	}
 	isRecent := low >= wallOffset-record.WallClockTolerance
 	// A bound in the future came from a wrong response, if this one agrees with the device.
 	isWithdrawn := isRecent && c.low > max(low, wallOffset)+record.WallClockTolerance
@@ -102,8 +111,23 @@ func (c *Clock) GetHigh(now wire.Time) (high time.Duration, isKnown bool) {
 	high = c.low + c.width + (now-c.sampledAt)/driftDivisor
 	if reported := c.getReported(now); reported != 0 && reported > high {
 		high = reported + c.width
+	} else if reported == 0 && now < c.sleepFloorUntil && c.sleepFloor > high && c.sleepFloor-high <= record.WallClockTolerance {
+		high = c.sleepFloor + c.width
 	}
 	return high, c.sampledAt != 0 && (c.isConfirmed || c.reported != 0)
+}
+
+// CarryOverSleep returns a clock without samples, for a device whose calendar has stepped from previousWallClock to wallClock.
+// The provider is no further behind the calendar than it was. If it was ahead, the step may have corrected the calendar.
+func (c *Clock) CarryOverSleep(previousWallClock, wallClock int64, now wire.Time) (next Clock, hasFloor bool) {
+	low, isConfirmed := c.GetSampledLow(now)
+	until := now + sleepFloorLifetime
+	if now < c.sleepFloorUntil {
+		low, until = c.sleepFloor, c.sleepFloorUntil
+	} else if !isConfirmed {
+		return Clock{}, false
+	}
+	return Clock{sleepFloor: toDuration(wallClock) - now + min(low-(toDuration(previousWallClock)-now), 0), sleepFloorUntil: until}, true
 }
 
 // GetSignedLimit returns the latest Evidence.LeaseAt that the fields of signed can justify, whatever a relay claims.

@@ -29,6 +29,10 @@ interface ProviderState {
   readonly privateReceipts: PrivateReceipts;
 }
 
+function createProviderState(clock: Clock): ProviderState {
+  return { clock, lagSeenAt: new Map(), batchVersions: new BatchVersions(), privateReceipts: new PrivateReceipts() };
+}
+
 /** The state of each provider that the page polls. */
 export class ProviderStates {
   private readonly states = new Map<string, ProviderState>();
@@ -51,9 +55,13 @@ export class ProviderStates {
   get({ key, options }: FeedDefinition): ProviderState {
     const previousOffsetMs = this.wallOffsetMs;
     this.wallOffsetMs = Date.now() - performance.now();
-    if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) this.states.clear();
+    if (this.wallOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) {
+      for (const [name, { clock }] of this.states) {
+        this.states.set(name, createProviderState(clock.carryOverSleep(previousOffsetMs - CLOCK_BASE_MS, this.wallOffsetMs - CLOCK_BASE_MS, performance.now() + CLOCK_BASE_MS)));
+      }
+    }
     const name = `${options.scope} ${options.provider ?? key}`;
-    const state = this.states.get(name) ?? { clock: new Clock(), lagSeenAt: new Map(), batchVersions: new BatchVersions(), privateReceipts: new PrivateReceipts() };
+    const state = this.states.get(name) ?? createProviderState(new Clock());
     this.states.set(name, state);
     return state;
   }

@@ -10,6 +10,9 @@ const STEP_TIME = 2000;
 /** How long a feed without a new version waits for a step of the provider's clock to show in a publish time. */
 const MAX_AS_OF_REFUSAL_TIME = 20_000;
 
+/** It is finite because a wrong step of the device's calendar looks like a sleep during which a lag has begun. */
+const SLEEP_FLOOR_LIFETIME = 300_000;
+
 /** Returns the step of the clock that the times of `fetched` need, to keep the contract after those of `previous`. */
 function measureContradiction(contract: Contract, previous: Sample | undefined, fetched: Sample): number {
   if (!previous?.asOf || contract.isUnversioned || fetched.version <= previous.version) return 0;
@@ -38,6 +41,8 @@ export class Clock {
   /** lease.clockFloor: set if a response behind the bound had an older version or repeated its `asOf`, and none has reached the bound since. */
   private isLagShown = false;
   private lastStep: { seenAt: number; acceptedAt: number; size: number } | undefined;
+  /** A lower bound from before a sleep. A Date header is a better witness. */
+  private sleepFloor: { low: number; until: number } | undefined;
 
   /** Takes in a response before `observe` does. `order` is `compareVersions` of `known` and `fetched`. */
   noteLag(known: Sample | undefined, fetched: Sample, order: number, { sentAt, age }: Observation): void {
@@ -59,6 +64,7 @@ export class Clock {
     const width = Math.max(receivedAt - checkedAt, 0);
     const wallOffset = wallClock - receivedAt;
     const drift = (receivedAt - this.sampledAt) / DRIFT_DIVISOR;
+    if (this.sleepFloor && (observation.date || low + Math.min(width, RESOLUTION) >= this.sleepFloor.low)) this.sleepFloor = undefined;
     const isRecent = low >= wallOffset - WALL_CLOCK_TOLERANCE;
     // A bound in the future came from a wrong response, if this one agrees with the device.
     let isWithdrawn = isRecent && this.low > Math.max(low, wallOffset) + WALL_CLOCK_TOLERANCE;
@@ -114,6 +120,22 @@ export class Clock {
 
   /** Returns the upper bound, if there is one. */
   getHigh(now: number): number | undefined {
-    return this.isConfirmed ? this.low + this.width + (now - this.sampledAt) / DRIFT_DIVISOR : undefined;
+    if (!this.isConfirmed) return undefined;
+    const { sleepFloor: floor } = this;
+    const high = this.low + this.width + (now - this.sampledAt) / DRIFT_DIVISOR;
+    return floor && now < floor.until && floor.low > high && floor.low - high <= WALL_CLOCK_TOLERANCE ? floor.low + this.width : high;
+  }
+
+  /**
+   * Returns a clock without samples, for a device whose calendar has stepped from `previousWallOffset` to `wallOffset`.
+   * The provider is no further behind the calendar than it was. If it was ahead, the step may have corrected the calendar.
+   */
+  carryOverSleep(previousWallOffset: number, wallOffset: number, now: number): Clock {
+    const next = new Clock();
+    const hasRecentSample = this.isConfirmed && now - this.sampledAt < SLEEP_FLOOR_LIFETIME;
+    const sampled = hasRecentSample ? { low: this.low - (now - this.sampledAt) / DRIFT_DIVISOR, until: now + SLEEP_FLOOR_LIFETIME } : undefined;
+    const floor = this.sleepFloor && now < this.sleepFloor.until ? this.sleepFloor : sampled;
+    next.sleepFloor = floor && { low: wallOffset + Math.min(floor.low - previousWallOffset, 0), until: floor.until };
+    return next;
   }
 }
