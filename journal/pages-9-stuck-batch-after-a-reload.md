@@ -31,6 +31,8 @@ Its first new version ended the rule. A stored value does not tell when it was l
 
 **Cost.** If two stored versions were withdrawn or forged, the batch is stale until an item changes at least 2 minutes after they were stored.
 
+A replica that has reached the stored versions is refuted by nothing, although it may still lag (K2).
+
 **Why a bound remains.** Until it reaches the stored versions, a replica that is any time behind returns what a current provider does that has withdrawn them. The second must become live, so every rule shows a replica live whose lag exceeds some bound.
 The test of a lag of over 2 minutes is expected to fail. `as_of` or `maxLagMs` tells them apart.
 
