@@ -18,7 +18,7 @@ A side that exceeds either can exceed the limits together with the others, whose
 Seeds 50 to 199 were compared when [relayed links began to become direct](history-relayed-links-after-a-split.md): 11 failed without that, and 17 with it, by up to 49 s in both. The further failures are all in the last splits, and were not traced.
 In seed 51 every version arrives in time, but one feed is not live for the last 36 s.
 
-## Blind batched feeds that stop for minutes (open)
+## Blind batched feeds that stop for minutes (partly fixed)
 
 The [audit](audit-1-runs-at-5bfd440.md) had one without a request for 6 minutes. On the core's test network, with lagging replicas, a rolling restart and two splits, 9 of 40 seeds have one of their 8 feeds without a version for 4 to 7 minutes.
 
@@ -26,7 +26,24 @@ Four were traced, all in the rolling restart. The version's sixth request is mad
 A share under 1 in that time charges the seventh request to a possible other side, and the eighth is kept until 5 minutes after the version was found. The audit's cause may differ.
 
 A feed that has paused has the same inputs. Making the eighth request after 50 s would stop that feed for 10 minutes in place of 5, and omitting the charge would allow a ninth in a real split. Neither was tried.
-`TestBlindBatchedFeedsContinueAfterSplits` is expected to fail.
+
+**Fix** (`batch/lagging_poll.go`). On an endpoint that has shown lagging replicas in the last 10 minutes, the sixth request of such a version waits until it is 4.85 s overdue. That adds no request, and changes no charge.
+
+| 100 seeds | before | after |
+| --- | --- | --- |
+| seeds with a feed that lacks a version for over 4 minutes | 11 | 4 |
+| feeds, of 800, that lack one for over 45 s | 39 | 16 |
+| requests per run | 422 | 422 |
+| most answers with one version | 7 | 6 |
+| time live | 44.4% | 43.8% |
+| seeds with a lease that is too long (K2) | 14 | 14 |
+
+**Cost.** A version that the four early polls miss is found up to 4.85 s later on such an endpoint.
+
+**Test.** `TestBlindBatchedFeedsSeldomStopBehindKnownLaggingReplicas` has no faults, and allows 4 of 48 feeds to stop. Without the fix 12 do, for about 53 s. With it 3 of 192 did in 24 seeds, which were not traced.
+
+**What remains.** In both remaining long stops that were traced, no answer had revealed the lag yet. A longer lag is not covered either. Waiting on every endpoint would delay about a quarter of all such versions, and was not tried.
+`TestBlindBatchedFeedsContinueAfterSplits` is still expected to fail. It now goes on after a seed whose only failure is another one, such as a lease.
 
 ## Other schedules (simulated)
 

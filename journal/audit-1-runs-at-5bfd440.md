@@ -52,4 +52,4 @@ Seed 631 with `--provider-date`, on 8 cores of a busy machine (timers up to 353 
 | --- | --- |
 | `recovery` | 15 of 852 subscriptions were not live in the last 25 s, among them those of two feeds behind caches. |
 | `progress` | One batched feed without timing ended with a version from 276 s of 600. |
-| `wrong_version` | 4 clients followed a batched feed's restarted numbering after up to 46 s, against 25. |
+| `wrong_version` | 4 clients followed a batched feed's restarted numbering after up to 46 s, against 25. The test network has [such delays](audit-1-restarted-numbering-of-a-batch.md). |

@@ -12,3 +12,7 @@ On the core's test network, 35 of 60 seeds had a stopped feed before, and none a
 **Failed attempt.** Without the condition on the share, 1 of 1,000 feeds that stop around a split had 9 requests. With it none of 1,050 had, as none of 1,000 before the fix.
 
 **What remains.** The feed can still stop without `as_of` or publish times, with a lag of over 30 s, or with half of the share or less. Without those times, the answer is that of a paused feed, whose count this side may lack.
+`TestBatchContinuesAfterAnyLaggingAnswersWithAPartialShare` has the three cases, and is expected to fail. Without the paused peers, each passes 15 seeds.
+
+**Second attempt.** With 90 s in place of 30, the first seed that a lag of 40 s stops is 14 in place of 0. None of 600 feeds that stop around a split had over 8 requests with either value.
+It was undone, because it does not close the case, and 600 feeds cannot exclude an excess as rare as the one above. The other two cases need the charge to keep the limit of 8.

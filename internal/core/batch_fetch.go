@@ -270,6 +270,9 @@ func (p *Peer) observeItem(q *request, index int, result *FetchResult, whole *ob
 	if item.Succeed(answer, o.verdict); o.verdict == record.VerdictHeld {
 		whole.verdict = o.verdict
 	}
+	if c := p.findClock(group.clock); c != nil && c.replicas.HasLag(p.now) {
+		item.PostponeOverdueRequest(answer, o.verdict)
+	}
 	if overdueAt := item.Plan.GetOverdueTime(); hasEarlierRun && overdueAt != never && o.verdict.IsAccepted() && group.election.ledger.HasExcess() {
 		// The earlier runs' searches for the phase are not paid yet.
 		item.Postpone(overdueAt)

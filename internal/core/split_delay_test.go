@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -45,10 +46,13 @@ func TestBatchedFeedsAreLiveOnTheLargestSideOfASplit(t *testing.T) {
 func TestBlindBatchedFeedsContinueAfterSplits(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K21 (blind)", "lacked a version for", func(t *testing.T) {
-		for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
+		for seed := range uint64(100) {
 			n := newUnreliableNetwork(t, seed, unreliableSource{timing: record.TimingNone, isBatched: true, isLagging: true})
 			n.runFaults()
-			n.requireLimits(4 * time.Minute)
+			// About 1 seed in 8 has a lease that is too long (K2), which must not end the search.
+			if n.requireLimits(4 * time.Minute); slices.ContainsFunc(n.feeds, func(f *unreliableFeed) bool { return f.maxDelay > 4*time.Minute }) {
+				return
+			}
 		}
 	})
 }

@@ -1,0 +1,135 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// These are the cases of TestBatchContinuesAfterLaggingAnswersWithAPartialShare that batch.Item.isOverdueOnlyByLag excludes.
+// Each stops at the first seed with an outdated feed.
+func TestBatchContinuesAfterAnyLaggingAnswersWithAPartialShare(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		lag time.Duration
+		// laggingFraction of the answers lag for lagDuration, of which the last 18 s have pausedCount of 7 tabs paused.
+		laggingFraction float64
+		lagDuration     time.Duration
+		pausedCount     int
+		hasAsOf         bool
+	}{
+		"without as_of":       {9 * time.Second, 0.5, 31 * time.Second, 2, false},
+		"with a lag of 40 s":  {40 * time.Second, 1, 2 * time.Minute, 2, true},
+		"with half the share": {9 * time.Second, 0.5, 31 * time.Second, 4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, "queue-3", "are over 3 versions behind", func(t *testing.T) {
+				for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
+					n := newSeededTestNetwork(t, seed, 7)
+					s := newBatchedSource(n, countedContracts["declared"], 5)
+					const lagStart, pauseDuration = time.Minute, 18 * time.Second
+					pauseStart := lagStart + test.lagDuration - pauseDuration
+					s.hasClock = true
+					n.respondToBatch = func(items []FetchItem) FetchResult {
+						result := s.buildResponse(items)
+						result.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
+						for index := range result.Items {
+							item, dataAt, period := &result.Items[index], n.now-test.lag, s.feeds[0].period
+							if n.now > lagStart && n.now < pauseStart+pauseDuration && n.random.Float64() < test.laggingFraction {
+								item.Version = uint64(dataAt/period) + 1
+								item.Content, item.AsOf = fmt.Append(nil, item.Version), testEpoch+dataAt.Milliseconds()
+								item.PublishedAt = testEpoch + int64(item.Version-1)*period.Milliseconds()
+							}
+							if !test.hasAsOf {
+								item.AsOf = 0
+							}
+						}
+						return result
+					}
+					for _, tab := range n.tabs[:3] {
+						s.subscribeFeeds(tab, s.feeds)
+					}
+					n.run(pauseStart - n.now)
+					n.pauseTabs(pauseDuration, n.tabs[2:2+test.pausedCount]...)
+					n.run(100 * time.Second)
+					if count := countOutdatedFeeds(n.tabs[0], s.feeds, 3); count > 0 {
+						t.Errorf("seed %d: %d feeds are over 3 versions behind, expected 0", seed, count)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The feed publishes for 13 s of every 183 s for 10 minutes, and then keeps its contract.
+func TestBlindFeedIsPromptSoonAfterRepeatedPauses(t *testing.T) {
+	t.Parallel()
+	for _, isBatched := range []bool{false, true} {
+		t.Run(fmt.Sprint("batched ", isBatched), func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, "quota-cycles", "requests were .* apart", func(t *testing.T) {
+				for seed := uint64(0); seed < 10 && !t.Failed(); seed++ {
+					n := newSeededTestNetwork(t, seed, 3)
+					s := newBatchedSource(n, countedContracts["blind"], 1)
+					feed := s.feeds[0]
+					if s.randomizeIntervals(feed); !isBatched {
+						feed.descriptor.Batch.Limit = 0
+					}
+					for _, tab := range n.tabs {
+						tab.subscribe(feed.descriptor, buildSubscribeOptions(feed.descriptor))
+					}
+					for second := range 600 {
+						if feed.stoppedAt = never; second%183 > 13 {
+							feed.stoppedAt = n.now
+						}
+						n.run(time.Second)
+					}
+					feed.stoppedAt = never
+					resumedAt := n.now
+					// The end of a pause may take 5 minutes to find.
+					n.run(5 * time.Minute)
+					firstIndex := len(n.requestTimes)
+					n.run(5 * time.Minute)
+					times := append(n.requestTimes[firstIndex:len(n.requestTimes):len(n.requestTimes)], n.now)
+					for index, at := range times[1:] {
+						if gap := at - times[index]; gap > 30*time.Second {
+							t.Errorf("seed %d: requests were %v apart %v after the last pause, expected at most 30s", seed, gap, at-resumedAt)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// Each case stops at the first seed in which a watcher lacks a version for over deliveryLimit. The first has the audit's feed.
+func TestWatchersFollowARestartedNumberingOfABatchInTime(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]unreliableSource{
+		"with splits":           {timing: record.TimingDeclared, period: 3 * time.Second, isBatched: true, hasRestarts: true},
+		"without publish times": {timing: record.TimingDeclared, period: 10 * time.Second, isBatched: true, hasRestarts: true, hasNoTimes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.ExpectFailure(t, "audit-1 (wrong_version)", "lacked a version for", func(t *testing.T) {
+				for seed := uint64(0); seed < 100 && !t.Failed(); seed++ {
+					n := newUnreliableNetwork(t, seed, source)
+					if source.hasNoTimes {
+						n.sampleValues(310 * time.Second)
+					} else {
+						n.runFaults()
+					}
+					for index, f := range n.feeds {
+						if f.maxDelay > deliveryLimit {
+							t.Errorf("seed %d: a watcher of feed %d lacked a version for %v, expected at most %v", seed, index, f.maxDelay, deliveryLimit)
+						}
+					}
+				}
+			})
+		})
+	}
+}
