@@ -12,5 +12,6 @@
 
 **Cost.** While logs arrive faster than the feed follows, the tab's reads go to the provider, as without fetchmesh.
 
-**What remains.** If a chain idles after several blocks in quick succession, the refetch for the last can have an earlier one's state. Its test is expected to fail.
+**What remains.** Such a page gets a value only each time that the feed catches up: behind a node that lags by 3 to 4 s, its values were up to 9 s old, against 6 s before the fix of browsers-1.
+If a chain idles after several blocks in quick succession, the refetch for the last can have an earlier one's state. Its test is expected to fail.
 Treating blocks as logs would fix that, but end all sharing for a page that watches the blocks of a fast chain.
