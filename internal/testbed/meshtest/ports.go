@@ -11,7 +11,7 @@ const portRangeSize = 2000
 
 var usedPortCount atomic.Uint32
 
-// FindPortPair returns a loopback port that is free for TCP and UDP, as is the next one, for a server that binds them later.
+// FindPortPair returns a loopback port on which nothing listens, nor on the next one, for a server that binds them later.
 // It takes one of the portRangeSize ports from firstPort, which must differ between packages and lie below the
 // ephemeral ports: the kernel could give a free one of those to another test's socket meanwhile.
 func FindPortPair(t testing.TB, firstPort uint16) uint16 {
@@ -25,13 +25,11 @@ func FindPortPair(t testing.TB, firstPort uint16) uint16 {
 	return 0
 }
 
+// isPortFree must not bind port: a process that a parallel test is starting would keep the closed socket bound until its exec.
 func isPortFree(port uint16) bool {
-	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port).String()
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return false
+	connection, err := net.Dial("tcp", netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port).String())
+	if err == nil {
+		_ = connection.Close()
 	}
-	defer listener.Close()
-	socket, err := net.ListenPacket("udp", address)
-	return err == nil && socket.Close() == nil
+	return err != nil
 }
