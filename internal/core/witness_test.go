@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 func TestGetDoesNotWaitForANewRootToCatchUp(t *testing.T) {
@@ -144,4 +145,32 @@ func TestRootThatHasRelayedAReplacementDoesNotReportTheWithdrawnContentSaved(t *
 	if slices.ContainsFunc(root.events, func(event Event) bool { return event.Kind == EventSaved && event.Version == version }) {
 		t.Errorf("version %d was reported saved for its withdrawn content", version)
 	}
+}
+
+// queue-2. The root cannot know what a replica has stored since its acknowledgement.
+func TestSavedContentIsStillOnEveryHolderThatAcknowledgedIt(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "queue-2", "a replica has only its replacement", func(t *testing.T) {
+		n := newSavedNetwork(t, 1, 5, false, 300)
+		closest := n.listClosestTabs(n.id)
+		root, fast := closest[0], closest[1]
+		f, version := root.peer.feeds.get(n.id), n.waitUntilSaved()+1
+		getDisk(closest[2]).writeDelay = 800 * time.Millisecond
+		n.runUntil("a replica has acknowledged the next version", func() bool {
+			held := f.holding.history.Find(version)
+			return held != nil && slices.Contains(f.holding.history.Get(store.GetID(held)).Holders, fast.peer.id)
+		})
+		n.isHalted, n.isCut = true, func(from, _ *testTab) bool { return from == fast }
+		replacement := *f.holding.history.Find(version)
+		replacement.Revision, replacement.AsOf, replacement.PublishedAt = replacement.Revision+1, replacement.AsOf+1, replacement.PublishedAt+1
+		replacement.Hash[0]++
+		fast.call(func(Time) { fast.peer.storeRecord(fast.peer.feeds.get(n.id), &replacement, fast.peer.now) })
+		n.run(time.Second)
+		isReplaced := fast.peer.feeds.get(n.id).holding.history.Find(version) == &replacement
+		if isReplaced && slices.ContainsFunc(root.events, func(event Event) bool {
+			return event.Kind == EventSaved && event.Version == version && slices.Contains(event.Holders[:], fast.peer.id)
+		}) {
+			t.Errorf("version %d was reported saved, and a replica has only its replacement", version)
+		}
+	})
 }
