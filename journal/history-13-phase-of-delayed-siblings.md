@@ -12,6 +12,7 @@ Using the calendar alone would have taken the shared phase from every device who
 **Test.** `TestDelayedSiblingsDoNotLengthenAPunctualFeedsLease`.
 
 **Cost.** Simulated with 100 tabs and one seed: `mainnet` is 6.4% stale in place of 6.1%, at 1.33 requests per update in place of 1.32. `plain-rpc` is unchanged.
+On real peers with a slow clock, the tester of the fix (a model) saw siblings that appear 4.5 s late live 27 to 69% of the time, in place of 83 to 99%.
 
 ## Slow devices
 
