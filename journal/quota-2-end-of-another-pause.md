@@ -8,7 +8,7 @@
 
 That alone left no request for a wake between 2.5 and 5 minutes, and failed `TestFeedThatResumesWakesTheOthersOfItsProvider`. So a feed with a period or a hint now makes its seventh request after about 215 s in place of 145 s, and a wake can have it until then (`keepsRequestForWake`).
 
-**Why it was not kept.** With the attempts for quota-2 and quota-4 together, `outage` at 300 tabs fails: a blind feed's version has 9 requests, 5 answers and 4 failures. `chargeFailures` always leaves two requests after an outage, and neither attempt changes it, so they probably only expose that. The scenario passes without them.
+**Why it was not kept.** With the attempts for quota-2 and quota-4 together, `outage` at 300 tabs fails: a blind feed's version has 9 requests, 5 answers and 4 failures. `chargeFailures` always leaves two requests after an outage, and neither attempt changes it, so they only expose [that bug](K15-answers-before-a-short-outage.md). Without them the scenario passes with its own seed, but not with seeds 2 and 3.
 
 **Earlier attempts.** Spreading the sixth request too made a lag of 35 s cost 70 s, and failed `TestWaitIsInProportionToTheGap`. The later seventh request kept a feed without version numbers slow for 15 minutes (`TestFeedThatSpeedsUpAgainIsSoonPrompt`), so such a feed keeps its old times.
 

@@ -6,7 +6,7 @@
 
 **Attempt** (`storeLastSplit`, `restoreLastSplit`). A peer writes it to storage every 10 s while it lasts, and at its end. The entry has the key of a ledger and expires like one, after 11 minutes. Its checksum differs, so earlier releases delete it as a damaged ledger.
 
-**Why it was not kept.** With the attempts for quota-2 and quota-4 together, `outage` at 300 tabs fails: a blind feed's version has 9 requests, 5 answers and 4 failures. `chargeFailures` always leaves two requests after an outage, and neither attempt changes it, so they probably only expose that. The scenario passes without them.
+**Why it was not kept.** With the attempts for quota-2 and quota-4 together, `outage` at 300 tabs fails: a blind feed's version has 9 requests, 5 answers and 4 failures. `chargeFailures` always leaves two requests after an outage, and neither attempt changes it, so they only expose [that bug](K15-answers-before-a-short-outage.md). Without them the scenario passes with its own seed, but not with seeds 2 and 3.
 
 **Test.** `TestChargeForASideThatHasLeftOutlastsRestarts` is expected to fail.
 
