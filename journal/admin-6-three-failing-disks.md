@@ -14,3 +14,8 @@
 
 The tester of that fix (a model) filled the disks of 9 of 12 peers, and 6 to 9 of 16 feeds still saved nothing. A root asked its neighbors for theirs only in place of peers without a state directory.
 It now does so for failing storages too, and keeps those links. Test: `TestRootDialsPeersWithStorageWhenItsNeighborsDisksFail`. The tester's script passes.
+
+## calls-2: many failing disks (open)
+
+The next tester (a model) filled 20 of 23 disks, and 3 or 4 of 16 feeds saved nothing; before these fixes none saved. By reading, a neighbor names only its 8 closest routers with storage, and a root takes only its 16 closest,
+and neither knows beforehand whose storage fails. A fix needs that in the hello, and was not tried. `TestRootFindsThreeWorkingDisksAmongManyThatFail` is expected to fail.

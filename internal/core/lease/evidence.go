@@ -425,7 +425,7 @@ func (e *Evidence) getLatestPublication(fetched *record.Record, o *Observation) 
 	var minTime time.Duration
 	switch {
 	case fetched.PublishedAt == 0:
-	case o.Date != 0:
+	case o.Date != 0 && !o.IsDelayed:
 		minTime = toDuration(o.Date) - resolution
 	case !e.hasAdvanced:
 		minTime = toDuration(o.WallClock) - record.WallClockTolerance

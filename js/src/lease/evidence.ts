@@ -418,7 +418,7 @@ export class Evidence {
 
   /** Returns a time at which `fetched` existed, which a calendar can show to be long before its first receipt. */
   private getLatestPublication({ publishedAt }: Sample, { receivedAt, date, wallClock }: Observation): number {
-    const minTime = date ? date - RESOLUTION : this.hasAdvanced && this.contract.isDelayed ? 0 : wallClock - WALL_CLOCK_TOLERANCE;
+    const minTime = date && !this.contract.isDelayed ? date - RESOLUTION : this.hasAdvanced && this.contract.isDelayed ? 0 : wallClock - WALL_CLOCK_TOLERANCE;
     return Math.min(this.publishedBefore, receivedAt - (publishedAt && Math.max(minTime - publishedAt, 0)));
   }
 }
