@@ -23,6 +23,8 @@ const (
 	ledgerChecksumBytes = 8
 	// A batched feed's watcher stores the count of each version until it has seen shortRunIntervalCount intervals.
 	shortRunIntervalCount = 3
+	// minSlowCheckSpan is half of the tolerance within which AddRestoredAnswers matches an estimate to a request.
+	minSlowCheckSpan = 500 * time.Millisecond
 	// ledgerFormatVersion must change with the encoding of a schedule.Ledger, and only then: entries with another are deleted.
 	ledgerFormatVersion = 5
 )
@@ -144,11 +146,21 @@ func (p *Peer) storeRequestCount(f *feed) {
 	if key == 0 || !p.isCountWorthStoring(f, count) {
 		return
 	}
-	ledger := schedule.EstimateLedger(count, min(f.displayedAt, f.notice.checkedAt), f.notice.checkedAt, earlierTimes)
+	answeredAt := p.estimateAnswerTime(f)
+	ledger := schedule.EstimateLedger(count, min(f.displayedAt, answeredAt), answeredAt, earlierTimes)
 	if e := f.election; e != nil && e.record.Compare(f.record) == 0 && e.ledger.CountAnswers(p.now) >= count {
 		ledger = e.ledger
 	}
 	p.writeLedger(f, &ledger, &storedLedger{versionKey: key, dueAt: f.notice.dueAt, report: report})
+}
+
+// estimateAnswerTime returns the time that the fetcher's ledger has for the request of f's notice. After a slow response checkedAt is
+// much earlier, and AddRestoredAnswers would count the estimate and that ledger as different requests.
+func (p *Peer) estimateAnswerTime(f *feed) Time {
+	if f.notice.checkSpan < minSlowCheckSpan || f.descriptor.IsBatched() || f.descriptor.Contract.Timing == record.TimingLongPoll {
+		return f.notice.checkedAt
+	}
+	return min(f.notice.checkedAt+f.notice.checkSpan, p.now)
 }
 
 // listTimesBefore returns the stored requests for the version with versionKey that precede that of f's notice. s may be nil.

@@ -68,11 +68,19 @@ func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool)
 			missing = slices.Delete(missing, index, index+1)
 		}
 	}
+	estimatedUntil := -wire.Never
+	for _, e := range l.entries[:l.entryCount] {
+		if e.isEstimated() {
+			estimatedUntil = max(estimatedUntil, e.at+tolerance)
+		}
+	}
+	// Estimates that include the unanswered requests of other outnumber its answers, and must not absorb the later ones.
+	coversUnanswered := slices.ContainsFunc(other.entries[:other.entryCount], func(e entry) bool { return e.kind == unsettled && e.at <= estimatedUntil })
 	slices.SortStableFunc(missing, func(a, b entry) int { return cmp.Compare(b.at, a.at) })
 	for _, e := range listUnshared(l, other) {
 		switch {
 		case e.isEstimated() && (e.at <= lastAt+tolerance || e.at < l.GetLastAnswerTime()):
-			removeFirst(func(entry) bool { return true })
+			removeFirst(func(e entry) bool { return !coversUnanswered || e.isEstimated() || e.at <= estimatedUntil })
 		case (e.at-lastAt).Abs() <= tolerance && now-l.foundAt >= entryLifetime:
 			// The estimate is of this ledger, some of whose requests have expired since.
 			missing = slices.DeleteFunc(missing, func(e entry) bool { return e.isEstimated() })
@@ -84,12 +92,6 @@ func (l *Ledger) AddRestoredAnswers(other *Ledger, now wire.Time) (isAdded bool)
 	for _, e := range l.entries[:l.entryCount] {
 		if e.kind == unsettled && e.at <= lastAt+tolerance && !other.HasRequest(e.id) {
 			removeFirst(func(e entry) bool { return e.isEstimated() })
-		}
-	}
-	estimatedUntil := -wire.Never
-	for _, e := range l.entries[:l.entryCount] {
-		if e.isEstimated() {
-			estimatedUntil = max(estimatedUntil, e.at+tolerance)
 		}
 	}
 	for _, e := range missing {
