@@ -14,3 +14,6 @@ That alone let one of 24 simulated stopped feeds have a ninth request, which the
 **Tests.** `TestFeedWithoutIntervalsContinuesWhenAllPeersRestartAfterAHang` fails in 23 of 24 cases without the first change. `TestVersionThatEndsAHangKeepsItsLimitAcrossRestarts` fails without the second.
 
 **Cost.** A version with four or more requests keeps its due time over a restart, so the simulated feeds resume up to 32 s after the hang.
+
+**Open.** In 2 of 210 simulated schedules, a feed that stopped with a hang of 20 s had 11 requests for its version, at the same times with and without this fix. The three requests of the hang were apparently not counted after the restart. This was not traced.
+`TestRequestsOfAShortHangCountAfterARestart` is expected to fail.

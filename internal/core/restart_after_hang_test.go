@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
 // startHang makes the provider of s queue all requests for duration, and then answer them with the version of that time.
@@ -58,6 +60,28 @@ func TestVersionThatEndsAHangKeepsItsLimitAcrossRestarts(t *testing.T) {
 		for range 12 {
 			s.network.run(time.Minute)
 			s.network.restartAll(disks, s.descriptor)
+		}
+	})
+}
+
+// In a few schedules, the three requests of a short hang are not counted after the restart.
+func TestRequestsOfAShortHangCountAfterARestart(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "rejoin-3 (limit)", versionLimitFailure, func(t *testing.T) {
+		const hangTime = 20 * time.Second
+		for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
+			n, disks := newSeededTestNetwork(t, seed, 0), newTestDisks(4)
+			s := newStoppableSource(n, Contract{MinInterval: 2 * time.Second, IsUnversioned: seed%2 == 0}, 2*time.Second)
+			n.restartAll(disks, s.descriptor)
+			n.run(45 * time.Second)
+			s.stoppedAt = n.now + hangTime
+			s.startHang(hangTime)
+			n.run(hangTime + 2*time.Second)
+			for range 4 {
+				n.restartAll(disks, s.descriptor)
+				n.run(time.Minute)
+			}
+			s.checkVersionLimit(t)
 		}
 	})
 }
