@@ -25,7 +25,7 @@ A version from the mesh still counts after polling has followed the stuck replic
 
 Its first new version ended the rule. A stored value does not tell when it was last confirmed, so an item that has advanced past a withdrawal looks the same. Its date does bound the lag: a replica that lacks a version stored 10 s ago need only be 10 s behind.
 
-**Fix.** An advance counts only from 2 minutes after the older item was stored. In `mesh` mode it also counts if the item has passed a version that was stored no earlier.
+**Fix.** An advance counts only from 2 minutes after the older item was stored. In `mesh` mode it also counts if the item has passed a version that was stored with it, or a polled one that was stored no earlier.
 
 **Tests.** `pages-9` in `js/test/stuck-replica.test.ts`, `TestRecentlyStoredItemsRefuteAReplicaThatAdvances`.
 

@@ -69,11 +69,12 @@ func areBatchSiblings(a, b *feed) bool {
 // hasAdvanced means that f has replaced a version that the provider returned since the restore, so that the provider is not stuck.
 func (p *Peer) reviewRestoredBatch(f *feed, hasAdvanced bool) {
 	// A replica that lags advances too. It is behind no response whose stored version of f it has passed.
-	passedAt := p.now - maxRestoredLag
-	if lag := f.restoredLag; hasAdvanced && lag != nil && lag.storedAt != 0 && f.displayed.Version > lag.restored.Version {
-		passedAt = max(passedAt, lag.storedAt+sameResponseTolerance)
+	// A version of f that was stored after that response can be from the lagging replica itself.
+	lag := f.restoredLag
+	hasPassedStored := hasAdvanced && lag != nil && lag.storedAt != 0 && f.displayed.Version > lag.restored.Version
+	isRefuted := func(storedAt Time) bool {
+		return (hasAdvanced && p.now-storedAt >= maxRestoredLag) || (hasPassedStored && (storedAt-lag.storedAt).Abs() <= sameResponseTolerance)
 	}
-	isRefuted := func(storedAt Time) bool { return hasAdvanced && storedAt <= passedAt }
 	previousCount := len(p.itemsBehindRestored) + len(p.unsubscribedItems)
 	p.unsubscribedItems = slices.DeleteFunc(p.unsubscribedItems, func(u unsubscribedItem) bool {
 		isReplaced := u.id == f.id && (f.isBehindRestored() || (f.floor == nil && f.displayed != nil && f.displayed.Version >= u.version))

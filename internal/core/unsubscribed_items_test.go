@@ -115,3 +115,16 @@ func TestRecoveredBatchIsLiveSoonAfterItsOlderItemsWereUnsubscribed(t *testing.T
 	b.run(20 * time.Second)
 	b.requireLiveness(3, true, time.Second)
 }
+
+func TestItemStoredFromALaggingReplicaDoesNotEndTheRefutation(t *testing.T) {
+	t.Parallel()
+	b := restoreBehindStuckReplica(t, 3*time.Second)
+	b.versions = append(b.versions, 100)
+	options := SubscribeOptions{Restored: encodeItemRecord(100), RestoredAge: 3 * time.Second, ResolveItem: buildSampledItem}
+	b.ids = append(b.ids, b.tabs[0].subscribe(buildSampledItem("8"), options))
+	b.run(3 * time.Second)
+	for range 8 {
+		b.versions[8]++
+		b.requireLiveness(3, false, 10*time.Second)
+	}
+}
