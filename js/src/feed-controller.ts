@@ -68,6 +68,8 @@ export class FeedController<T> implements EngineSubscriber {
   private meshCandidate: Candidate<T> | undefined;
   private meshStatus: CoreStatus = 'unconfirmed';
   private meshRequestError: Error | undefined;
+  /** Set from a change of credentials that kept the subscription until a request succeeds. One with the previous credentials may be open. */
+  private hasUnconfirmedCredentials = false;
   /** Why the feed has failed in a batch, whichever peer requested it. */
   private itemError: Error | undefined;
   private sourceError: Error | undefined;
@@ -205,6 +207,10 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void {
+    if (status === 'provider_rejected' && this.hasUnconfirmedCredentials) {
+      this.leaveEngine();
+      return this.update();
+    }
     this.meshStatus = status;
     this.itemError = itemError === undefined ? undefined : new Error(itemError);
     if (this.meshCandidate) this.meshCandidate.lease = lease;
@@ -219,6 +225,7 @@ export class FeedController<T> implements EngineSubscriber {
 
   handleRequestFinished(durationMs: number, error: Error | undefined): void {
     this.meshRequestError = error;
+    if (!error) this.hasUnconfirmedCredentials = false;
     this.emitRequest('mesh', durationMs, error);
   }
 
@@ -244,6 +251,7 @@ export class FeedController<T> implements EngineSubscriber {
         this.poller = this.createPoller();
         this.pollOutcome = this.poller.inheritSchedule(poller) ? pollOutcome : undefined;
       }
+      this.hasUnconfirmedCredentials = isSubscriptionKept;
       if (isSubscriptionKept) this.context.engine.updateCredentials(this);
       else this.leaveEngine();
       this.update();
@@ -287,6 +295,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.unsubscribeFromEngine?.();
     this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = undefined;
     this.meshStatus = 'unconfirmed';
+    this.hasUnconfirmedCredentials = false;
   }
 
   private handlePoll(outcome: DirectResult<T> | ProviderError): void {
