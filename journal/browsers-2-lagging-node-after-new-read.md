@@ -13,4 +13,15 @@ The feed that gave the bound is not judged by it, because it has better evidence
 
 **Cost.** If a timestamp was forged or the chain's clock was set back, a tab that changes its set of calls is stale for up to 10 minutes.
 
-**What remains.** After those 10 minutes, and after a reload, the node is one that has always been behind (freshness-7). A sampled chain has no longest interval, so the bound does not show its blocks to be overdue; a test of that is expected to fail.
+**What remains.** After those 10 minutes, and after a reload, the node is one that has always been behind (freshness-7).
+
+## Sampled chains
+
+A sampled chain has no longest interval, so the bound does not show its blocks to be overdue.
+
+**Fix.** A block that replaces another within 5 s shows that the chain is not idle. If it arrives over 7 s old by the bound, nothing is answered for 5 s or until a punctual block. Tests: `browsers-2: from its second block` and the next one.
+
+**Cost.** A node that delivers a backlog to a new set of calls, and then idles, is stale for 5 s more.
+
+**What remains.** The first block of the new set is live until the second arrives, for 2 to 4 s with anvil and 1 s blocks. A current node whose chain has stopped at that block gives the same response, and must be live. Its test is expected to fail.
+For the same reason the lag does not show while blocks arrive over 5 s apart.

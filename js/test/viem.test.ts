@@ -560,6 +560,48 @@ test.fails("reads-1: the refetch for the last of several blocks that the feed la
   expect(await settle(read)).toBe(102n);
 });
 
+/** Refetches on each of 30 blocks of 1 s, with a feed that is `lagBlockCount` behind. Returns each second's notified status, and how long ago the value was replaced. */
+async function refetchOnEachBlock(lagBlockCount: number): Promise<{ status: string; outdatedMs: number }[]> {
+  const { client, reads } = openReads({ mesh: openMesh(), blockTimeMs: 1000 });
+  await settle(client.readContract(supply));
+  await getWorker().display(100, encodeResults(100, 1));
+  let [status, shownBlockNumber] = ['live', 100];
+  reads.subscribe(() => (status = reads.getStatus().status));
+  const samples = [];
+  for (let blockNumber = 101; blockNumber <= 130; blockNumber++) {
+    node.startTime = Date.now() - (blockNumber - 100) * BLOCK_TIME_MS;
+    await settle(client.getBlock());
+    void client.readContract(supply).then((value) => (shownBlockNumber = Number(value)));
+    await advance(400);
+    samples.push({ status, outdatedMs: (blockNumber - shownBlockNumber - 1) * 1000 + 400 });
+    const feedBlockNumber = Math.max(blockNumber - lagBlockCount, 100);
+    await getWorker().display(feedBlockNumber, { ...encodeResults(feedBlockNumber, 1), timestamp: feedBlockNumber });
+    await advance(500);
+  }
+  return samples;
+}
+
+test('reads-1: behind a node that is 4 s late, a read that is refetched on each block is stale while it is over 5 s old', async () => {
+  const samples = await refetchOnEachBlock(4);
+  expect(samples.some(({ outdatedMs }) => outdatedMs > 8000)).toBe(true);
+  expect(samples.map(({ status }) => status)).toEqual(samples.map(({ outdatedMs }) => (outdatedMs > 5000 ? 'stale' : 'live')));
+});
+
+test.for([0, 1, 2])('reads-1: such a read stays live behind a node that is %d s late', async (lagBlockCount) => {
+  expect((await refetchOnEachBlock(lagBlockCount)).filter(({ status }) => status !== 'live')).toEqual([]);
+});
+
+test.fails('wake-4: a refetch on a log every second costs no more requests than without fetchmesh', async () => {
+  const { client } = openReads();
+  await settle(client.readContract(supply));
+  for (let index = 0; index < 20; index++) {
+    node.startTime -= BLOCK_TIME_MS;
+    await settle(client.getLogs());
+    await settle(client.readContract(supply), 900);
+  }
+  expect(node.feedRequests.length + node.providerMethods.filter((method) => method !== 'eth_getLogs').length).toBeLessThanOrEqual(21);
+});
+
 test('reads-4: reads do not wait for an observed block after the chain has gone back', async () => {
   const { client } = openReads({ mesh: openMesh() });
   await settle(client.readContract(supply));
@@ -635,6 +677,25 @@ test.fails('reads-2: the mark is not late although the block that bounds the clo
 
 test.fails('browsers-2: nor is it live on a chain whose blocks are sampled', async () => {
   expect(await (await changeSetBehindNode(24_000, 1000))()).toBe('stale');
+});
+
+test.for([[0, 'live'], [4000, 'live'], [24_000, 'stale']] as const)('browsers-2: from its second block, a sampled chain behind a node that is %d ms late is %s', async ([lagMs, expectedStatus]) => {
+  const deliverBlock = await changeSetBehindNode(lagMs, 1000);
+  await deliverBlock();
+  for (let index = 0; index < 200; index++) expect(await deliverBlock()).toBe(expectedStatus);
+});
+
+test('browsers-2: a sampled chain that idles after late blocks answers again after 5 s', async () => {
+  const { client } = openReads({ mesh: openMesh(), blockTimeMs: 1000 });
+  const displayBlock = (index: number, callCount: number): Promise<void> =>
+    getWorker().display(100 + index, { ...encodeResults(100 + index, callCount), timestamp: node.startTime / 1000 + index }, { leaseMs: 10_000 });
+  await settle(client.readContract(supply));
+  await displayBlock(0, 1);
+  await advance(20_000);
+  await settle(client.readContract(decimals));
+  for (const index of [1, 2]) await displayBlock(index, 2);
+  const read = client.readContract(decimals);
+  expect([await settle(read, 4000), await settle(read, 1250)]).toEqual(['pending', 102n]);
 });
 
 test('a new set of calls follows a chain that has a lower block with a later timestamp', async () => {

@@ -109,7 +109,7 @@ function createActions(client: Client, { allowlist, calls, barrier, timeoutMs }:
   }
 
   function readCall(call: EthereumCall | undefined): Promise<CallAnswer | undefined> {
-    return calls.isExcluded(call) ? Promise.resolve(undefined) : barrier.runSharedRead(fetchHead, (minBlockNumber) => calls.read(call, timeoutMs, minBlockNumber));
+    return calls.isExcluded(call) ? Promise.resolve(undefined) : barrier.runSharedRead(fetchHead, (minBlockNumber) => calls.read(call, timeoutMs, minBlockNumber, barrier.getObservedBlock()));
   }
 
   /** Returns undefined if the read is not public. */

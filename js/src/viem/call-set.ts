@@ -9,6 +9,7 @@ import { BlockClock } from './block-clock.ts';
 import { BlockFloor } from './block-floor.ts';
 import { ExcludedCalls } from './excluded-calls.ts';
 import type { ReadStatus } from './read-status.ts';
+import { RefetchMonitor } from './refetch-monitor.ts';
 import { StaleReadError } from './stale-read-error.ts';
 
 /** New calls are collected for this long, so that the hooks of one render join one feed. */
@@ -92,6 +93,7 @@ export class CallSet {
   private readonly floor: BlockFloor;
   private readonly clock: BlockClock;
   private readonly excludedCalls = new ExcludedCalls();
+  private readonly refetches = new RefetchMonitor(() => this.notifyStatusListeners());
   /** The pending reads and the block watchers. They keep the feeds subscribed. */
   private readonly readers = new Set<() => void>();
   private readonly statusListeners = new Set<() => void>();
@@ -133,12 +135,13 @@ export class CallSet {
 
   /**
    * Answers `call` or, without one, the block number, from `earliestBlockNumber` or later unless the chain goes back. Resolves with undefined if the call is
-   * or becomes excluded. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`.
+   * or becomes excluded. Rejects with a StaleReadError if a feed fails, or after `timeoutMs`. `observedBlockNumber`, the highest block that the application has seen or else -1, affects only the status.
    */
-  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number): Promise<CallAnswer | undefined> {
+  read(call: EthereumCall | undefined, timeoutMs: number, earliestBlockNumber: number, observedBlockNumber: number): Promise<CallAnswer | undefined> {
     const key = getKey(call);
     const initialBlockNumber = this.getBlockNumber() ?? this.floor.getBlockNumber();
     const { withdrawalCount } = this;
+    const endRead = this.refetches.beginRead(key, observedBlockNumber);
     return new Promise((resolve, reject) => {
       const trySettle = (isTimedOut: boolean): void => {
         const isExcluded = this.isExcluded(call);
@@ -148,6 +151,7 @@ export class CallSet {
         if (!isExcluded && !answer && !isTimedOut && (!state.error || this.regroupTimer !== undefined || this.isControlPending())) return;
         clearTimeout(timer);
         removeReader();
+        endRead(answer?.blockNumber);
         if (answer || isExcluded) resolve(answer);
         else reject(new StaleReadError(state));
       };
@@ -202,7 +206,7 @@ export class CallSet {
   private computeStatus(): ReadStatus {
     if (this.members.size === 0) return { status: 'idle' };
     const answeredKeys = [...this.members].filter(([, { isAnswered }]) => isAnswered).map(([key]) => key);
-    const staleKey = answeredKeys.find((key) => !this.findAnswer(key));
+    const staleKey = answeredKeys.find((key) => !this.findAnswer(key) || this.refetches.isOverdue(key));
     if (answeredKeys.length > 0 && staleKey === undefined) return { status: 'live' };
     const { staleReason, error } = this.getCurrentState(staleKey ?? BLOCK_NUMBER_KEY);
     if (error) return { status: 'error', error };
@@ -380,11 +384,13 @@ export class CallSet {
     });
     // Until the next regroup, the feeds are those of an outdated set.
     if (this.regroupTimer === undefined) this.excludeFailingCalls();
+    const checkedAt = performance.now();
     const blockNumber = this.getBlockNumber();
     const isNewBlock = blockNumber !== undefined && blockNumber !== this.lastBlockNumber;
     clearTimeout(this.overdueTimer);
-    const { overdueAt } = this.clock;
+    const { overdueAt, laggingUntil } = this.clock;
     if (blockNumber !== undefined && overdueAt < Infinity) this.overdueTimer = setTimeout(() => this.handleChange(), Math.ceil(overdueAt - performance.now()));
+    else if (laggingUntil > checkedAt) this.overdueTimer = setTimeout(() => this.handleChange(), Math.ceil(laggingUntil - checkedAt));
     if (isNewBlock) {
       this.lastBlockNumber = blockNumber;
       this.blockCount++;
@@ -394,6 +400,10 @@ export class CallSet {
     if (isNewBlock) this.removeIdleMembers(IDLE_BLOCK_COUNT);
     if (hasFailure && isFailureCheck) this.removeIdleMembers(0);
     if (hasFailure) this.scheduleFailureCheck();
+    this.notifyStatusListeners();
+  }
+
+  private notifyStatusListeners(): void {
     for (const listener of [...this.statusListeners]) callListener(listener, undefined);
   }
 

@@ -35,6 +35,7 @@ export class ReceiptBarrier {
   private readonly providerBlocks = new RecentBlocks();
   /** The results of `getBlockNumber` that came from the provider. */
   private readonly returnedBlocks = new RecentBlocks();
+  private readonly observedBlocks = new RecentBlocks();
   private bypassedReadCount = 0;
   /** The `bypassedReadCount` that `providerBlocks` accounts for. */
   private coveredReadCount = 0;
@@ -65,6 +66,12 @@ export class ReceiptBarrier {
     const isFeedBehind = liveBlockNumber < minBlockNumber && blockNumber > minBlockNumber;
     if (isLog && (isFeedBehind || (liveBlockNumber < blockNumber && this.isBlocking()))) this.receiptBlocks.add(blockNumber);
     else if (!isFeedBehind) this.providerBlocks.add(blockNumber);
+    this.observedBlocks.add(blockNumber);
+  }
+
+  /** Returns the highest recent block of `addObservedBlock`, or -1. */
+  getObservedBlock(): number {
+    return this.observedBlocks.getHighest();
   }
 
   /** Takes in a result of `getBlockNumber` that came from the provider. */
@@ -81,6 +88,7 @@ export class ReceiptBarrier {
   handleWithdrawal(): void {
     this.providerBlocks.clear();
     this.returnedBlocks.clear();
+    this.observedBlocks.clear();
   }
 
   isBlocking(): boolean {
