@@ -25,5 +25,12 @@
 **Cost.** The Worker reads one row per subscription. Content that has returned to the stored one while the peer was away is stale until it changes, as in polling, if the contract has a longest interval.
 If the provider postpones a hint after the page has stored it, a later page in `mesh` mode shows that version stale.
 
-**What remains.** On entering `mesh` mode the limit leaves out polled content that has a publish time and no version, and a row with a hint that an earlier release wrote.
-Later publications of the same content reach the page only as leases, so a limit would keep a healthy feed stale. The publish time itself shows the delay if the provider sends `Date`. A test of the page's part is expected to fail.
+## Polled content with a publish time and no version
+
+Later publications of the same content can reach the page only as leases, so a lasting limit would keep a healthy feed stale.
+
+**Fix.** The limit applies while the mesh's record has the polled publish time, and its lease ends within 6 s of the record's arrival. Any later lease ends the limit. Tests: the last two `tabs-10` in `js/test/stuck-replica.test.ts`.
+
+**Cost.** If such content has been republished and the mesh still has the earlier record, it is stale for up to 6 s more on entering `mesh` mode.
+
+**What remains.** The limit leaves out a polled row with a hint and a publish time that an earlier release wrote, because that row lacks the hint.

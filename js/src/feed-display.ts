@@ -16,6 +16,9 @@ import type { FeedDefinition, Reading } from './sources/feed-definition.ts';
 import type { FeedValue, Origin } from './types.ts';
 import type { Entry, StoredEntry } from './value-store.ts';
 
+/** The most by which the evidence of a record's first lease is taken to follow the record's arrival. */
+const FIRST_LEASE_TOLERANCE_MS = 1000;
+
 export type Transport = 'direct' | 'mesh';
 
 /** The newest version that one transport has delivered. */
@@ -150,9 +153,15 @@ export class FeedDisplay<T> {
     const { lastEntry: last, storedAt, feed } = this;
     if (!last || last.asOf || storedAt === undefined || this.isNewFromMesh) return Infinity;
     // The page knows neither a record's hint nor the later publish times of the same content, which reach it only as leases.
-    if (last.publishedAt && (!feed.isVersioned || (feed.contract.timing === 'hint' && !last.nextAt))) return Infinity;
+    if (last.publishedAt && ((!feed.isVersioned && this.mayBeRepublished(last.publishedAt)) || (feed.contract.timing === 'hint' && !last.nextAt))) return Infinity;
     const sample = dropRefutedTimes(feed.contract, { ...toSample(last), nextAt: last.nextAt ?? 0 });
     return getReceiptLimit(feed.contract, sample, storedAt) + FRESHNESS_BOUND_MS - Date.now();
+  }
+
+  /** Reports whether the mesh's confirmation has a later time than `publishedAt`, or a lease that outlasts the first one of its record. */
+  private mayBeRepublished(publishedAt: number): boolean {
+    const { mesh } = this.confirmations;
+    return mesh?.entry.publishedAt !== publishedAt || getEvidenceTime(mesh) > (mesh.receivedAt ?? -Infinity) + FIRST_LEASE_TOLERANCE_MS;
   }
 
   /** Returns `storedAt` if `entry` is the polled or restored entry again, which a private feed or a new round of the mesh stores anew. */

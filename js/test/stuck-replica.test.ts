@@ -400,7 +400,7 @@ test.fails('tabs-5: a private batch stays refuted for over 2 minutes after its o
   expect(mesh.getState(feeds[0] as Feed<number>).status).toBe('stale');
 });
 
-test.fails('tabs-10: overdue polled content with a publish time and no version is not live in the mesh', async () => {
+test('tabs-10: overdue polled content with a publish time and no version is not live in the mesh', async () => {
   const publishedAt = Date.now();
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, time: publishedAt }));
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, response: RESPONSES['publish times'], timing: OVERDUE_TIMING })];
@@ -410,4 +410,19 @@ test.fails('tabs-10: overdue polled content with a publish time and no version i
   const states = await watchFeed(openMesh({ mode: 'mesh' }), feed);
   await getWorker().display(Date.now(), 100, { publishedAt });
   expect(listLive(states)).toEqual([]);
+});
+
+test.for(['a record', 'a lease'])('tabs-10: a later publication of that content is live if the mesh delivers it as %s', async (form) => {
+  const publishedAt = Date.now();
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: 100, time: publishedAt }));
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, response: RESPONSES['publish times'], timing: OVERDUE_TIMING })];
+  await watchFeed(mesh, feed);
+  await advance(15_000);
+  mesh.close();
+  const states = await watchFeed(openMesh({ mode: 'mesh' }), feed);
+  await getWorker().display(Date.now(), 100, { publishedAt: form === 'a record' ? Date.now() : publishedAt });
+  await advance(2000);
+  if (form === 'a lease') getWorker().send({ type: 'freshness', handle: getWorker().getHandle(), status: 'live', leaseMs: 5000, sentAtWallMs: Date.now() });
+  await advance(100);
+  expect(states.at(-1)).toMatch(/^live/);
 });
