@@ -13,5 +13,5 @@ It ends with a response that reaches it or has a `Date`, and a neighbor's report
 
 **Cost.** If a device's clock is wrongly set forward by under a minute, a feed without `Date` whose clock no neighbor reports is stale for 5 minutes.
 
-**Why a limit remains.** That step and a sleep during which a lag of the same size begins give the same clocks and responses. The first must become live, so after 5 minutes the second does too, as a node that has always been behind (freshness-7).
+**Why a limit remains.** That step and a sleep during which a lag of the same size begins give the same clocks and responses. The first must become live, so after 5 minutes the second does too, as a node that has always been behind (freshness-7). A test in `js/test/freshness.test.ts` is expected to fail.
 A feed without `as_of` has no such bound to carry over.

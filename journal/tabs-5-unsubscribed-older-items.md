@@ -14,7 +14,8 @@ Cost: those items count toward `batch.limit` until the provider has caught up or
 
 **What remains.** The limit of about 2 minutes holds where the items are not requested again:
 
-- A private item, whose user may have signed out. Its test is expected to fail.
+- A private item. Its test is expected to fail. Without a request for it, a stuck replica and a recovered provider at rest give the same responses, so a longer limit only keeps the second stale for longer.
+  A request is no option either: the library cannot see a change of a cookie, so it would ask for one user's item in the next user's session.
 - A batch that had no listener for a second. It is then like one of a tab that never had those items (K2).
 - `mesh` mode and native peers. Keeping the items subscribed there was not tried: only the fetcher's group knows that an item is older, unless it is behind a stored value, so it takes a change of the protocol.
   `TestStuckReplicaIsNotLiveLongAfterItsOlderItemsWereUnsubscribed` is expected to fail.

@@ -246,3 +246,15 @@ test.for([
   if (expectedStatus === 'stale') await advance(290_000);
   expect(mesh.getState(feed).status).toBe('live');
 });
+
+test.fails('oracle-1: a lag that began during a sleep is still stale after 5 minutes', async () => {
+  let lagMs = 0;
+  const fetch = (): Promise<Response> => Promise.resolve(Response.json({ version: Date.now() - lagMs, price: 100, time: Date.now() - lagMs }));
+  const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ fetch, pollIntervalMs: 2000, response: { content: 'price', version: 'version', asOf: 'time' } })];
+  await watchFeed(mesh, feed);
+  await advance(11_000);
+  lagMs = 25_000;
+  vi.setSystemTime(Date.now() + 25_000);
+  await advance(310_000);
+  expect(mesh.getState(feed).status).toBe('stale');
+});
