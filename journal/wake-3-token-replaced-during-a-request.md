@@ -6,11 +6,10 @@
 
 **Cause.** A change of headers no longer restarts the subscription, which had aborted the request.
 
-**Fix.** The first rejection after such a change restarts the subscription and is not shown, unless a request has succeeded in between.
+**Fix.** The Worker reports a request that is open at the change, and the page then restarts the subscription, unless the feed is batched.
 
-**Tests.** `wake-3` in `js/test/credentials.test.ts`.
+**Failed attempt.** A restart after the first rejection: the core kept the rejection, and the error lasted for 5 s.
 
-**Cost.** If the new token is wrong, the error shows one request later.
+**Tests.** `wake-3` in `js/test/credentials.test.ts` and `js/test/wasm-conformance.test.ts`.
 
-**What remains.** A request without a response lasts until its timeout, as it would without the change. Its test is expected to fail.
-The page learns late which requests the Worker has open, and a restart for every change was the worse bug.
+**Cost.** A change of headers during a request discards the feed's election, as every change once did.

@@ -68,8 +68,6 @@ export class FeedController<T> implements EngineSubscriber {
   private meshCandidate: Candidate<T> | undefined;
   private meshStatus: CoreStatus = 'unconfirmed';
   private meshRequestError: Error | undefined;
-  /** Set from a change of credentials that kept the subscription until a request succeeds. One with the previous credentials may be open. */
-  private hasUnconfirmedCredentials = false;
   /** Why the feed has failed in a batch, whichever peer requested it. */
   private itemError: Error | undefined;
   private sourceError: Error | undefined;
@@ -207,10 +205,6 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void {
-    if (status === 'provider_rejected' && this.hasUnconfirmedCredentials) {
-      this.leaveEngine();
-      return this.update();
-    }
     this.meshStatus = status;
     this.itemError = itemError === undefined ? undefined : new Error(itemError);
     if (this.meshCandidate) this.meshCandidate.lease = lease;
@@ -223,9 +217,15 @@ export class FeedController<T> implements EngineSubscriber {
     this.publishState();
   }
 
+  handleOutdatedRequest(): void {
+    // The end of a subscription aborts its request, unless that is a batch.
+    if (this.feed.format.batch) return;
+    this.leaveEngine();
+    this.update();
+  }
+
   handleRequestFinished(durationMs: number, error: Error | undefined): void {
     this.meshRequestError = error;
-    if (!error) this.hasUnconfirmedCredentials = false;
     this.emitRequest('mesh', durationMs, error);
   }
 
@@ -251,7 +251,6 @@ export class FeedController<T> implements EngineSubscriber {
         this.poller = this.createPoller();
         this.pollOutcome = this.poller.inheritSchedule(poller) ? pollOutcome : undefined;
       }
-      this.hasUnconfirmedCredentials = isSubscriptionKept;
       if (isSubscriptionKept) this.context.engine.updateCredentials(this);
       else this.leaveEngine();
       this.update();
@@ -295,7 +294,6 @@ export class FeedController<T> implements EngineSubscriber {
     this.unsubscribeFromEngine?.();
     this.unsubscribeFromEngine = this.meshCandidate = this.sourceError = undefined;
     this.meshStatus = 'unconfirmed';
-    this.hasUnconfirmedCredentials = false;
   }
 
   private handlePoll(outcome: DirectResult<T> | ProviderError): void {

@@ -341,33 +341,19 @@ test.for([
   expect(worker.getHandle() === handle).toBe(status === 'live');
 });
 
-/** Replaces the token of a live feed of the mesh while the Worker has a request open. Returns the function that reads the feed's status. */
-async function replaceTokenDuringRequest(): Promise<() => string> {
+test('wake-3: a feed of the mesh restarts if a request with its previous token is open', async () => {
   const declareFeed = (user: string): Feed<string> => httpSource<string>({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices', headers: { Authorization: user } });
   const mesh = openMesh({ mode: 'mesh' });
   const unsubscribe = mesh.subscribe(declareFeed('alice'), () => undefined);
   await advance(100);
-  await getWorker().display(1, 'price');
-  getWorker().send({ type: 'fetch_sent', request: 1, handle: getWorker().getHandle() });
+  const worker = getWorker();
+  const handle = worker.getHandle();
+  await worker.display(1, 'price');
   unsubscribe();
   mesh.subscribe(declareFeed('bob'), () => undefined);
   await advance(100);
-  return () => mesh.getState(declareFeed('bob')).status;
-}
-
-test('wake-3: a rejection that may be for the previous token restarts the feed, and the next one is its error', async () => {
-  const getStatus = await replaceTokenDuringRequest();
-  const statuses = [];
-  for (let index = 0; index < 2; index++) {
-    getWorker().send({ type: 'freshness', handle: getWorker().getHandle(), status: 'provider_rejected', leaseMs: 0, sentAtWallMs: Date.now() });
-    await advance(100);
-    statuses.push(getStatus());
-  }
-  expect([statuses[0] === 'error', statuses[1], getWorker().findMessages('unsubscribe').length]).toEqual([false, 'error', 1]);
-});
-
-test.fails('wake-3: a request with the previous token that gets no response is aborted', async () => {
-  await replaceTokenDuringRequest();
-  await advance(3000);
-  expect(getWorker().findMessages('unsubscribe')).toHaveLength(1);
+  worker.send({ type: 'request_outdated', handle });
+  expect(worker.findMessages('unsubscribe')).toEqual([{ type: 'unsubscribe', handle }]);
+  expect(worker.getHandle()).not.toBe(handle);
+  expect(worker.findMessages('subscribe').at(-1)?.document).toContain('bob');
 });

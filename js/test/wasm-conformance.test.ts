@@ -101,6 +101,26 @@ test('a second subscribe with the same handle replaces the headers of the next r
   expect(httpRequest.headers.flat()).toContain('bob');
 });
 
+test('wake-3: a second subscribe reports a request only while it is open', { timeout: 30_000 }, async () => {
+  const handle = nextHandle++;
+  const subscribeAs = async (user: string): Promise<boolean> => {
+    const { document } = getDefinition(declareFeed({ key: 'replaced', scope: 'private', url: 'https://api.test/', headers: { Authorization: user }, timing: { mode: 'sampled', periodMs: 60_000 } }));
+    messages.length = 0;
+    driver.handleMessage({ type: 'subscribe', handle, document, parameters: '{}', restored: undefined });
+    await waitForTask();
+    return findMessage('request_outdated')?.handle === handle;
+  };
+  const reports = [await subscribeAs('alice')];
+  const { request } = await vi.waitUntil(() => findMessage('fetch'), { timeout: 10_000, interval: 2 });
+  reports.push(await subscribeAs('bob'));
+  driver.handleMessage({ type: 'response', request, status: 200, headers: '', body: new TextEncoder().encode('1') });
+  await waitForTask();
+  if (findMessage('check_content')) driver.handleMessage({ type: 'content_accepted', request });
+  reports.push(await subscribeAs('carol'));
+  driver.handleMessage({ type: 'unsubscribe', handle });
+  expect(reports).toEqual([false, true, false]);
+});
+
 // A private feed is fetched at once and alone. Each has its own key, so that no backoff is shared.
 const declarePrivateFeed = (source: object, parameters = {}): Feed<unknown> => declareFeed({ ...source, key: `source-${nextHandle++}`, scope: 'private' }, parameters);
 

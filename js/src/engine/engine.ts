@@ -50,6 +50,8 @@ export interface EngineSubscriber extends RequestOwner {
   /** Applies to the last record. `lease` is set if `status` is `live`, and `itemError` if the feed has failed in a batch. */
   handleFreshness(status: CoreStatus, lease: Deadline | undefined, itemError: string | undefined): void;
   handleInvalidSource(error: Error): void;
+  /** Called after `updateCredentials` if a request with the previous credentials is open. */
+  handleOutdatedRequest(): void;
 }
 
 interface PendingGet {
@@ -355,6 +357,8 @@ export class Engine {
       }
       case 'subscription_failed':
         return subscriber?.handleInvalidSource(new Error(message.message));
+      case 'request_outdated':
+        return subscriber?.handleOutdatedRequest();
       case 'get_failed':
         return this.gets.get(message.handle)?.finish(message.message ? new Error(message.message) : undefined);
       case 'preconnect':

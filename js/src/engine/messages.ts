@@ -87,6 +87,8 @@ export type WorkerMessage =
   | RequestCommand
   | { type: 'record'; handle: number; entry: Entry; origin: Origin; isStored?: boolean }
   | { type: 'freshness'; handle: number; status: CoreStatus; itemError?: string; leaseMs: number; sentAtWallMs: number }
+  /** Answers a second `subscribe` while a request with the previous credentials is open. */
+  | { type: 'request_outdated'; handle: number }
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
   | { type: 'preconnect'; handle: number }
   | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint }

@@ -83,6 +83,7 @@ export class Driver {
     switch (message.type) {
       case 'subscribe':
         this.requests.setBaseUrl(message.handle, message.workerBaseUrl);
+        if (this.requests.hasOpenRequest(message.handle)) this.outbox.post({ type: 'request_outdated', handle: message.handle });
         return peer.call('subscribe', [message.handle, message.restoredEpoch ?? 0, message.restoredAgeMs ?? 0], message.document, message.parameters, message.restored ?? '');
       case 'set_storage_key':
         return this.outbox.setStorageKey(message.handle, message.storageKey);

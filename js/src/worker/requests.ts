@@ -21,6 +21,8 @@ export class Requests {
   /** The page's base URL, by the handle of each subscription whose requests the Worker sends. */
   private readonly baseUrls = new Map<number, string>();
   private readonly sent = new Map<number, SentRequest>();
+  /** The handle of each open request, whichever thread has sent it. */
+  private readonly handlesByRequest = new Map<number, number>();
   private readonly outbox: Outbox;
   private readonly report: (report: RequestReport) => void;
 
@@ -34,8 +36,13 @@ export class Requests {
     else this.baseUrls.set(handle, baseUrl);
   }
 
+  hasOpenRequest(handle: number): boolean {
+    return [...this.handlesByRequest.values()].includes(handle);
+  }
+
   start(command: Extract<RequestCommand, { type: 'fetch' }>): void {
     const { request, handle, httpRequest, isStream } = command;
+    this.handlesByRequest.set(request, handle);
     const baseUrl = this.baseUrls.get(handle);
     if (baseUrl === undefined || this.isCapped) return this.outbox.post(command);
     const abortController = new AbortController();
@@ -53,6 +60,7 @@ export class Requests {
   }
 
   finish(request: number, message: string): void {
+    this.handlesByRequest.delete(request);
     const sent = this.sent.get(request);
     if (!sent) return this.outbox.post({ type: 'finish_fetch', request, message });
     this.sent.delete(request);
