@@ -8,4 +8,4 @@
 
 **To try.** Do not send the seventh request while the provider's other feeds fail. One would then remain for the recovery, and one for the middle of the window.
 
-**Test.** `TestPausedFeedIsRequestedEveryFiveMinutesAfterItsProviderRecovers` is expected to fail.
+**Tests.** [quota-2](quota-2-end-of-another-pause.md) moved the seventh request past that outage, so `TestPausedFeedIsRequestedEveryFiveMinutesAfterItsProviderRecovers` passes. The bug remains for an outage 70 s later: `TestPausedFeedIsRequestedEveryFiveMinutesAfterItsSeventhRequestFails` is expected to fail.

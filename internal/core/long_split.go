@@ -1,10 +1,15 @@
 package core
 
 import (
+	"bytes"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/batch"
 	"github.com/fetchmesh/fetchmesh/internal/core/schedule"
+	"github.com/fetchmesh/fetchmesh/internal/core/store"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
 )
 
 // The other side of a split can leave with its ledger. A version that has stopped during the split is therefore charged
@@ -15,12 +20,18 @@ const (
 	minLongSplitTime = 40 * time.Second
 	// splitDetectionTime is how much later than other peers this one can see a split begin or end.
 	splitDetectionTime = 4 * time.Second
+	// splitWriteInterval separates the writes of a split that has not ended.
+	splitWriteInterval = 10 * time.Second
+	// lastSplitID stands for a feed in the key of the stored split. Earlier releases delete that entry as a damaged ledger.
+	lastSplitID FeedID = 1
 )
 
 // splitHistory holds the times in which the peer's component had a small share.
 type splitHistory struct {
 	// current is zero unless the share is under batch.SplitShare, and last is zero until one has lasted for minLongSplitTime.
 	current, last schedule.Split
+	// storedEndedAt is the EndedAt of the split in storage.
+	storedEndedAt Time
 }
 
 // update is called once per tick. A peer without a share has paused or is isolated, which tells it nothing about the sides.
@@ -45,4 +56,42 @@ func (p *Peer) getLastSplitEnd(f *feed) Time {
 		return p.now
 	}
 	return f.election.ledger.GetSplitLimitEnd(&f.descriptor.Contract, p.share.splits.last)
+}
+
+// computeSplitChecksum differs from the checksum of a ledger with the same body.
+func computeSplitChecksum(body []byte) []byte { return computeLedgerChecksum(store.Key{}, body) }
+
+// storeLastSplit writes the last long split if it has changed, so that its charge outlasts a restart. The entry expires like a ledger.
+func (p *Peer) storeLastSplit() {
+	h := &p.share.splits
+	if h.last.Share == 0 || h.last.EndedAt == h.storedEndedAt || p.options.Storage == nil || p.options.IsReceiveOnly ||
+		(h.current.Share != 0 && h.last.EndedAt < h.storedEndedAt+splitWriteInterval) {
+		return
+	}
+	h.storedEndedAt = h.last.EndedAt
+	var w wire.Writer
+	w.PutVarint(p.getWallClock() - (p.now - h.last.EndedAt).Milliseconds())
+	w.PutDuration(h.last.EndedAt - h.last.StartedAt)
+	w.PutUint64(math.Float64bits(h.last.Share))
+	p.storedLedgers.put(lastSplitID, &storedLedger{expiresAt: h.last.EndedAt + electionLifetime})
+	p.store.PutEntry(store.Entry{Key: buildLedgerKey(lastSplitID), Value: slices.Concat(computeSplitChecksum(w.Bytes), w.Bytes)})
+}
+
+// restoreLastSplit takes in the value that storeLastSplit wrote.
+func (p *Peer) restoreLastSplit(value []byte) {
+	r, h := wire.Reader{Bytes: value}, &p.share.splits
+	checksum := r.GetRaw(ledgerChecksumBytes)
+	isIntact := bytes.Equal(checksum, computeSplitChecksum(r.Bytes))
+	age := p.getWallClock() - r.GetVarint()
+	split := schedule.Split{EndedAt: p.now - time.Duration(age)*time.Millisecond}
+	split.StartedAt, split.Share = split.EndedAt-r.GetDuration(), math.Float64frombits(r.GetUint64())
+	switch {
+	case h.last.Share != 0 && (!isIntact || h.last.EndedAt >= split.EndedAt):
+	// After the wall clock has gone back, the split would cover requests that followed it.
+	case !isIntact || r.HasFailed || age < 0 || age >= electionLifetime.Milliseconds():
+		p.storedLedgers.put(lastSplitID, &storedLedger{})
+	default:
+		h.last, h.storedEndedAt = split, split.EndedAt
+		p.storedLedgers.put(lastSplitID, &storedLedger{expiresAt: split.EndedAt + electionLifetime})
+	}
 }

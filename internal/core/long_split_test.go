@@ -96,13 +96,11 @@ func checkCountAfterSplitWithDisks(t *testing.T, seed uint64, contract Contract,
 // quota-4.
 func TestChargeForASideThatHasLeftOutlastsRestarts(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "quota-4", versionLimitFailure, func(t *testing.T) {
-		for seed := range uint64(4) {
-			for _, contract := range []Contract{countedContracts["declared"], countedContracts["blind"]} {
-				checkCountAfterSplitWithDisks(t, seed, contract, false, true)
-			}
+	for seed := range uint64(4) {
+		for _, contract := range []Contract{countedContracts["declared"], countedContracts["blind"]} {
+			checkCountAfterSplitWithDisks(t, seed, contract, false, true)
 		}
-	})
+	}
 }
 
 // No answer has shown the stop when the share returns, and without a request none can.

@@ -24,28 +24,39 @@ func TestBlindFeedKeepsItsLimitIfAHangStartsEarlyInItsPause(t *testing.T) {
 	})
 }
 
-// The recovery of the provider's other feed prompts the last request of the paused version.
+// checkGapsAfterRecovery runs outage during the pause of one of a provider's two feeds.
+func checkGapsAfterRecovery(t *testing.T, outage outageInPause) {
+	for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
+		n := newSeededTestNetwork(t, seed, 3)
+		s := newFastDeclaredSource(n)
+		healthy, respondPaused := *s.descriptor, n.respond
+		healthy.Name = "healthy"
+		n.respond = func(descriptor *Descriptor) FetchResult {
+			if descriptor.Name != healthy.Name {
+				return respondPaused(descriptor)
+			}
+			version := n.getVersion(descriptor)
+			return FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
+		}
+		n.subscribeAll(s.descriptor)
+		n.subscribeAll(&healthy)
+		n.run(time.Minute)
+		recoveredAt := outage.start(s)
+		n.run(outage.delay + outage.duration + 370*time.Second)
+		s.checkRequestGaps(t, recoveredAt)
+	}
+}
+
+// The outage ends before the seventh request of the paused version.
 func TestPausedFeedIsRequestedEveryFiveMinutesAfterItsProviderRecovers(t *testing.T) {
 	t.Parallel()
+	checkGapsAfterRecovery(t, outageInPause{70 * time.Second, 100 * time.Second, false})
+}
+
+// The seventh request fails, and the recovery of the provider's other feed prompts the last request of the paused version.
+func TestPausedFeedIsRequestedEveryFiveMinutesAfterItsSeventhRequestFails(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "final-6 (recovery)", "no request was made for", func(t *testing.T) {
-		for seed := uint64(0); seed < 8 && !t.Failed(); seed++ {
-			n := newSeededTestNetwork(t, seed, 3)
-			s := newFastDeclaredSource(n)
-			healthy, respondPaused := *s.descriptor, n.respond
-			healthy.Name = "healthy"
-			n.respond = func(descriptor *Descriptor) FetchResult {
-				if descriptor.Name != healthy.Name {
-					return respondPaused(descriptor)
-				}
-				version := n.getVersion(descriptor)
-				return FetchResult{Version: version, Content: fmt.Append(nil, version), AsOf: testEpoch + n.now.Milliseconds()}
-			}
-			n.subscribeAll(s.descriptor)
-			n.subscribeAll(&healthy)
-			n.run(time.Minute)
-			recoveredAt := outageInPause{70 * time.Second, 100 * time.Second, false}.start(s)
-			n.run(9 * time.Minute)
-			s.checkRequestGaps(t, recoveredAt)
-		}
+		checkGapsAfterRecovery(t, outageInPause{140 * time.Second, 100 * time.Second, false})
 	})
 }

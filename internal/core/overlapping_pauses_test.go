@@ -1,9 +1,11 @@
 package core
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
 
@@ -51,11 +53,15 @@ func checkOverlappingPauses(t *testing.T, contract Contract, isBatched bool, sta
 // quota-2.
 func TestEndOfAnotherPauseLeavesTheReservedRequest(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "quota-2", "no request was made for", func(t *testing.T) {
+	for name, contract := range map[string]Contract{"declared": {Timing: record.TimingDeclared, Period: 4 * time.Second}, "blind": countedContracts["blind"], "default": {}} {
 		for _, isBatched := range []bool{false, true} {
-			checkOverlappingPauses(t, countedContracts["declared"], isBatched, 30*time.Second, 100*time.Second)
+			for _, startDelay := range []time.Duration{30 * time.Second, time.Minute} {
+				t.Run(fmt.Sprint(name, " batched ", isBatched, " ", startDelay), func(t *testing.T) {
+					checkOverlappingPauses(t, contract, isBatched, startDelay, 100*time.Second)
+				})
+			}
 		}
-	})
+	}
 }
 
 // Until the request is made, this has the same inputs as a pause of the whole provider, whose end must wake the feed.

@@ -59,6 +59,7 @@ func (p *Peer) reportRestored(f *feed) {
 
 // startDueWrite runs after a call's packets have left, so that storage never delays them.
 func (p *Peer) startDueWrite() {
+	p.storeLastSplit()
 	p.removeExpiredLedgers()
 	if batch := p.store.StartWrite(p.now); batch != nil {
 		p.options.Storage.WriteHeld(batch)

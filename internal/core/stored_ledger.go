@@ -188,6 +188,10 @@ func (p *Peer) restoreLedger(entry store.Entry) bool {
 	if entry.Key != buildLedgerKey(id) {
 		return false
 	}
+	if id == lastSplitID {
+		p.restoreLastSplit(entry.Value)
+		return true
+	}
 	r := wire.Reader{Bytes: entry.Value}
 	checksum := r.GetRaw(ledgerChecksumBytes)
 	isIntact := bytes.Equal(checksum, computeLedgerChecksum(entry.Key, r.Bytes))

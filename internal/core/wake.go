@@ -52,8 +52,13 @@ func (p *Peer) mergePause(c *providerClock, pause schedule.Pause) {
 }
 
 func (p *Peer) wakeAfterPause(provider providerKey, pause schedule.Pause) {
-	// The members learn of the pause at different times, and only the first may use a request for it.
-	p.wakeFeeds(provider, func(e *electionState) bool { return !e.ledger.HasWokenRequest() && e.plan.Wake(pause, p.now) })
+	for _, entry := range p.feeds.entries {
+		// The members learn of the pause at different times, and only the first may use a request for it.
+		if f, e := entry.feed, entry.feed.election; f.provider == provider && f.membership != nil && !e.ledger.HasWokenRequest() &&
+			e.plan.Wake(pause, e.ledger.GetWakeTime(&f.descriptor.Contract, pause, p.now)) {
+			p.restartWokenRound(f)
+		}
+	}
 	for _, entry := range p.feeds.entries {
 		if group := entry.feed; group.provider == provider && group.membership != nil && group.getTable() != nil && group.getTable().Wake(pause, p.now) {
 			p.reviewGroup(group)
@@ -88,9 +93,14 @@ func (p *Peer) isProviderFailing(f *feed, status Status) bool {
 func (p *Peer) wakeFeeds(provider providerKey, wake func(*electionState) bool) {
 	for _, entry := range p.feeds.entries {
 		if f := entry.feed; f.provider == provider && f.membership != nil && wake(f.election) {
-			f.election.ledger.Wake()
-			p.startRound(f, f.election.round)
-			p.reviewElection(f)
+			p.restartWokenRound(f)
 		}
 	}
+}
+
+// restartWokenRound follows a wake of f's plan.
+func (p *Peer) restartWokenRound(f *feed) {
+	f.election.ledger.Wake()
+	p.startRound(f, f.election.round)
+	p.reviewElection(f)
 }

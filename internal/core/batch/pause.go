@@ -42,6 +42,14 @@ func (i *Item) getPauseEnd() wire.Time {
 	return max(ledger.GetLastRequestTime(&i.Contract), i.Ledger.GetStoppedRetryTime(&i.Contract))
 }
 
+// getWakeTime is schedule.Ledger.GetWakeTime with the inherited requests.
+func (i *Item) getWakeTime(other schedule.Pause, now wire.Time) wire.Time {
+	if i.Ledger.IsSamePause(&i.Contract, other) {
+		return now
+	}
+	return max(now, i.getLedger().GetLastRequestTime(&i.Contract))
+}
+
 // IsPublishing reports whether the feed is watched, and its last answer was neither an error nor a paused version.
 func (i *Item) IsPublishing() bool { return i.IsWatched() && !i.hasFailed && !i.isPaused() }
 

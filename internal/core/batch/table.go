@@ -181,8 +181,8 @@ func (t *Table) GetLastAnswerTime() (at wire.Time) {
 // Wake makes the overdue feeds due, because another feed has ended a pause. It reports whether there was one.
 func (t *Table) Wake(other schedule.Pause, now wire.Time) (hasWoken bool) {
 	for _, i := range t.items {
-		if i.Plan.Wake(other, now) {
-			i.readyAt, i.dueAt, hasWoken = now, now, true
+		if wakeAt := i.getWakeTime(other, now); i.Plan.Wake(other, wakeAt) {
+			i.readyAt, i.dueAt, hasWoken = wakeAt, wakeAt, true
 		}
 	}
 	return hasWoken

@@ -70,7 +70,11 @@ func (p *Plan) backOff(contract *record.Contract, o *Observation, q quota) wire.
 		// Few requests are left, so their gaps are long. A new feed's probe is seconds ahead of its version, and must not lengthen them further.
 		startAt = p.phase.expectedAt
 	}
-	dueAt := o.ServedAt + max(spreadRequests(max(o.ServedAt-startAt, 0), q.renewedAt-startAt, q.remainingCount), minRetryDelay)
+	elapsed, requestCount := max(o.ServedAt-startAt, 0), q.remainingCount
+	if isTimed && o.Share >= 1 && p.keepsRequestForWake(contract, elapsed, requestCount) {
+		requestCount--
+	}
+	dueAt := o.ServedAt + max(spreadRequests(elapsed, q.renewedAt-startAt, requestCount), minRetryDelay)
 	if o.Share < 1 {
 		// The share can return long before the quota is renewed. The ledger enforces the limit until then.
 		dueAt = min(dueAt, o.ServedAt+max(o.ServedAt-p.overdueAt, maxSplitRetryDelay))

@@ -11,6 +11,9 @@ import (
 // minPause exceeds the delays that a failed fetcher or a short outage causes. The backoff itself covers shorter pauses.
 const minPause = time.Minute
 
+// pauseStartTolerance covers the delay with which a feed's last version is found.
+const pauseStartTolerance = 5 * time.Second
+
 // HasStopped reports whether a feed whose usual interval is meanInterval has missed a version if it is unchanged after interval.
 func HasStopped(contract *record.Contract, interval, meanInterval time.Duration) bool {
 	usual := cmp.Or(getLongestInterval(contract), 3*meanInterval)
@@ -46,15 +49,36 @@ func DecodePause(r *wire.Reader, stamp wire.Time) Pause {
 	return Pause{StartedAt: getPastTime(r, stamp), EndedAt: getPastTime(r, stamp), isReported: true}
 }
 
-// Wake makes an overdue request due at now, because another feed of the provider has ended a pause that included this
+// IsSamePause reports whether other has started within about one interval of the time at which the current version was found.
+func (l *Ledger) IsSamePause(contract *record.Contract, other Pause) bool {
+	return (other.StartedAt - l.foundAt).Abs() <= cmp.Or(getLongestInterval(contract), 2*l.getMeanInterval())+pauseStartTolerance
+}
+
+// GetWakeTime returns the time from now on at which the end of other may prompt a request.
+// Only the end of the same pause may use the reserved one, after which the feed has none for over maxPauseGap.
+func (l *Ledger) GetWakeTime(contract *record.Contract, other Pause, now wire.Time) wire.Time {
+	if l.IsSamePause(contract, other) {
+		return now
+	}
+	return max(now, l.getReservedRequestTime(contract))
+}
+
+// keepsRequestForWake reports whether a timed version that is overdue by elapsed spreads its remainingCount requests as if it had one fewer.
+// Its seventh then comes after about 3.5 minutes in place of 2.5, and is available to Wake until then.
+// Without version numbers, the versions that this skips would not repay the requests.
+func (p *Plan) keepsRequestForWake(contract *record.Contract, elapsed time.Duration, remainingCount int) bool {
+	return !p.wasWoken && !contract.IsUnversioned && remainingCount == 2 && elapsed >= minPause*3/4 && elapsed < maxPauseGap/2
+}
+
+// Wake makes an overdue request due at wakeAt, because another feed of the provider has ended a pause that included this
 // feed's last response and most of its own pause. A reported one must also have started at about the same time.
 // It uses at most one request of each version, and reports whether it did.
-func (p *Plan) Wake(other Pause, now wire.Time) bool {
+func (p *Plan) Wake(other Pause, wakeAt wire.Time) bool {
 	isIncluded := other.StartedAt <= p.checkedAt && p.checkedAt <= other.EndedAt && 2*(other.EndedAt-other.StartedAt) >= other.EndedAt-p.overdueAt
 	isRelated := isIncluded && (!other.isReported || (p.overdueAt-other.StartedAt).Abs() < minPause/2)
-	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || !isRelated || p.dueAt <= now {
+	if p.wasWoken || p.lateCount == 0 || p.failureCount > 0 || !isRelated || p.dueAt <= wakeAt {
 		return false
 	}
-	p.dueAt, p.wasWoken = now, true
+	p.dueAt, p.wasWoken = wakeAt, true
 	return true
 }
