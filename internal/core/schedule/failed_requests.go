@@ -13,6 +13,7 @@ import (
 const (
 	maxChargedFailureCount = MaxRequestsPerVersion / 2
 	// keptRequestCount requests are left for the end of the pause, because an outage of any length can precede it.
+	// Fewer are left if the version had several answers before the outage.
 	keptRequestCount = 2
 	// recoveryDelay after the outage, the first of them finds a provider that was restarting. The other waits for minutes.
 	recoveryDelay = 27 * time.Second
@@ -30,13 +31,29 @@ func hasOutlastedContract(contract *record.Contract, ledger *Ledger, o *Observat
 // chargeFailures follows Settle. It lists failureCount requests for the version of o, under ids that are equal on all sides of a split.
 func (l *Ledger) chargeFailures(failureCount int, o *Observation) {
 	firstID := ^uint32(o.Current.Version) * MaxRequestsPerVersion
-	for index := range uint32(min(failureCount, maxChargedFailureCount)) {
+	failureCount = min(failureCount, maxChargedFailureCount)
+	countLimit := MaxRequestsPerVersion - keptRequestCount
+	if o.Verdict == record.VerdictSame {
+		// The version was current before and after the failures, so they are certainly its own, and no request is kept.
+		countLimit = max(countLimit, min(l.CountAnswers(o.ServedAt)+max(failureCount-l.countSettledFailures(), l.CountUnsettled()), MaxRequestsPerVersion))
+	}
+	for index := range uint32(failureCount) {
 		// A request that has timed out is among the failures, and is still listed.
-		if !l.HasRequest(firstID+index) && l.CountAnswers(o.ServedAt)+l.CountUnsettled() < MaxRequestsPerVersion-keptRequestCount && l.entryCount < maxEntryCount {
+		if !l.HasRequest(firstID+index) && l.CountAnswers(o.ServedAt)+l.CountUnsettled() < countLimit && l.entryCount < maxEntryCount {
 			// The window already has its cost.
 			l.addEntry(entry{at: o.ServedAt, id: firstID + index, cost: requestCost, kind: AnswerSame})
 		}
 	}
+}
+
+// countSettledFailures returns the number of failed requests that SettleFailure has counted as answers.
+func (l *Ledger) countSettledFailures() (count int) {
+	for _, e := range l.entries[:l.entryCount] {
+		if e.hasFailed {
+			count++
+		}
+	}
+	return count
 }
 
 // computeRecoveryDueTime limits dueAt, the time of the request after chargeFailures. A provider that has restarted
