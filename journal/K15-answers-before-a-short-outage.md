@@ -9,6 +9,7 @@
 **Test.** `TestAnswersBeforeAShortOutageCountWithItsFailures`.
 
 **Cost.** It applies to an overdue version with two or more answers before four failures. With two, one request is left, which waits for about 5 minutes. With three or more none is left, so the feed can be stale until 10 minutes after the version was found, even if it resumes just after the outage.
+One of the 12 cases of `TestFeedResumesSoonAfterItsProviderRestarts`, a blind feed with a period of 12 s and an outage of 20 s, now resumes in 269 s against its limit of 30, and is expected to fail. The fix was first left out for that. The limit of 8 ranks above it.
 
 **What remains.** At most four failures are charged, so a longer outage that starts before an answer shows the pause can still take a version beyond 8 ([K15](K15-lost-requests.md)). Charging them all would stop a feed for 10 minutes after a provider's restart ([bill-4](bill-4-feeds-late-after-a-provider-restart.md)).
 
