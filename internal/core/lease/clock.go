@@ -102,8 +102,9 @@ func (c *Clock) getReported(now wire.Time) time.Duration {
 }
 
 // GetSampledLow returns the lower bound that this peer's own samples prove. isConfirmed means that it may be reported.
+// One that has not reached sleepFloor may not, because a report would replace the floor of a peer that has slept too.
 func (c *Clock) GetSampledLow(now wire.Time) (low time.Duration, isConfirmed bool) {
-	return c.low - (now-c.sampledAt)/driftDivisor, c.isConfirmed && now-c.sampledAt < ReportLifetime
+	return c.low - (now-c.sampledAt)/driftDivisor, c.isConfirmed && now-c.sampledAt < ReportLifetime && now >= c.sleepFloorUntil
 }
 
 // GetHigh returns the upper bound, if there is one.
@@ -121,6 +122,9 @@ func (c *Clock) GetHigh(now wire.Time) (high time.Duration, isKnown bool) {
 // The provider is no further behind the calendar than it was. If it was ahead, the step may have corrected the calendar.
 func (c *Clock) CarryOverSleep(previousWallClock, wallClock int64, now wire.Time) (next Clock, hasFloor bool) {
 	low, isConfirmed := c.GetSampledLow(now)
+	if reported := c.getReported(now); reported != 0 && (!isConfirmed || reported > low) {
+		low, isConfirmed = reported, true
+	}
 	until := now + sleepFloorLifetime
 	if now < c.sleepFloorUntil {
 		low, until = c.sleepFloor, c.sleepFloorUntil
