@@ -29,12 +29,13 @@ func hasOutlastedContract(contract *record.Contract, ledger *Ledger, o *Observat
 }
 
 // chargeFailures follows Settle. It lists failureCount requests for the version of o, under ids that are equal on all sides of a split.
-func (l *Ledger) chargeFailures(failureCount int, o *Observation) {
+func (l *Ledger) chargeFailures(contract *record.Contract, failureCount int, o *Observation) {
 	firstID := ^uint32(o.Current.Version) * MaxRequestsPerVersion
 	failureCount = min(failureCount, maxChargedFailureCount)
 	countLimit := MaxRequestsPerVersion - keptRequestCount
-	if o.Verdict == record.VerdictSame {
+	if o.Verdict == record.VerdictSame && contract.Timing == record.TimingNone {
 		// The version was current before and after the failures, so they are certainly its own, and no request is kept.
+		// A timed feed has three answers after one missed slot, so that would stop it after most restarts of its provider.
 		countLimit = max(countLimit, min(l.CountAnswers(o.ServedAt)+max(failureCount-l.countSettledFailures(), l.CountUnsettled()), MaxRequestsPerVersion))
 	}
 	for index := range uint32(failureCount) {

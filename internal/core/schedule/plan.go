@@ -149,7 +149,7 @@ func (p *Plan) Observe(contract *record.Contract, ledger *Ledger, id uint32, o *
 	isOverdueAfterOutage := failureCount > 0 && o.Verdict.IsAccepted() && o.Current != nil && hasOutlastedContract(contract, ledger, o)
 	if isOverdueAfterOutage {
 		// The first failure was only its fetcher's, so the plan has not counted it.
-		ledger.chargeFailures(failureCount+1, o)
+		ledger.chargeFailures(contract, failureCount+1, o)
 		// None of the remaining requests goes to a prompt retry.
 		p.lateCount = max(p.lateCount, 2)
 	}
