@@ -1,10 +1,14 @@
-# K15: two requests were left after an outage, although the version had used them
+# K15: two requests were left after an outage, although the version had used them (fixed for feeds without timing)
 
 **Found by** the acceptance test of `outage` at 300 tabs, once the fixes of [quota-2](quota-2-end-of-another-pause.md) and [quota-4](quota-4-split-charge-lost-in-restarts.md) had changed its timing. A blind feed's version had three answers, four failures and an answer, and a ninth request 29 s later.
 
 **Cause.** No answer had shown the pause before the outage, so the failures did not count at once. `chargeFailures` listed them afterwards, but only up to a count of 6, so that two requests were always left.
 
 **Fix.** If the answer after the outage has the same version as the one before it, the failures are certainly that version's. Up to four now count, up to the limit of 8, apart from those that the ledger has counted already. A version that is first found after the outage is charged as before.
+
+**budget-1,** found by the tester of that fix (a model). After an ordinary restart of the provider, 21 of 64 healthy feeds were over 100 s late, and none without the fix. One missed slot gives a feed with a period or a hint three answers within 0.4 s.
+The fix therefore applies only to the timing `none`, for which the brief puts cost first. The charge can be one too high, because the plan does not know whether it has counted the first failure.
+`TestTimedFeedResumesSoonAfterAStallAndAShortOutage` fails with the wider rule, and `TestAnswersOfATimedFeedBeforeAShortOutageCountWithItsFailures` is expected to fail.
 
 **Test.** `TestAnswersBeforeAShortOutageCountWithItsFailures`.
 
