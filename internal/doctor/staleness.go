@@ -61,6 +61,11 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 		limit := longest + contract.Jitter + core.FreshnessBound + time.Second
 		return s.hasAsOf || s.isDelayed || s.publishedAt == 0 || longest == 0 || s.date-s.publishedAt <= limit.Milliseconds()
 	}
+	// Date has whole seconds, so a feed near this limit can be live. It therefore gives only a warning.
+	mayBeWithinInterval := func(s sample) bool {
+		_, longest := getLifetimes(s, contract)
+		return s.hasAsOf || s.isDelayed || s.publishedAt == 0 || longest == 0 || s.date-s.publishedAt <= (longest+contract.Jitter+time.Second).Milliseconds()
+	}
 	isRecentCopy := func(s sample) bool {
 		shortest, _ := getLifetimes(s, contract)
 		return s.age <= shortest+core.FreshnessBound
@@ -75,6 +80,9 @@ func (c *check) checkStaleness(samples []sample, contract *core.Contract) {
 	if !slices.ContainsFunc(samples, mayBeCurrent) {
 		c.add(level, "response.publishedAt is %v behind the Date header, and the next version is over %v overdue in every response, so the feed is stale: the provider is delayed or has stalled",
 			time.Duration(last.date-last.publishedAt)*time.Millisecond, core.FreshnessBound)
+	} else if !slices.ContainsFunc(samples, mayBeWithinInterval) {
+		c.add(LevelWarn, "response.publishedAt is %v behind the Date header, and the next version is overdue in every response, so the feed may never be live: the provider is delayed or has stalled",
+			time.Duration(last.date-last.publishedAt)*time.Millisecond)
 	}
 	if !slices.ContainsFunc(samples, isRecentCopy) {
 		// The feed can be live by its asOf or, if all samples are one cached copy, after the cache has replaced that copy.

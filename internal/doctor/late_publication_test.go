@@ -1,0 +1,42 @@
+package doctor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core"
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// checkDelayedSource returns the report of 30 samples of a declared feed whose versions appear delay after their publish times.
+func checkDelayedSource(period, delay time.Duration) Report {
+	var samples []sample
+	for index := range int64(30) {
+		sentAt := time.Unix(1_800_000_000+index, 0)
+		publishedAt := sentAt.Add(-delay).UnixMilli() / period.Milliseconds() * period.Milliseconds()
+		samples = append(samples, newSample(sentAt, &core.FetchResult{Date: sentAt.UnixMilli(), PublishedAt: publishedAt}))
+	}
+	var c check
+	c.checkStaleness(samples, &core.Contract{Timing: record.TimingDeclared, Period: period, Jitter: 200 * time.Millisecond})
+	return c.Report
+}
+
+// calls-4.
+func TestVersionsThatAppearAfterTheirPeriodGetAWarning(t *testing.T) {
+	expectFindings(t, checkDelayedSource(4*time.Second, 6*time.Second), "warn: response.publishedAt is 9s behind")
+	// These feeds are live most of the time.
+	for period, delay := range map[time.Duration]time.Duration{2 * time.Second: 3 * time.Second, 4 * time.Second: 3 * time.Second, 20 * time.Second: 6 * time.Second} {
+		if report := checkDelayedSource(period, delay); len(report.Findings) > 0 {
+			t.Errorf("period %v, delay %v: got the findings %v, expected none", period, delay, report.Findings)
+		}
+	}
+}
+
+func TestVersionsThatAppearTwoSecondsAfterTheirPeriodFail(t *testing.T) {
+	knownbug.ExpectFailure(t, "calls-4", "has no failure", func(t *testing.T) {
+		if report := checkDelayedSource(4*time.Second, 6*time.Second); !report.HasFailure() {
+			t.Error("the report of a feed that is never live has no failure")
+		}
+	})
+}
