@@ -11,3 +11,5 @@ until it has a second neighbor's report or a response of its own. Without `as_of
 
 Test: `TestOnlyNeighborCannotReplaySignedRecordsAsLive`. Cost: a fast device with one reporting neighbor loses its error from each lease.
 Two ids of one visitor still pass for two neighbors, as the threat model says. `TestOnlyNeighborCannotDelayASignedSourceWithoutAsOf` is expected to fail for a delay of under a minute without `as_of`.
+
+`TestOnlyNeighborCannotDelayASignedSourceWithoutALongestInterval` is also expected to fail.

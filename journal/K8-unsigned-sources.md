@@ -22,3 +22,5 @@ So the trust is declared: a public source must name `trustPeers` or a key, and `
 A forged version is replaced by the next honest fetch, or abandoned in a new epoch. Forged versions raise the bill only to the contract's rate ([guards-12](guards-12-forged-rounds.md)), and cannot reach a private feed.
 
 `TestUnsignedFeedShowsOnlyTheProvidersContent` is expected to fail.
+
+`TestForgedVersionOfAnUnsignedFeedIsNotFollowedByALowerOne` is also expected to fail.

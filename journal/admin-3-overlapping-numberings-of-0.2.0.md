@@ -12,3 +12,5 @@ and the version would be superseded. Keeping each number that has two contents w
 Only the files' modification times differ, and a copy or a later start changes those. Records of later releases have revisions, and are not affected.
 
 **Test.** `TestDiskOfAnOverlappingNumberingWithoutRevisionsDoesNotExpireTheLatestVersion` is expected to fail.
+
+`TestDiskOfAnOverlappingNumberingWithoutRevisionsDoesNotReplaceARepeatedVersion` is also expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** The marker misses a run of 0.2.0 or of another container (disks-3). After a rollback over such a run, a failing disk now shows the snapshot's value even if the mesh answers.
 
 **Limit.** Without the marker the feed still has no value, because the mesh is ahead and the directory may have been rolled back.
+
+`TestFeedHasAValueAfterARebootOnAFullDisk` is expected to fail.

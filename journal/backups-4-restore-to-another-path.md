@@ -5,3 +5,5 @@
 **Cause.** The file with the last run's epochs is named after the database's path, so at another path the peer has none, as after a reboot. That case's proof and expected failure apply.
 
 **Not changed.** A name from the directory's device id would join the two paths, but also two peers that were started from copies of one directory, and each would overwrite the other's epochs.
+
+`TestBackupThatIsRestoredToAnotherPathKnowsTheLastEpoch` is expected to fail.

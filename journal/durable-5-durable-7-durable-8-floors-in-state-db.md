@@ -15,3 +15,5 @@ The version must now also have advanced or be live, with no failed request since
 
 **durable-7, part of K5.** A directory that is moved away and back has the same inode and change time of `state.db`, as a snapshot has. The directory's own change time would show one level of that,
 but it also changes with every file that is created beside the databases, and a move of its parent would still pass. Not tried.
+
+`TestDirectoryThatIsMovedBackIsACopyAfterAReboot` is expected to fail.

@@ -13,3 +13,5 @@ The second visitor now waits 23 s on all 20 seeds, and the shares never add up t
 **Failed attempt.** The second rule alone: 8 of 20 seeds still took over 30 s, and one 56 s.
 
 **Test.** `TestVisitorsAfterAnUnreachableFirstOneAreLiveWithin30Seconds`.
+
+`TestVisitorsAfterAnUnreachableFirstOneHaveAValueWithinTwentySeconds` is expected to fail.

@@ -23,3 +23,5 @@ A version that proves to have lasted longer suspends the rule for an hour.
 
 Tests: `TestStalledSampledSourceWithoutMaxIntervalIsNotLive`, two shared cases. Cost: the first rest of a busy feed is stale until its next version, unless `maxIntervalMs` allows that rest.
 The stall of a feed that has rested, or has no publish times, remains. `TestStalledSampledSourceThatHasRestedIsNotLive` is expected to fail.
+
+`TestStalledSampledSourceWithoutPublishTimesIsNotLive` is also expected to fail.

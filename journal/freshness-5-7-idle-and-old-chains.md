@@ -15,3 +15,5 @@ We first let the round count the fetchers whose calendars agreed. A feed keeps i
 Tests: `TestNodeThatAlwaysLagsWithoutDateIsNotLive`, `TestOneFastDeviceAmongCorrectOnesIsLive`, four shared cases.
 Cost: without `Date`, a device that is over a minute fast is stale if it polls or has under two neighbors, and so is a development chain whose timestamps are in the past.
 A lag of under a minute remains, because the scenarios' ordinary devices are up to 30 s wrong. `TestNodeThatAlwaysLagsByUnderAMinuteWithoutDateIsNotLive` is expected to fail.
+
+`TestStallOfAChainThatHasIdledIsMarkedInTime` is also expected to fail.

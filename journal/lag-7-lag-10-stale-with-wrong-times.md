@@ -12,3 +12,5 @@ It now accepts them if neither it nor the record has had an epoch, and two respo
 Tests: `TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedStale`, `TestWithdrawnNumberingThatAdvancesDoesNotReplaceARestoredVersion`. The tester's case is 97% live, against 99% for its control.
 Cost: a peer that never saw a numbering withdrawn takes a replica of it for current if it is under about 2 minutes of versions ahead, as a running peer does at any distance.
 A feed that has had an epoch, or is signed, stays stale until the times have passed the stored one, because a replica or a relay of the earlier numbering gives the same records.
+
+`TestFastDeviceIsLiveDuringItsFirstSixVersions` and `TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedWithAnEpochStale` are expected to fail.

@@ -30,3 +30,5 @@ Updated leaves could hold the version, but they have no links to each other, and
 
 **Forwarding unverified publications** (`passOnUnverified`) narrowed the promise that relays reject forgeries. We removed it again to restore that: updated tabs were live for 32 to 62% of the time (five simulated seeds) in place of over 97%, so it stays.
 A relay without the new set gets the same result from a rotated proof as from a forged one, so it drops both or neither. No watcher shows either, and no holder stores it.
+
+`TestLostHolderIsReplacedAlthoughTheRootLacksTheSigners` is also expected to fail.

@@ -11,3 +11,5 @@ Newer calls got the retry tokens first, so under a steady rate an old call had n
 The tester's script is gone, so the case was not repeated on real processes.
 
 **Cost.** A busy caller's calls without content can get half as many retries. One that no root answers for 30 s still fails for a version that it holds, because returning it would bring back the replaced contents.
+
+`TestBusyCallerReturnsAVersionThatItHoldsIfNoRootAnswers` is expected to fail.

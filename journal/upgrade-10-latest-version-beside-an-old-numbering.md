@@ -31,3 +31,5 @@ This part was shown on the core's test network only. A holder keeps up to 8 more
 
 **What remains.** The old numbering is still taken for a continuation in three cases: it has the same epoch, higher numbers and times within 10 minutes of the latest version's; it has higher numbers in a feed with reorgs;
 or it returns in the very minute that its clock had reached. Those are the records of one ordinary numbering, whose versions must expire.
+
+`TestDiskOfAFastClockThatResemblesAContinuationDoesNotExpireTheLatestVersion` and `TestDiskFromBeforeASmallClockCorrectionDoesNotExpireTheLatestSignedVersion` are expected to fail.

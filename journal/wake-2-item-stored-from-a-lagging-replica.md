@@ -11,3 +11,5 @@
 **Test.** `TestItemStoredFromALaggingReplicaDoesNotEndTheRefutation`.
 
 **Cost.** reads-5 returns if the advancing items were stored at another time than the unsubscribed ones: a recovered batch is then stale for up to 2 minutes.
+
+`TestRecoveredBatchIsLiveSoonAlthoughItsAdvancingItemWasStoredLater` is expected to fail.

@@ -17,3 +17,5 @@ In the tester's script Bob is `loading` and then live with his own value, after 
 and follows a stuck replica after 40 s. A source that changes from private to public in the same step as the upgrade still shows its stored value, because nothing marks that record as private.
 
 **Failed attempt.** Hiding the record for a fixed 20 s let Alice's version fall from 1079 to 1042 behind any lagging replica. It was undone at first, also because the tests of the released files used `Fetch` and expected the value.
+
+`TestPrivateRecordOfAnEarlierReleaseIsHiddenFromASourceThatHasBecomePublic` is expected to fail.

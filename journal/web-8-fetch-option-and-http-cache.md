@@ -15,7 +15,7 @@ A source with `fetch` always gets the mode `no-store`, because a function that s
 
 **Rejected options.** Requiring all of `init` in the manual fixed no program. A query parameter against the cache would change signed URLs and miss the provider's CDN.
 
-**What remains.** A function that reads `init.cache` and then sends another mode, or builds a new `Response`, looks like one that is correct. A test of the first is expected to fail.
+**What remains.** A function that reads `init.cache` and then sends another mode, or builds a new `Response`, looks like one that is correct. A test of each is expected to fail.
 
 **tabs-8** (the tabs tester, a model). While a page loads after Back, Chromium reuses any stored response, also one with `no-cache`, so the next user's first poll showed the previous one's data. Such a response now fails during that time, and the next poll succeeds.
 The lasting refusal was a plain failure, which left the feed `loading`. In `direct` mode it is now an `error`. Test: `tabs-8` in `js/test/http-cache.test.ts`.

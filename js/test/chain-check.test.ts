@@ -83,6 +83,11 @@ test.fails('hooks-9: nor if that chain has nearly the same height', async () => 
   expect(await listShownNumbers(20_000_010)).not.toContain(20_000_010);
 });
 
+test.fails('hooks-9: nor if its node denies both eth_call and eth_chainId', async () => {
+  Object.assign(node, { chainId: 10, deniedMethods: ['eth_call', 'eth_chainId'] });
+  expect(await listShownNumbers(20_000_000)).toEqual([]);
+});
+
 test.fails('hooks-6: with a cap of 1, the first block does not take a minute', async () => {
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declareBlocks(1)];
   mesh.subscribe(feed, () => undefined);

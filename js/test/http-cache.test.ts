@@ -131,3 +131,15 @@ test.for<Record<string, string>>([{}, { 'Cache-Control': 'no-cache, max-age=5' }
 test.fails('web-8: a fetch option that reads init.cache and then overrides it gets no cached response', async () => {
   expect(await sendAsSecondUser((init) => ({ ...init, cache: 'default' }), CACHEABLE)).not.toBe('alice');
 });
+
+test.fails('web-8: nor does one that drops init.cache and builds a new Response', async () => {
+  const fetcher = new UncachedFetcher();
+  let cachedUser: string | undefined;
+  const sendAs = (user: string): Promise<string> => {
+    const fetch: FetchOption = () => Promise.resolve(new Response((cachedUser ??= user)));
+    const request = { method: 'GET', url: '/account', headers: [], body: undefined, isStream: false, isPrivate: true, fetch };
+    return fetcher.send(request, new AbortController().signal).then((response) => response.text(), String);
+  };
+  await sendAs('alice');
+  expect(await sendAs('bob')).not.toBe('alice');
+});

@@ -645,6 +645,12 @@ test('browsers-2: a new set of calls is stale behind a node that lags and has pa
   expect(await deliverBlock(), 'the chain may have set its clock back').toBe('live');
 });
 
+test.fails('browsers-2: it is still stale after those 10 minutes', async () => {
+  const deliverBlock = await changeSetBehindNode(24_000);
+  for (let index = 0; index < 310; index++) await deliverBlock();
+  expect(await deliverBlock()).toBe('stale');
+});
+
 test('reads-2: a new set of calls behind a node that lags by one block notifies its listeners 5 s after each successor', async () => {
   const { client, reads } = openReads({ mesh: openMesh() });
   const displayBlock = (index: number, callCount: number): Promise<void> =>

@@ -1,0 +1,130 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/record"
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+func TestStalledSampledSourceWithoutPublishTimesIsNotLive(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "field-2", "a mark was late by [1-9]m", func(t *testing.T) {
+		timesCase{contract: sampledContract, interval: time.Second, fields: "d", getLag: getElapsedTime}.run(t, "unsigned")
+	})
+}
+
+// measureLiveTimeInStall runs a chain with a block per second, except during idleTime. It returns the live time from 10 s after its node has stalled.
+func measureLiveTimeInStall(t *testing.T, idleTime time.Duration) time.Duration {
+	n := newTestNetwork(t, 3)
+	descriptor := &Descriptor{Source: "chain", Name: "block", Contract: sampledContract}
+	block := FetchResult{BlockTime: time.Second}
+	n.respond = func(*Descriptor) FetchResult {
+		block.Date = testEpoch + n.now.Truncate(time.Second).Milliseconds()
+		return block
+	}
+	addBlocks := func(count int) {
+		for range count {
+			block.Version++
+			block.Content, block.PublishedAt = fmt.Append(nil, block.Version), testEpoch+n.now.Truncate(time.Second).Milliseconds()
+			n.run(time.Second)
+		}
+	}
+	addBlocks(1)
+	id := n.subscribeAll(descriptor)
+	addBlocks(60)
+	n.run(idleTime)
+	addBlocks(1)
+	n.run(idleTime)
+	addBlocks(60)
+	if status := n.tabs[0].values[id].Status; status != StatusLive {
+		t.Fatalf("the status is %v before the stall, expected live", status)
+	}
+	n.run(10 * time.Second)
+	return n.measureLiveTime(n.tabs[0], id, time.Minute)
+}
+
+func TestStallOfAChainThatHasNotIdledIsMarked(t *testing.T) {
+	t.Parallel()
+	if liveTime := measureLiveTimeInStall(t, 0); liveTime > 0 {
+		t.Errorf("the stalled node was live for %v", liveTime)
+	}
+}
+
+func TestStallOfAChainThatHasIdledIsMarkedInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "freshness-5", "the stalled node was live for", func(t *testing.T) {
+		if liveTime := measureLiveTimeInStall(t, 40*time.Second); liveTime > 0 {
+			t.Errorf("the stalled node was live for %v", liveTime)
+		}
+	})
+}
+
+func TestOnlyNeighborCannotDelayASignedSourceWithoutALongestInterval(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K7", "10m0s old were live for [1-9]", func(t *testing.T) {
+		checkReplay(t, func(n *testNetwork, age time.Duration) *Descriptor {
+			descriptor := buildSignedServer(false)(n, age)
+			descriptor.Contract = sampledContract
+			return descriptor
+		}, 10*time.Minute)
+	})
+}
+
+func TestFastDeviceIsLiveDuringItsFirstSixVersions(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lag-7", "the feed was live for", func(t *testing.T) {
+		const period = 20 * time.Second
+		n := newTestNetwork(t, 3)
+		descriptor := &Descriptor{Source: "declared", Name: "a", Contract: Contract{Timing: record.TimingDeclared, Period: period}}
+		n.respond = func(*Descriptor) FetchResult {
+			version := uint64(n.now / period)
+			return FetchResult{Version: version, Content: fmt.Append(nil, version), PublishedAt: testEpoch + n.now.Truncate(period).Milliseconds()}
+		}
+		for _, tab := range n.tabs {
+			tab.peer.options.WallClock = tab.peer.options.WallClock.Add(15 * time.Second)
+		}
+		id := n.subscribeAll(descriptor)
+		n.run(2 * period)
+		// A device with a correct clock is live for 63 s of these 80.
+		if liveTime := n.measureLiveTime(n.tabs[0], id, 4*period); liveTime < 3*period {
+			t.Errorf("the feed was live for %v, expected at least %v", liveTime, 3*period)
+		}
+	})
+}
+
+// This is TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedStale in epoch 1.
+func TestRestoredPublishTimeThatWasAheadDoesNotKeepAFeedWithAnEpochStale(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "lag-10", "after 10 higher versions", func(t *testing.T) {
+		n := newTestNetwork(t, 4)
+		s := newOrderedSource(n, Contract{}, 0)
+		s.publishedAt = testEpoch
+		subscribeWithRestored(n.tabs[0], s, Record{Epoch: 1, Version: 100, PublishedAt: testEpoch + n.now.Milliseconds() + 50_000, Content: []byte("0 restored")})
+		for range 10 {
+			s.publish(s.version + 1)
+			n.run(2 * time.Second)
+		}
+		if status := n.tabs[0].values[s.id].Status; status != StatusLive {
+			t.Errorf("the status is %v after 10 higher versions, expected live", status)
+		}
+	})
+}
+
+// This is TestRecoveredBatchIsLiveSoonAfterItsOlderItemsWereUnsubscribed with an advancing item that was stored at another time.
+func TestRecoveredBatchIsLiveSoonAlthoughItsAdvancingItemWasStoredLater(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "reads-5", "item 3 is", func(t *testing.T) {
+		b := restoreBehindStuckReplica(t, 3*time.Second)
+		b.versions = append(b.versions, 100)
+		options := SubscribeOptions{Restored: encodeItemRecord(100), RestoredAge: 3 * time.Second, ResolveItem: buildSampledItem}
+		b.ids = append(b.ids, b.tabs[0].subscribe(buildSampledItem("8"), options))
+		b.run(3 * time.Second)
+		b.unsubscribeOlderItems()
+		b.versions[1], b.versions[2], b.versions[8] = 101, 101, 101
+		b.run(20 * time.Second)
+		b.requireLiveness(3, true, time.Second)
+	})
+}

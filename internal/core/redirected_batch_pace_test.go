@@ -1,0 +1,43 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
+)
+
+// Before the fix of quota-1, this batch cost 1.22 requests per update.
+func TestRedirectedBatchWithinTheCostLimitIsNotSlowed(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "calls-3", `0\.\d+ requests per update`, func(t *testing.T) {
+		const activeCount, quietCount, hopCount = 2, 3, 2
+		s := newSiblingFeeds(t, countedContracts["blind"], activeCount+quietCount, true)
+		n := s.network
+		for index, feed := range s.feeds {
+			if index < activeCount {
+				s.randomizeIntervals(feed)
+			} else {
+				feed.stoppedAt = n.now
+			}
+		}
+		for _, tab := range n.tabs {
+			tab.alterResponse = func(result FetchResult) (FetchResult, time.Duration) {
+				for _, q := range tab.peer.fetcher.requests {
+					for range hopCount {
+						tab.peer.CountExtraRequest(q.id)
+					}
+				}
+				return result, 0
+			}
+		}
+		n.run(time.Minute)
+		firstVersionSum := s.feeds[0].getVersion() + s.feeds[1].getVersion()
+		n.requestTimes = nil
+		n.run(10 * time.Minute)
+		updateCount := s.feeds[0].getVersion() + s.feeds[1].getVersion() - firstVersionSum
+		if cost := float64((1+hopCount)*len(n.requestTimes)) / float64(updateCount); cost < 1 || cost > 1.5 {
+			t.Errorf("%.2f requests per update, expected 1 to 1.5", cost)
+		}
+	})
+}
