@@ -56,6 +56,7 @@ type Peer struct {
 
 	areTimersThrottled bool
 	timerDelay         lease.TimerDelay
+	reference          lease.ReferenceClock
 	random             rand.PCG
 	table              table
 	roles              roleState
@@ -134,6 +135,7 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	}
 	previousWallClock := p.getWallClock()
 	p.options.WallClock = wallClock.Add(p.startedAt - p.now)
+	p.reference = lease.ReferenceClock{}
 	p.resetClocksAfterSleep(previousWallClock)
 	p.cancelFetches()
 	for _, entry := range p.feeds.entries {
@@ -141,6 +143,18 @@ func (p *Peer) HandleSleep(now Time, wallClock time.Time) {
 	}
 	p.transport.ForgetClocks()
 	p.recoverFromPause(longPause)
+	p.finishCall()
+}
+
+// SetReferenceClock tells the peer that UTC at now is within [earliest, latest]. Provider times are converted by that bound, so a
+// feed that has them is not live before the first call, nor between HandleSleep and the next call. The bound widens by 100 parts per
+// million. A sample that overlaps it narrows it, and any other replaces it.
+func (p *Peer) SetReferenceClock(now Time, earliest, latest time.Time) {
+	if !p.beginCall(now) {
+		return
+	}
+	p.reference.AddSample(p.now, earliest, latest)
+	p.updateAllStatuses()
 	p.finishCall()
 }
 

@@ -1,0 +1,37 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
+
+// ReferenceClock bounds UTC by samples that come from neither a provider's data nor the device's wall clock.
+// The monotonic clock carries the bounds between samples, and they widen by its largest drift. The zero value has no sample.
+type ReferenceClock struct {
+	// UTC minus the local time was within [minOffset, maxOffset] at sampledAt.
+	minOffset, maxOffset time.Duration
+	sampledAt            wire.Time
+}
+
+// AddSample takes in that UTC at now is within [earliest, latest]. A sample that overlaps the bounds narrows them.
+// Any other replaces them, because one of the two is wrong and only the newer can be repeated. An empty interval is ignored.
+func (c *ReferenceClock) AddSample(now wire.Time, earliest, latest time.Time) {
+	if latest.Before(earliest) || earliest.Unix() <= 0 || latest.Unix() > maxReferenceSeconds {
+		return
+	}
+	minOffset, maxOffset := time.Duration(earliest.UnixNano())-now, time.Duration(latest.UnixNano())-now
+	if knownMin, knownMax, isKnown := c.GetOffsets(now); isKnown && minOffset <= knownMax && maxOffset >= knownMin {
+		minOffset, maxOffset = max(minOffset, knownMin), min(maxOffset, knownMax)
+	}
+	*c = ReferenceClock{minOffset, maxOffset, now}
+}
+
+// maxReferenceSeconds is in the year 2223, below the range of Time.UnixNano.
+const maxReferenceSeconds = 8e9
+
+// GetOffsets returns the bounds on UTC, as a duration since the Unix epoch, minus the local time now.
+func (c *ReferenceClock) GetOffsets(now wire.Time) (minOffset, maxOffset time.Duration, isKnown bool) {
+	drift := (now - c.sampledAt).Abs() / driftDivisor
+	return c.minOffset - drift, c.maxOffset + drift, c.sampledAt != 0
+}
