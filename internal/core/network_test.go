@@ -67,6 +67,7 @@ type testNetwork struct {
 	allowsNewEpochs bool
 	// hasVolatileTabs leaves a new tab without Options.Storage volatile. Otherwise its memory stands for a storage without delay.
 	hasVolatileTabs bool
+	effects         *effectDigest
 }
 
 type testEnd struct {
@@ -103,7 +104,7 @@ func newTestNetwork(t testing.TB, tabCount int) *testNetwork {
 
 func newSeededTestNetwork(t testing.TB, seed uint64, tabCount int) *testNetwork {
 	n := &testNetwork{t: t, random: rand.New(rand.NewPCG(seed, 2)), config: DefaultConfig(), loss: 0.02, contentBytes: 300}
-	n.respond = n.buildResponse
+	n.respond, n.effects = n.buildResponse, startEffectDigest(t)
 	n.grow(tabCount)
 	return n
 }
@@ -227,6 +228,7 @@ func (n *testNetwork) requireLive(tabs []*testTab, descriptor *Descriptor) {
 }
 
 func (tab *testTab) Send(link LinkID, packet []byte) {
+	tab.addEffect('S', packet, uint64(link))
 	n, remote := tab.network, tab.remotes[link]
 	if len(packet) > MaxPacketBytes {
 		n.t.Fatalf("packet has %d bytes, expected at most %d", len(packet), MaxPacketBytes)
@@ -315,6 +317,7 @@ func (n *testNetwork) respondTo(tab *testTab, request FetchRequest) FetchResult 
 }
 
 func (tab *testTab) Fetch(request FetchRequest) {
+	tab.addEffect('F', nil, uint64(request.Feed), request.KnownVersion, uint64(len(request.Items)))
 	n := tab.network
 	n.after(testLatency, func() {
 		n.requestTimes = append(n.requestTimes, n.now)
@@ -328,6 +331,7 @@ func (tab *testTab) Fetch(request FetchRequest) {
 
 // Display checks the integrity promise in every test.
 func (tab *testTab) Display(value Value) {
+	tab.addEffect('D', value.Record.Encoded, uint64(value.Feed), value.Epoch, uint64(value.Status), uint64(value.Origin))
 	if previous := tab.values[value.Feed]; previous.Record != nil {
 		expectedEpoch := previous.Epoch
 		if value.Record.Version < previous.Record.Version && tab.network.allowsNewEpochs {
@@ -346,6 +350,7 @@ func (tab *testTab) Display(value Value) {
 }
 
 func (tab *testTab) SetStatus(feed FeedID, status Status) {
+	tab.addEffect('T', nil, uint64(feed), uint64(status))
 	value := tab.values[feed]
 	value.Status = status
 	tab.values[feed] = value
