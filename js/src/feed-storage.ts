@@ -1,5 +1,5 @@
 import { withTimeout } from './errors.ts';
-import { getFloorKey, isBefore, raiseFloor, readFloor } from './floor-store.ts';
+import { getFloorKey, isBefore, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
 import { RefusedVersions } from './refused-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
 import { hashStorageKey, STORAGE_TIMEOUT_MS, type Entry, type StoredEntry, type ValueStore } from './value-store.ts';
@@ -10,9 +10,12 @@ const RETRY_DELAY_MS = 500;
 /** After this many failed reads a feed uses its floor in localStorage, if it has one. */
 const MAX_FAILURE_COUNT = 4;
 
-/** The errors with which a browser denies IndexedDB to a page, which then has stored nothing in it. */
+/**
+ * Reports whether `error` means that the browser denies IndexedDB to the page, which then has stored nothing in it.
+ * Chromium reports that as an UnknownError, like a damaged database, but then also denies localStorage.
+ */
 function isStorageDenied(error: unknown): boolean {
-  return globalThis.indexedDB === undefined || (error as Error).name === 'SecurityError';
+  return (error as Error).name === 'SecurityError' || isLocalStorageDenied() || globalThis.indexedDB === undefined;
 }
 
 /** A private feed keeps only what orders its versions. */

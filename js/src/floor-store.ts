@@ -10,6 +10,16 @@ export function isBefore(a: Position, b: Position): boolean {
   return a.epoch !== b.epoch ? a.epoch < b.epoch : a.version !== b.version ? a.version < b.version : a.revision < b.revision;
 }
 
+/** Reports whether the user blocks site data. */
+export function isLocalStorageDenied(): boolean {
+  try {
+    localStorage.getItem(KEY_PREFIX);
+    return false;
+  } catch (error) {
+    return (error as Error).name === 'SecurityError';
+  }
+}
+
 export function getFloorKey(storageKey: string): string {
   return KEY_PREFIX + hashStorageKey(storageKey);
 }

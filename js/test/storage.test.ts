@@ -83,6 +83,17 @@ test('values are shown when IndexedDB is unavailable', async () => {
   expect(events.filter(({ type }) => type === 'error')).toHaveLength(1);
 });
 
+test('values are shown at once if site data is blocked, although Chromium reports that as an UnknownError', async () => {
+  vi.spyOn(indexedDB, 'open').mockImplementation(() => {
+    throw new DOMException('The user denied permission to access the database.', 'UnknownError');
+  });
+  const denyAccess = (): never => {
+    throw new DOMException('Access is denied for this document.', 'SecurityError');
+  };
+  vi.spyOn(globalThis, 'localStorage', 'get').mockImplementation(denyAccess);
+  expect(await watchFeed(openMesh({ mode: 'direct' }), prices)).toEqual(['loading', 'live v1 100']);
+});
+
 test('a reorg replaces the content under one version, across a reload too', async () => {
   const feed = declarePrices({ hasReorgs: true });
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);

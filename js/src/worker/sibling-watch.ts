@@ -2,19 +2,28 @@ const HEARTBEAT_INTERVAL_MS = 1000;
 /** A writer that has missed this many heartbeats has stopped. */
 const MAX_MISSED_COUNT = 3;
 
+/** Returns undefined if the browser blocks site data, for which Firefox throws a SecurityError. No tab writes held versions then. */
+function openChannel(name: string): BroadcastChannel | undefined {
+  try {
+    return new BroadcastChannel(name);
+  } catch {
+    return undefined;
+  }
+}
+
 /** Notices when another tab of this browser stops that has written held versions. A tab that crashes or is frozen sends no last message. */
 export class SiblingWatch {
   private isWriter = false;
   private readonly id = crypto.getRandomValues(new Uint32Array(2)).join();
-  private readonly channel: BroadcastChannel;
+  private readonly channel: BroadcastChannel | undefined;
   private readonly timer: ReturnType<typeof setInterval>;
 
   constructor(namespace: string, onWriterStopped: () => void) {
     const missedCounts = new Map<unknown, number>();
-    this.channel = new BroadcastChannel(`fetchmesh-holders/${namespace}`);
-    this.channel.onmessage = ({ data }) => missedCounts.set(data, 0);
+    this.channel = openChannel(`fetchmesh-holders/${namespace}`);
+    if (this.channel) this.channel.onmessage = ({ data }) => missedCounts.set(data, 0);
     this.timer = setInterval(() => {
-      if (this.isWriter) this.channel.postMessage(this.id);
+      if (this.isWriter) this.channel?.postMessage(this.id);
       const writerCount = missedCounts.size;
       for (const [writer, missedCount] of missedCounts) {
         if (missedCount < MAX_MISSED_COUNT) missedCounts.set(writer, missedCount + 1);
@@ -27,11 +36,11 @@ export class SiblingWatch {
   /** Makes the other tabs expect this tab's heartbeats. */
   reportWrite(): void {
     this.isWriter = true;
-    this.channel.postMessage(this.id);
+    this.channel?.postMessage(this.id);
   }
 
   close(): void {
     clearInterval(this.timer);
-    this.channel.close();
+    this.channel?.close();
   }
 }
