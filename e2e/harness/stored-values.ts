@@ -11,6 +11,8 @@ export interface DatabaseDump {
   storeName: string;
   indexes: [name: string, keyPath: string][];
   rows: [key: IDBValidKey, value: Record<string, unknown>][];
+  /** The items of localStorage, which has a second copy of each floor since 6a2397b. */
+  localItems?: [key: string, value: string][];
 }
 
 export interface FixtureProvider {
@@ -63,12 +65,13 @@ export function exportDatabase(page: Page, name: string): Promise<DatabaseDump> 
     const indexes = [...store.indexNames].map((index): [string, string] => [index, String(store.index(index).keyPath)]);
     const [keys, values] = await Promise.all([wait(store.getAllKeys()), wait(store.getAll())]);
     const rows = keys.map((key, index): DatabaseDump['rows'][0] => [key, Object.fromEntries(Object.entries(values[index]).map(([field, value]) => [field, encode(value)]))]);
-    return { name, version: database.version, storeName, indexes, rows };
+    return { name, version: database.version, storeName, indexes, rows, localItems: Object.entries<string>(localStorage).sort() };
   }, name);
 }
 
 export function importDatabase(page: Page, dump: DatabaseDump): Promise<void> {
-  return page.evaluate(({ name, version, storeName, indexes, rows }) => {
+  return page.evaluate(({ name, version, storeName, indexes, rows, localItems = [] }) => {
+    for (const item of localItems) localStorage.setItem(...item);
     const decode = (value: unknown): unknown => {
       const { bigint, bytes } = (value ?? {}) as { bigint?: string; bytes?: string };
       return bigint ? BigInt(bigint) : bytes ? Uint8Array.from(atob(bytes), (character) => character.charCodeAt(0)) : (value ?? undefined);
