@@ -50,6 +50,10 @@ type Timing struct {
 	MinInterval, MaxInterval time.Duration
 	// MaxLag bounds how far a response can be behind the provider's data, for TimingNone. Nil means unknown.
 	MaxLag *time.Duration
+	// PublishDelay is the least time from a version's timestamp to its publication. Alone, it keeps the source's default mode.
+	PublishDelay time.Duration
+	// HasSlotTimes declares, for TimingDeclared, that a publish time is the start of its period. An EthereumSource implies it.
+	HasSlotTimes bool
 	// AfterParameter is the query parameter that gives a long poll the known version. Default "after".
 	AfterParameter string
 }
@@ -63,13 +67,18 @@ func (t Timing) MarshalJSON() ([]byte, error) {
 	}
 	return json.Marshal(struct {
 		Mode           TimingMode `json:"mode,omitempty"`
-		Period         float64    `json:"periodMs"`
-		Jitter         float64    `json:"jitterMs"`
-		MinInterval    float64    `json:"minIntervalMs"`
-		MaxInterval    float64    `json:"maxIntervalMs"`
+		Period         float64    `json:"periodMs,omitempty"`
+		Jitter         float64    `json:"jitterMs,omitempty"`
+		MinInterval    float64    `json:"minIntervalMs,omitempty"`
+		MaxInterval    float64    `json:"maxIntervalMs,omitempty"`
 		MaxLag         *float64   `json:"maxLagMs,omitempty"`
+		PublishDelay   float64    `json:"publishDelayMs,omitempty"`
+		HasSlotTimes   bool       `json:"hasSlotTimes,omitempty"`
 		AfterParameter string     `json:"afterParameter,omitempty"`
-	}{t.Mode, toMilliseconds(t.Period), toMilliseconds(t.Jitter), toMilliseconds(t.MinInterval), toMilliseconds(t.MaxInterval), maxLag, t.AfterParameter})
+	}{
+		t.Mode, toMilliseconds(t.Period), toMilliseconds(t.Jitter), toMilliseconds(t.MinInterval), toMilliseconds(t.MaxInterval),
+		maxLag, toMilliseconds(t.PublishDelay), t.HasSlotTimes, t.AfterParameter,
+	})
 }
 
 // toMilliseconds keeps a fraction, so that validation refuses a duration that lacks its unit.

@@ -32,6 +32,10 @@ func TestGoValuesAndDocumentsGiveTheSameSource(t *testing.T) {
 		"calls":[{"to":"` + address + `","data":"0x01"},{"balanceOf":"` + address + `"}]}`)(NewEthereumSource(EthereumSource{
 		Query: QueryCalls, ChainID: 1, Scope: ScopePrivate, URL: "http://api.test/rpc", Calls: []EthereumCall{{To: address, Data: "0x01"}, {BalanceOf: address}},
 	}))
+	expectSame(`{"kind":"ethereum","query":"block","chainId":1,"scope":"private","url":"http://api.test/rpc",
+		"timing":{"mode":"declared","periodMs":12000,"jitterMs":4000,"publishDelayMs":500}}`)(NewEthereumSource(EthereumSource{
+		Query: QueryBlock, ChainID: 1, Scope: ScopePrivate, URL: "http://api.test/rpc", Timing: Timing{PublishDelay: 500 * time.Millisecond},
+	}))
 	source, err := NewEthereumSource(EthereumSource{Query: QueryBlock, ChainID: 10, BlockTime: 2 * time.Second, Scope: ScopePrivate, URL: "http://api.test/rpc"})
 	if err != nil || source.parsed.Contract.Timing != record.TimingDeclared || source.parsed.Contract.Period != 2*time.Second {
 		t.Errorf("got %+v, error %v", source, err)

@@ -35,6 +35,8 @@ interface Catalog {
     jitter_ms?: number;
     min_interval_ms: number;
     max_interval_ms: number;
+    publish_delay_ms?: number;
+    has_slot_times?: boolean;
     max_versions_per_second: number;
   }[];
 }
@@ -134,7 +136,15 @@ function drawSources({ feeds, public_key: publicKey }: Catalog): Source[] {
     url: `http://${flags.provider}/feeds/{name}`,
     endpointGroup: 'mock',
     response: 'envelope',
-    timing: { mode: feed.timing, periodMs: feed.period_ms ?? 0, jitterMs: feed.jitter_ms ?? 0, minIntervalMs: feed.min_interval_ms, maxIntervalMs: feed.max_interval_ms },
+    timing: {
+      mode: feed.timing,
+      periodMs: feed.period_ms ?? 0,
+      jitterMs: feed.jitter_ms ?? 0,
+      minIntervalMs: feed.min_interval_ms,
+      maxIntervalMs: feed.max_interval_ms,
+      publishDelayMs: feed.publish_delay_ms ?? 0,
+      hasSlotTimes: feed.has_slot_times ?? false,
+    },
     maxVersionsPerSecond: feed.max_versions_per_second,
   }));
 }

@@ -83,7 +83,7 @@ func (p *Peer) selectBatch(group *feed) *batchRequest {
 // resolveItem returns the descriptor of item if the declaration of the watched feed source allows its parameter, and otherwise nil.
 func (p *Peer) resolveItem(source *feed, item *batch.Item) *Descriptor {
 	resolved := source.resolveItem(item.Parameter)
-	if resolved == nil {
+	if resolved == nil || item.Contract.AreSlotTimesImplied != resolved.Contract.AreSlotTimesImplied {
 		return nil
 	}
 	// The feed's watchers may declare other intervals. They are part of its id.

@@ -253,7 +253,8 @@ func (p *Peer) Subscribe(now Time, descriptor *Descriptor, options SubscribeOpti
 		return id, nil
 	}
 	f.isWatched, f.maxRequestsPerMinute, f.status = true, options.MaxRequestsPerMinute, StatusUnconfirmed
-	f.resolveItem, f.capKey = options.ResolveItem, options.CapKey
+	// A descriptor from another peer or from storage can differ in the fields that the id does not cover.
+	f.descriptor, f.resolveItem, f.capKey = descriptor, options.ResolveItem, options.CapKey
 	p.startDisplay(f, &options)
 	p.reviewFeed(f)
 	return id, nil

@@ -71,6 +71,10 @@ func (s *Source) readEthereum(root section) *ethereumFormat {
 	}
 	f.blockTime = s.readBlockTiming(root, f.chainID)
 	s.Contract.HasReorgs, s.Contract.MaxVersionsPerSecond = true, maxBlocksPerSecond
+	if s.Contract.Timing == record.TimingDeclared {
+		// A block's timestamp is the start of its slot.
+		s.Contract.HasSlotTimes, s.Contract.AreSlotTimesImplied = true, true
+	}
 
 	tags := []string{"latest", "safe", "finalized"}
 	f.blockTag = tags[root.getChoice("blockTag", tags...)]

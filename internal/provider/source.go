@@ -189,9 +189,10 @@ func (s *Source) readSharing(root section) {
 }
 
 // readTiming sets the timing fields of s.Contract, and returns the section for kind-specific keys.
+// That section is absent if the kind's default schedule applies, which publishDelayMs alone does not replace.
 func (s *Source) readTiming(root section) section {
 	timing := root.getSection("timing")
-	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs maxLagMs afterParameter")
+	timing.checkKeys("mode periodMs jitterMs minIntervalMs maxIntervalMs maxLagMs publishDelayMs hasSlotTimes afterParameter")
 	contract := &s.Contract
 	contract.Timing = record.Timing(timing.getChoice("mode", "none", "declared", "hint", "long_poll", "sampled"))
 	contract.Period = timing.getMilliseconds("periodMs")
@@ -199,6 +200,7 @@ func (s *Source) readTiming(root section) section {
 	contract.MinInterval = timing.getMilliseconds("minIntervalMs")
 	contract.MaxInterval = timing.getMilliseconds("maxIntervalMs")
 	contract.MaxLag, contract.HasMaxLag = timing.getMilliseconds("maxLagMs"), timing.has("maxLagMs")
+	contract.PublishDelay, contract.HasSlotTimes = timing.getMilliseconds("publishDelayMs"), timing.getBool("hasSlotTimes")
 	switch hasPeriod := contract.Timing == record.TimingDeclared || contract.Timing == record.TimingSampled; {
 	case hasPeriod && !timing.has("periodMs"):
 		timing.fail("periodMs", "is missing")
@@ -210,6 +212,10 @@ func (s *Source) readTiming(root section) section {
 		timing.fail("maxIntervalMs", "is less than minIntervalMs")
 	case contract.HasMaxLag && contract.Timing != record.TimingNone:
 		timing.fail("maxLagMs", `needs the mode "none"`)
+	case contract.HasSlotTimes && contract.Timing != record.TimingDeclared:
+		timing.fail("hasSlotTimes", `needs the mode "declared"`)
+	case timing.has("publishDelayMs") && len(timing.listKeys()) == 1:
+		timing.object = nil
 	}
 	return timing
 }

@@ -58,8 +58,8 @@ export class ShadowComparator {
   }
 
   private getTimeoutMs(): number {
-    const { timing } = this.feed.options;
-    return FRESHNESS_BOUND_MS + (timing?.mode === 'sampled' ? timing.periodMs : 0);
+    const { timing, period } = this.feed.contract;
+    return FRESHNESS_BOUND_MS + (timing === 'sampled' ? period : 0);
   }
 
   private handleTimeout(polled: Entry): void {

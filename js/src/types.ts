@@ -21,12 +21,18 @@ export type Signers = Readonly<Record<string, readonly SignerSet[]>>;
 
 /** What a source declares about its publish times. Freshness and cost both follow from it. */
 export type Timing = (
-  | { mode: 'declared'; periodMs: number; jitterMs?: number }
+  | { mode: 'declared'; periodMs: number; jitterMs?: number; hasSlotTimes?: boolean }
   | { mode: 'sampled'; periodMs: number }
   | { mode: 'none'; maxLagMs?: number }
   | { mode: 'hint' }
   | { mode: 'long_poll'; afterParameter?: string }
-) & { minIntervalMs?: number; maxIntervalMs?: number };
+) & { minIntervalMs?: number; maxIntervalMs?: number } & Partial<PublishDelay>;
+
+/** As a whole `timing`, it keeps the source's default mode. */
+export interface PublishDelay {
+  /** The least time from a version's timestamp to its publication, which `fetchmesh doctor` measures. */
+  publishDelayMs: number;
+}
 
 /** The values of a source's `{name}` placeholders. */
 export type FeedParameters = Readonly<Record<string, string | number>>;

@@ -42,6 +42,14 @@ type Contract struct {
 	// MaxLag bounds how far a response without AsOf is behind, if HasMaxLag. It applies to TimingNone.
 	MaxLag    time.Duration
 	HasMaxLag bool
+	// PublishDelay is the least time by which the provider's times precede what they describe: a response cannot show
+	// a version before its PublishedAt, AsOf or NextAt plus PublishDelay. Jitter comes on top of it.
+	PublishDelay time.Duration
+	// HasSlotTimes means that PublishedAt is the start of the version's period, and includes no Jitter. It applies to TimingDeclared.
+	HasSlotTimes bool
+	// AreSlotTimesImplied means that HasSlotTimes follows from the kind of the source. The feed id then covers neither field,
+	// so a peer takes both from its own declaration. It needs HasReorgs, which no signed source has.
+	AreSlotTimesImplied bool
 	// IsUnversioned means that responses have no version: the version is then
 	// the time, in Unix milliseconds, at which changed content was fetched.
 	IsUnversioned bool
@@ -114,6 +122,12 @@ func (c *Contract) Validate() error {
 		}
 	}
 	switch {
+	case c.PublishDelay < 0 || c.PublishDelay > MaxContractDuration || c.PublishDelay%time.Millisecond != 0:
+		return errors.New("PublishDelay is " + c.PublishDelay.String() + ", expected whole milliseconds from 0s to 24h")
+	case c.HasSlotTimes && c.Timing != TimingDeclared:
+		return errors.New("HasSlotTimes is set with Timing " + strconv.Itoa(int(c.Timing)) + ", expected TimingDeclared")
+	case c.AreSlotTimesImplied && (!c.HasSlotTimes || !c.HasReorgs):
+		return errors.New("AreSlotTimesImplied is set, expected HasSlotTimes and HasReorgs too")
 	case c.Timing > TimingSampled:
 		return errors.New("unknown Timing " + strconv.Itoa(int(c.Timing)))
 	case (c.Timing == TimingDeclared || c.Timing == TimingSampled) && c.Period < 100*time.Millisecond:
@@ -130,12 +144,22 @@ func (c *Contract) Validate() error {
 
 // ComputeID returns the id of the feed in namespace.
 func (d *Descriptor) ComputeID(namespace string) wire.FeedID {
-	return computeID("fetchmesh feed 2", namespace, d.Encode)
+	return computeID("fetchmesh feed 2", namespace, d.omitImpliedFields().Encode)
 }
 
 // ComputeFormat1ID returns the id under which release 0.1.0 stored the feed's last value.
 func (d *Descriptor) ComputeFormat1ID(namespace string) wire.FeedID {
-	return computeID("fetchmesh feed 1", namespace, d.encodeFormat1)
+	return computeID("fetchmesh feed 1", namespace, d.omitImpliedFields().encodeFormat1)
+}
+
+// omitImpliedFields returns d with only the fields that its id covers.
+func (d *Descriptor) omitImpliedFields() *Descriptor {
+	if !d.Contract.AreSlotTimesImplied {
+		return d
+	}
+	declared := *d
+	declared.Contract.HasSlotTimes, declared.Contract.AreSlotTimesImplied = false, false
+	return &declared
 }
 
 func computeID(domain, namespace string, encode func(*wire.Writer)) wire.FeedID {
@@ -187,9 +211,12 @@ func (c *Contract) Encode(w *wire.Writer, hasProof bool) {
 	for _, duration := range c.listDurations() {
 		w.PutDuration(*duration)
 	}
-	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof, c.HasMaxLag)
+	w.PutFlags(c.IsUnversioned, c.HasReorgs, hasProof, c.HasMaxLag, c.PublishDelay != 0, c.HasSlotTimes, c.AreSlotTimesImplied)
 	if w.PutUvarint(c.MaxVersionsPerSecond); c.HasMaxLag {
 		w.PutDuration(c.MaxLag)
+	}
+	if c.PublishDelay != 0 {
+		w.PutDuration(c.PublishDelay)
 	}
 }
 
@@ -199,9 +226,13 @@ func (c *Contract) Decode(r *wire.Reader) (hasProof bool) {
 	for _, duration := range c.listDurations() {
 		*duration = r.GetDuration()
 	}
-	r.GetFlags(&c.IsUnversioned, &c.HasReorgs, &hasProof, &c.HasMaxLag)
+	var hasPublishDelay bool
+	r.GetFlags(&c.IsUnversioned, &c.HasReorgs, &hasProof, &c.HasMaxLag, &hasPublishDelay, &c.HasSlotTimes, &c.AreSlotTimesImplied)
 	if c.MaxVersionsPerSecond, c.MaxLag = r.GetUvarint(), 0; c.HasMaxLag {
 		c.MaxLag = r.GetDuration()
+	}
+	if c.PublishDelay = 0; hasPublishDelay {
+		c.PublishDelay = r.GetDuration()
 	}
 	return hasProof
 }

@@ -89,3 +89,30 @@ func TestDeclaredLagOfZeroIsPartOfTheDescriptor(t *testing.T) {
 		}
 	}
 }
+
+func TestIDCoversDeclaredTimeFactsButNotImpliedOnes(t *testing.T) {
+	plain := Descriptor{Source: "blocks", Contract: Contract{Timing: TimingDeclared, Period: time.Second, HasReorgs: true}}
+	for name, test := range map[string]struct {
+		change   func(*Contract)
+		isSameID bool
+	}{
+		"a publish delay":     {func(c *Contract) { c.PublishDelay = time.Second }, false},
+		"declared slot times": {func(c *Contract) { c.HasSlotTimes = true }, false},
+		"implied slot times":  {func(c *Contract) { c.HasSlotTimes, c.AreSlotTimesImplied = true, true }, true},
+	} {
+		changed := plain
+		test.change(&changed.Contract)
+		var w wire.Writer
+		changed.Encode(&w)
+		if decoded := DecodeDescriptor(w.Bytes); decoded == nil || decoded.Contract != changed.Contract {
+			t.Errorf("%s: decodes as %+v, expected %+v", name, decoded, changed)
+		}
+		if (changed.ComputeID("test") == plain.ComputeID("test")) != test.isSameID || (changed.ComputeFormat1ID("test") == plain.ComputeFormat1ID("test")) != test.isSameID {
+			t.Errorf("%s: expected equal ids to be %v", name, test.isSameID)
+		}
+	}
+	unauthenticated := Contract{Timing: TimingDeclared, Period: time.Second, HasSlotTimes: true, AreSlotTimesImplied: true}
+	if unauthenticated.Validate() == nil {
+		t.Error("a contract that a signed source can have is valid with fields that its id does not cover")
+	}
+}

@@ -27,6 +27,8 @@ type CatalogFeed struct {
 	JitterMs             int64           `json:"jitter_ms,omitempty"`
 	MinIntervalMs        int64           `json:"min_interval_ms"`
 	MaxIntervalMs        int64           `json:"max_interval_ms"`
+	PublishDelayMs       int64           `json:"publish_delay_ms,omitempty"`
+	HasSlotTimes         bool            `json:"has_slot_times,omitempty"`
 	MaxVersionsPerSecond uint64          `json:"max_versions_per_second"`
 	BatchLimit           int             `json:"batch_limit,omitempty"`
 }
@@ -52,6 +54,8 @@ func (s *Server) GetCatalog() Catalog {
 			JitterMs:             contract.Jitter.Milliseconds(),
 			MinIntervalMs:        contract.MinInterval.Milliseconds(),
 			MaxIntervalMs:        contract.MaxInterval.Milliseconds(),
+			PublishDelayMs:       contract.PublishDelay.Milliseconds(),
+			HasSlotTimes:         contract.HasSlotTimes,
 			MaxVersionsPerSecond: contract.MaxVersionsPerSecond,
 			BatchLimit:           feed.Descriptor.Batch.Limit,
 		})

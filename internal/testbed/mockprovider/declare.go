@@ -21,6 +21,7 @@ func DeclareFeed(feed *workload.Feed, providerURL, query string) (*provider.Feed
 	timing := object{
 		"mode": feed.Group.Timing, "periodMs": contract.Period.Milliseconds(), "jitterMs": contract.Jitter.Milliseconds(),
 		"minIntervalMs": contract.MinInterval.Milliseconds(), "maxIntervalMs": contract.MaxInterval.Milliseconds(),
+		"publishDelayMs": contract.PublishDelay.Milliseconds(), "hasSlotTimes": contract.HasSlotTimes,
 	}
 	keys := object{
 		"key": descriptor.Source, "provider": descriptor.Provider, "scope": "public", "trust": trust, "timing": timing,

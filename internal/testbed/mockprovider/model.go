@@ -100,13 +100,13 @@ func (m *Model) BuildResult(reply Reply) core.FetchResult {
 		Outcome:     core.OutcomeUnchanged,
 		IsHeartbeat: reply.IsHeartbeat,
 		Version:     current.version,
-		PublishedAt: m.convertToUnixMilliseconds(current.reportedAt),
+		PublishedAt: m.convertToUnixMilliseconds(current.reportedAt - feed.Group.TimestampLag),
 	}
 	if m.workload.Scenario.Provider.ReportsTime {
-		result.AsOf = m.convertToUnixMilliseconds(reply.readAt)
+		result.AsOf = m.convertToUnixMilliseconds(reply.readAt - feed.Group.TimestampLag)
 	}
 	if feed.Group.Timing == scenario.TimingHint {
-		result.NextAt = m.convertToUnixMilliseconds(current.nextDueAt)
+		result.NextAt = m.convertToUnixMilliseconds(current.nextDueAt - feed.Group.TimestampLag)
 	}
 	content := m.BuildContent(reply.Feed, current.version)
 	if reply.Status == http.StatusOK {

@@ -111,6 +111,8 @@ type Group struct {
 	MissedFraction float64
 	// PublishDelay is the real lateness of a publication. It is nil if that is uniform up to Jitter.
 	PublishDelay *Range[time.Duration]
+	// TimestampLag is how far every time in a response precedes what it describes. Tabs declare it as their publish delay.
+	TimestampLag time.Duration
 	// Ranks and Watchers may be nil.
 	Ranks    *Range[int]
 	Watchers *Range[int]

@@ -92,6 +92,7 @@ func decodeGroup(v value) (Group, error) {
 		"interval":        bindRange(&group.Interval, bindMilliseconds, minInterval, 12*time.Hour),
 		"jitter":          bindMilliseconds(&group.Jitter, 0, 12*time.Hour),
 		"publish_delay":   bindOptionalRange(&group.PublishDelay, defaultPublishDelay, bindMilliseconds, 0, 12*time.Hour),
+		"timestamp_lag":   bindMilliseconds(&group.TimestampLag, 0, 12*time.Hour),
 		"missed_fraction": bindFraction(&group.MissedFraction),
 		"batch_limit":     bindInteger(&group.BatchLimit, 1, MaxFeedCount),
 		"aligned":         bindBool(&group.IsAligned),

@@ -120,9 +120,11 @@ func (w *Workload) buildDescriptor(feed *Feed) *core.Descriptor {
 	// The contract bounds the time between versions, which jitter moves either way.
 	contract := core.Contract{MinInterval: feed.Group.Interval.Min - feed.Jitter, MaxInterval: feed.Group.Interval.Max + feed.Jitter}
 	contract.MaxVersionsPerSecond = uint64((time.Second + contract.MinInterval - 1) / contract.MinInterval)
+	contract.PublishDelay = feed.Group.TimestampLag
 	switch feed.Group.Timing {
 	case scenario.TimingDeclared:
 		contract.Timing, contract.Period, contract.Jitter = record.TimingDeclared, feed.Period, feed.Jitter
+		contract.HasSlotTimes = feed.Group.PublishDelay != nil
 	case scenario.TimingHint:
 		contract.Timing = record.TimingHint
 	case scenario.TimingLongPoll:

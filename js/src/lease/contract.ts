@@ -18,6 +18,10 @@ export interface Contract {
   blockTime: number;
   /** Set if the source asks for versions long after their publish times, which then show no lag. */
   isDelayed: boolean;
+  /** The least time by which the provider's times precede what they describe. */
+  publishDelay: number;
+  /** Set if `publishedAt` is the start of the version's period, and includes no jitter. */
+  hasSlotTimes: boolean;
 }
 
 /** The timing of an Ethereum source, with what the age of a block says about the node. */
@@ -37,8 +41,9 @@ export interface Sample {
 
 export function buildContract(timing: ChainTiming | undefined, isVersioned: boolean, maxVersionsPerSecond = 0, hasReorgs = false): Contract {
   const { mode = 'none', periodMs = 0, jitterMs = 0, minIntervalMs = 0, maxIntervalMs = 0, maxLagMs } = (timing ?? {}) as Partial<Timing & Record<'periodMs' | 'jitterMs' | 'maxLagMs', number>>;
-  const { blockTimeMs: blockTime = 0, isDelayed = false } = timing ?? {};
-  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs ?? 0, hasMaxLag: maxLagMs !== undefined, isUnversioned: !isVersioned, hasReorgs, maxVersionsPerSecond, blockTime, isDelayed };
+  const { blockTimeMs: blockTime = 0, isDelayed = false, publishDelayMs: publishDelay = 0 } = timing ?? {};
+  const hasSlotTimes = timing?.mode === 'declared' && timing.hasSlotTimes === true;
+  return { timing: mode, period: periodMs, jitter: jitterMs, minInterval: minIntervalMs, maxInterval: maxIntervalMs, maxLag: maxLagMs ?? 0, hasMaxLag: maxLagMs !== undefined, isUnversioned: !isVersioned, hasReorgs, maxVersionsPerSecond, blockTime, isDelayed, publishDelay, hasSlotTimes };
 }
 
 /** Returns the least time to the next version from one that was published at most `delay` after its nominal time. */

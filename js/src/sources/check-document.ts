@@ -68,9 +68,9 @@ function checkSharing(root: Section, hasProofs: boolean): void {
 }
 
 function checkTiming(timing: Section): void {
-  timing.checkKeys('mode periodMs jitterMs minIntervalMs maxIntervalMs maxLagMs afterParameter');
+  timing.checkKeys('mode periodMs jitterMs minIntervalMs maxIntervalMs maxLagMs publishDelayMs hasSlotTimes afterParameter');
   const mode = timing.getChoice('mode', ['none', 'declared', 'hint', 'long_poll', 'sampled']);
-  const [periodMs = 0, minIntervalMs = 0, maxIntervalMs = 0] = ['periodMs', 'minIntervalMs', 'maxIntervalMs', 'jitterMs', 'maxLagMs'].map((key) => timing.getMilliseconds(key));
+  const [periodMs = 0, minIntervalMs = 0, maxIntervalMs = 0] = ['periodMs', 'minIntervalMs', 'maxIntervalMs', 'jitterMs', 'maxLagMs', 'publishDelayMs'].map((key) => timing.getMilliseconds(key));
   if (mode === 'long_poll') timing.getString('afterParameter');
   if (mode === 'declared' || mode === 'sampled') {
     if (!timing.has('periodMs')) timing.fail('periodMs', 'is missing');
@@ -80,6 +80,12 @@ function checkTiming(timing: Section): void {
   }
   if (maxIntervalMs !== 0 && maxIntervalMs < minIntervalMs) timing.fail('maxIntervalMs', 'is less than minIntervalMs');
   if (timing.has('maxLagMs') && mode !== 'none') timing.fail('maxLagMs', 'needs the mode "none"');
+  if (timing.getValue('hasSlotTimes', 'boolean') && mode !== 'declared') timing.fail('hasSlotTimes', 'needs the mode "declared"');
+}
+
+/** Returns whether a document replaces the default schedule of its kind, which `timing.publishDelayMs` alone does not. */
+export function hasSchedule(root: Section): boolean {
+  return root.has('timing') && root.getSection('timing').listKeys().join() !== 'publishDelayMs';
 }
 
 function checkHeaders(root: Section): void {
@@ -188,7 +194,7 @@ export function checkEthereumDocument(root: Section): void {
   if (!root.hasString('trust') && root.has('trust')) root.fail('trust.publicKey', 'is set, but Ethereum nodes do not sign responses: set trust to "trustPeers"');
   const timing = root.getSection('timing');
   if (['hint', 'long_poll'].includes(timing.getString('mode'))) timing.fail('mode', 'is not available from an Ethereum node, expected one of: none declared sampled');
-  if (root.getMilliseconds('blockTimeMs') === 0 && chainId !== 1 && !root.has('timing')) root.fail('blockTimeMs', 'is missing: set it, or timing, for a chain other than 1');
+  if (root.getMilliseconds('blockTimeMs') === 0 && chainId !== 1 && !hasSchedule(root)) root.fail('blockTimeMs', 'is missing: set it, or timing, for a chain other than 1');
   root.getChoice('blockTag', ['latest', 'safe', 'finalized']);
   root.getString('multicall');
   checkEthereumBatch(root);

@@ -3,7 +3,7 @@ import { EthereumFormat, MULTICALL3_ADDRESS, type EthereumQuery } from '../direc
 import { parseJson } from '../direct/json.ts';
 import { checkKeys, checkRange } from '../errors.ts';
 import type { ChainTiming } from '../lease/contract.ts';
-import type { Feed } from '../types.ts';
+import type { Feed, Timing } from '../types.ts';
 import { DEFAULT_GAS_LIMIT, describeBatch, MAX_CALL_COUNT, type EthereumBatchOptions } from './batch-options.ts';
 import { countDataBytes, MAX_CALL_DATA_BYTES } from './call-data.ts';
 import { checkEthereumDocument } from './check-document.ts';
@@ -96,7 +96,7 @@ function normalizeCall(name: string, call: EthereumCall): EthereumCall {
 }
 
 /** Returns the timing for direct polling. The mesh engine derives its own from the same keys. */
-function getTiming({ timing, blockTimeMs, blockTag = 'latest' }: EthereumOptions): ChainTiming {
+function getTiming({ blockTimeMs, blockTag = 'latest' }: EthereumOptions, timing: Timing | undefined): ChainTiming {
   const isDelayed = blockTag !== 'latest';
   if (timing) return { ...timing, isDelayed };
   const periodMs = blockTimeMs || MAINNET_BLOCK_TIME_MS;
@@ -107,8 +107,8 @@ function getTiming({ timing, blockTimeMs, blockTag = 'latest' }: EthereumOptions
 /** Declares an Ethereum JSON-RPC endpoint. The version of each of its feeds is the block number. */
 export function ethereum(declared: EthereumOptions): Ethereum {
   checkKeys('the argument of ethereum', declared);
-  const { document, options } = readDocument(declared, ['fetch'], checkEthereumDocument);
-  options.timing = getTiming(options);
+  const { document, options, schedule } = readDocument(declared, ['fetch'], checkEthereumDocument);
+  const timing = getTiming(options, schedule);
   options.maxVersionsPerSecond ??= MAX_BLOCKS_PER_SECOND;
   if (options.multicall !== 'deployless') options.multicall = normalizeAddress('multicall', options.multicall ?? MULTICALL3_ADDRESS);
 
@@ -120,6 +120,7 @@ export function ethereum(declared: EthereumOptions): Ethereum {
       key: options.key || `ethereum/${query.query}`,
       parameters: {},
       options,
+      timing,
       document: { ...document, ...query, kind: 'ethereum' },
       // The result of a call can depend on its caller.
       endpoint: hashEndpoint(options, (query.query === 'call' || query.query === 'calls') && options.multicall, ...batchIdentity),

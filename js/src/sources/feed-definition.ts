@@ -1,9 +1,9 @@
 import { isDerived } from '../derived-feed.ts';
 import type { ChainCheck } from '../direct/chain-check.ts';
 import { checkVerdict, withTimeout } from '../errors.ts';
-import { buildContract, type Contract } from '../lease/contract.ts';
-import type { Feed, FeedParameters, Timing, Trust } from '../types.ts';
-import { openDocument } from './check-document.ts';
+import { buildContract, type ChainTiming, type Contract } from '../lease/contract.ts';
+import type { Feed, FeedParameters, PublishDelay, Timing, Trust } from '../types.ts';
+import { hasSchedule, openDocument } from './check-document.ts';
 import { resolveEndpointGroup } from './endpoint.ts';
 import { describeRequestSettings } from './request-settings.ts';
 import type { Section } from './section.ts';
@@ -23,7 +23,7 @@ export interface CommonSourceOptions {
   secrets?: Readonly<Record<string, string>>;
   /** Names the account that is billed. Default: the key. */
   provider?: string;
-  timing?: Timing;
+  timing?: Timing | PublishDelay;
   /** The time between requests in `direct` and `shadow` mode. Default: the period, at most 4,000 unless sampled. */
   pollIntervalMs?: number;
   /** A hard cap on this tab's requests for all feeds of the source, in every mode. */
@@ -116,6 +116,8 @@ export interface FeedDeclaration<T> {
   key: string;
   parameters: FeedParameters;
   options: CommonSourceOptions;
+  /** The declared schedule, or else the default of the kind. */
+  timing: ChainTiming | undefined;
   /** The result of {@link readDocument}, with the keys of the feed's query. */
   document: object;
   /** The result of `hashEndpoint`. */
@@ -138,13 +140,13 @@ const MAX_DEFAULT_POLL_INTERVAL_MS = 4000;
 
 /**
  * Turns the options of a source into a source document, and passes it to `check`, which throws if the mesh engine would refuse it.
- * Returns the document, and the options with the standard spelling of each choice.
+ * Returns the document, the options with the standard spelling of each choice, and their `timing` if it replaces the default schedule.
  */
 export function readDocument<Options extends CommonSourceOptions>(
   declared: Options,
   functionKeys: readonly (keyof Options & string)[],
   check: (root: Section) => void,
-): { document: object; options: Options } {
+): { document: object; options: Options; schedule: Timing | undefined } {
   const verify = getVerifier(declared.trust);
   const functions = Object.fromEntries(functionKeys.map((key) => [key, declared[key] ?? undefined]));
   const members = Object.entries(declared).filter(([key]) => !Object.hasOwn(functions, key));
@@ -156,14 +158,14 @@ export function readDocument<Options extends CommonSourceOptions>(
   }
   check(root);
   const options = { ...root.members, ...functions, ...(verify && { trust: { verify } }) } as Options;
-  return { document: { ...root.members, endpointGroup: resolveEndpointGroup(options) }, options };
+  return { document: { ...root.members, endpointGroup: resolveEndpointGroup(options) }, options, schedule: hasSchedule(root) ? (options.timing as Timing) : undefined };
 }
 
 function getVerifier(trust: Trust | undefined): Extract<Trust, { verify: unknown }>['verify'] | undefined {
   return typeof trust === 'object' && trust !== null && 'verify' in trust ? trust.verify : undefined;
 }
 
-function getPollIntervalMs({ pollIntervalMs, timing }: CommonSourceOptions): number {
+function getPollIntervalMs({ pollIntervalMs }: CommonSourceOptions, timing: Timing | undefined): number {
   if (pollIntervalMs !== undefined) return pollIntervalMs;
   if (timing?.mode === 'sampled') return timing.periodMs;
   const gapMs = (timing?.mode === 'declared' ? timing.periodMs : timing?.minIntervalMs) || Infinity;
@@ -171,7 +173,7 @@ function getPollIntervalMs({ pollIntervalMs, timing }: CommonSourceOptions): num
 }
 
 export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T> {
-  const { key, parameters, options, isVersioned, format, batchedParameter } = declaration;
+  const { key, parameters, options, timing, isVersioned, format, batchedParameter } = declaration;
   const verify = getVerifier(options.trust);
   const sortedParameters = Object.keys(parameters).sort().map((name) => [name, String(parameters[name])]);
   const label = [key, sortedParameters, options.scope, verify ? 'verify' : options.trust];
@@ -181,12 +183,19 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     if (verify) checkVerdict('trust.verify', await verify(content.slice(), itemParameters));
     return declaration.parse(content.slice());
   };
-  const hasReorgs = ('kind' in declaration.document && declaration.document.kind === 'ethereum') || ('hasReorgs' in options && options.hasReorgs === true);
-  const contract = buildContract(options.timing, isVersioned, options.maxVersionsPerSecond, hasReorgs);
+  const isChain = 'kind' in declaration.document && declaration.document.kind === 'ethereum';
+  const hasReorgs = isChain || ('hasReorgs' in options && options.hasReorgs === true);
+  const contract = buildContract(timing, isVersioned, options.maxVersionsPerSecond, hasReorgs);
+  contract.publishDelay = options.timing?.publishDelayMs ?? 0;
+  // A block's timestamp is the start of its slot.
+  contract.hasSlotTimes ||= isChain && contract.timing === 'declared';
+  // As in record.Descriptor, the id covers these two only where the application has declared them.
+  const { publishDelay, hasSlotTimes, ...schedule } = contract;
+  const timeFacts = publishDelay !== 0 || (hasSlotTimes && !isChain) ? [publishDelay, hasSlotTimes] : [];
   const dataIdentity = [...label, declaration.identity, declaration.endpoint];
-  const hasMaxLag = options.timing?.mode === 'none' && options.timing.maxLagMs !== undefined;
+  const hasMaxLag = timing?.mode === 'none' && timing.maxLagMs !== undefined;
   return {
-    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(contract), hasMaxLag]),
+    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(schedule), hasMaxLag, ...timeFacts]),
     requestSettings: describeRequestSettings(options),
     storageId: JSON.stringify(dataIdentity),
     format1Id: JSON.stringify([...label, declaration.format1Identity]),
@@ -197,7 +206,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
     isVersioned,
     contract,
     hasVerifier: verify !== undefined || Object.entries(options).some(([name, value]) => name !== 'fetch' && typeof value === 'function'),
-    pollIntervalMs: getPollIntervalMs(options),
+    pollIntervalMs: getPollIntervalMs(options, timing),
     format,
     decode: (content, batchedValue) => withTimeout('checking the content', DECODE_TIMEOUT_MS, decode(content, batchedValue)),
   };

@@ -79,12 +79,12 @@ export function httpSource<
 export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
   checkKeys('the argument of httpSource', declared);
   let names: string[] = [];
-  const { document, options } = readDocument(declared, ['fetch', 'decode', 'parse', 'validate'], (root) => {
+  const { document, options, schedule } = readDocument(declared, ['fetch', 'decode', 'parse', 'validate'], (root) => {
     root.getChoice('kind', ['http']);
     names = checkHttpDocument(root);
   });
   const { key, pollIntervalMs, body, response, batch, decode, parse, validate } = options;
-  if (pollIntervalMs !== undefined) options.timing ??= { mode: 'sampled', periodMs: pollIntervalMs };
+  const timing = schedule ?? (pollIntervalMs === undefined ? undefined : { mode: 'sampled', periodMs: pollIntervalMs });
   const method = options.method?.toUpperCase() ?? (body ? 'POST' : 'GET');
   const endpoint = hashEndpoint(options, [method, body, describeLayout(response), ...describeBatch(batch, { separator: ',', items: '', allowedValues: [] })]);
   const version = response === 'envelope' ? 'version' : response?.version;
@@ -109,7 +109,7 @@ export function httpSource<T>(declared: HttpSourceOptions<T>): Source<T> {
       throw new TypeError(`source "${key}": Name has ${countBytes(name)} bytes, expected at most ${MAX_LABEL_BYTES}`);
     }
     const format = new HttpFormat(options, parameters);
-    return defineFeed({ key, parameters, options, document, endpoint, identity: options.feed, format1Identity: version, isVersioned: version !== undefined, format, batchedParameter: parameter, parse: parseContent });
+    return defineFeed({ key, parameters, options, timing, document, endpoint, identity: options.feed, format1Identity: version, isVersioned: version !== undefined, format, batchedParameter: parameter, parse: parseContent });
   };
   return { ...(names.length === 0 ? withParameters({}) : { id: key, key, parameters: {} }), withParameters };
 }

@@ -1,9 +1,9 @@
 import { parseJson } from '../direct/json.ts';
 import { OracleFormat } from '../direct/oracle-format.ts';
 import { checkKeys } from '../errors.ts';
-import type { Feed, FeedParameters, SignerSet, Source } from '../types.ts';
+import type { Feed, FeedParameters, PublishDelay, SignerSet, Source } from '../types.ts';
 import { checkOracleBatch, describeBatch, type OracleBatchOptions } from './batch-options.ts';
-import { checkCommonKeys } from './check-document.ts';
+import { checkCommonKeys, hasSchedule } from './check-document.ts';
 import { hashEndpoint } from './endpoint.ts';
 import { defineFeed, readDocument, type CommonSourceOptions } from './feed-definition.ts';
 import { checkParameters } from './http-source.ts';
@@ -19,7 +19,7 @@ export interface OracleOptions extends Omit<CommonSourceOptions, 'trust' | 'timi
   /** Replaces the provider's production signers, and is part of the feeds' identity. Rotate with the `signers` of the mesh. */
   signers?: SignerSet;
   /** Default: a sample every `pollIntervalMs`, or else every 2,000 ms. */
-  timing?: { mode: 'sampled'; periodMs: number };
+  timing?: ({ mode: 'sampled'; periodMs: number } & Partial<PublishDelay>) | PublishDelay;
   /** Lets one request name several feeds. */
   batch?: OracleBatchOptions;
 }
@@ -43,7 +43,7 @@ function checkOracleDocument(root: Section): void {
   const parameter = checkCommonKeys(root, 'scheme signers batch', true).find((name) => !secrets.has(name));
   if (parameter) root.fail('url', `has the placeholder {${parameter}}, expected its value in secrets`);
   const timing = root.getSection('timing');
-  if (root.has('timing') && timing.getString('mode') !== 'sampled') timing.fail('mode', 'must be "sampled": an oracle signs new prices continuously');
+  if (hasSchedule(root) && timing.getString('mode') !== 'sampled') timing.fail('mode', 'must be "sampled": an oracle signs new prices continuously');
   if (root.has('signers')) checkSignerSet(root.getSection('signers'));
   checkOracleBatch(root);
 }
@@ -59,18 +59,18 @@ function parsePrice(content: Uint8Array): OraclePrice {
 /** Declares a price oracle, whose proofs every tab verifies in every mode. `url` is the base of its API. */
 export function oracle(declared: OracleOptions): Source<OraclePrice, 'id'> {
   checkKeys('the argument of oracle', declared);
-  const { document: members, options } = readDocument(declared, ['fetch'], checkOracleDocument);
+  const { document: members, options, schedule } = readDocument(declared, ['fetch'], checkOracleDocument);
   const { scheme, signers, pollIntervalMs } = options;
   const key = options.key || scheme;
   const document = { ...members, key, kind: 'oracle' };
   const endpoint = hashEndpoint(options, [scheme, signers], ...describeBatch(options.batch, { allowedValues: [] }, normalizeId));
-  options.timing ??= { mode: 'sampled', periodMs: pollIntervalMs ?? DEFAULT_PERIOD_MS };
+  const timing = schedule ?? { mode: 'sampled', periodMs: pollIntervalMs ?? DEFAULT_PERIOD_MS };
 
   const withParameters = (values: FeedParameters): Feed<OraclePrice> => {
     checkParameters(key, { ...values }, ['id']);
     const parameters = { id: normalizeId(String(values.id)) };
     const format = new OracleFormat(document, parameters, options.batch?.limit);
-    return defineFeed({ key, parameters, options, document, endpoint, identity: scheme, format1Identity: scheme, isVersioned: true, format, parse: parsePrice });
+    return defineFeed({ key, parameters, options, timing, document, endpoint, identity: scheme, format1Identity: scheme, isVersioned: true, format, parse: parsePrice });
   };
   return { id: key, key, parameters: {}, withParameters };
 }
