@@ -131,7 +131,7 @@ func ParseBatchResponse(feeds []*Feed, response Response) (result BatchResult, e
 			item.Outcome, err = core.OutcomeRejected, itemError{errors.New("content has " + strconv.Itoa(len(item.Content)) + " bytes, expected at most 262144"), core.ItemErrorOversized}
 		}
 		if err == nil {
-			item.Age, item.HasAge, item.MaxAge, item.Date = result.Age, result.HasAge, result.MaxAge, result.Date
+			item.Age, item.HasAge, item.MaxAge, item.AgeBound, item.Date = result.Age, result.HasAge, result.MaxAge, result.AgeBound, result.Date
 		} else if item.Outcome == core.OutcomeRejected {
 			item = core.FetchResult{Outcome: core.OutcomeRejected, ItemError: getItemError(err, core.ItemErrorInvalid)}
 		} else {

@@ -1,7 +1,6 @@
 package provider
 
 import (
-	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -59,18 +58,45 @@ func readCacheHeaders(result *core.FetchResult, headers []Header) {
 	if date, ok := parseHTTPDate(findHeader(headers, "Date")); ok && date <= maxUnixMilliseconds {
 		result.Date = int64(date)
 	}
-	var maxAge, sharedMaxAge string
-	for directive := range strings.SplitSeq(strings.ToLower(findHeader(headers, "Cache-Control")), ",") {
-		switch name, value, hasValue := strings.Cut(strings.TrimSpace(directive), "="); {
-		case name == "max-age":
-			maxAge = value
-		case name == "s-maxage":
-			sharedMaxAge = value
-		case !hasValue && (name == "no-store" || name == "no-cache" || name == "private"):
-			return
+	var maxStale time.Duration
+	result.MaxAge, maxStale = parseCacheControl(findHeader(headers, "Cache-Control"))
+	if result.HasAge {
+		result.AgeBound = result.Age + time.Second
+	} else {
+		// CORS hides Age by default, and some caches omit it, so its absence does not show that the origin has answered.
+		result.AgeBound = result.MaxAge + maxStale
+	}
+}
+
+// parseCacheControl returns a response's freshness lifetime in a shared cache, and the time after it
+// for which that cache may serve the response stale (RFC 5861). A repeated directive has its largest value.
+func parseCacheControl(text string) (lifetime, maxStale time.Duration) {
+	var maxAge, sharedMaxAge time.Duration
+	hasSharedMaxAge := false
+	for directive := range strings.SplitSeq(strings.ToLower(text), ",") {
+		name, value, hasValue := strings.Cut(strings.TrimSpace(directive), "=")
+		delta, isValid := parseDeltaSeconds(value)
+		switch name {
+		case "no-store", "no-cache", "private":
+			if !hasValue {
+				return 0, 0
+			}
+		case "max-age":
+			maxAge = max(maxAge, delta)
+		case "s-maxage":
+			sharedMaxAge, hasSharedMaxAge = max(sharedMaxAge, delta), hasSharedMaxAge || isValid
+		case "stale-while-revalidate", "stale-if-error":
+			if !hasValue {
+				// Next.js sends the directive without a value, for no limit.
+				delta = maxDeltaSeconds * time.Second
+			}
+			maxStale = max(maxStale, delta)
 		}
 	}
-	result.MaxAge, _ = parseDeltaSeconds(cmp.Or(sharedMaxAge, maxAge))
+	if hasSharedMaxAge {
+		return sharedMaxAge, maxStale
+	}
+	return maxAge, maxStale
 }
 
 func parseDeltaSeconds(text string) (time.Duration, bool) {
