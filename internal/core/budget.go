@@ -37,17 +37,16 @@ func (p *Peer) getRequestBudget() float64 {
 
 // getBudget returns the provider's budget, decayed to the present. At the limit it replaces the smallest one.
 func (p *Peer) getBudget(provider providerKey) *budget {
-	g := &p.gossip
-	index := slices.IndexFunc(g.budgets, func(b budget) bool { return b.provider == provider })
+	index := slices.IndexFunc(p.budgets, func(b budget) bool { return b.provider == provider })
 	if index < 0 {
-		if len(g.budgets) == maxBudgetCount {
-			smallest := slices.MinFunc(g.budgets, func(a, b budget) int { return cmp.Compare(a.pool.GetSize(), b.pool.GetSize()) })
-			g.budgets = slices.DeleteFunc(g.budgets, func(b budget) bool { return b.provider == smallest.provider })
+		if len(p.budgets) == maxBudgetCount {
+			smallest := slices.MinFunc(p.budgets, func(a, b budget) int { return cmp.Compare(a.pool.GetSize(), b.pool.GetSize()) })
+			p.budgets = slices.DeleteFunc(p.budgets, func(b budget) bool { return b.provider == smallest.provider })
 		}
-		index = len(g.budgets)
-		g.budgets = append(g.budgets, budget{provider: provider, updatedAt: p.now})
+		index = len(p.budgets)
+		p.budgets = append(p.budgets, budget{provider: provider, updatedAt: p.now})
 	}
-	b := &g.budgets[index]
+	b := &p.budgets[index]
 	b.pool.Decay(p.now - b.updatedAt)
 	b.updatedAt = p.now
 	return b
@@ -76,14 +75,13 @@ func (p *Peer) getTerms(f *feed) schedule.Terms {
 
 // encodeBudgets writes the next budgets in rotation for the neighbor on l.
 func (p *Peer) encodeBudgets(w *wire.Writer, l *link) {
-	g := &p.gossip
 	if p.role != roleRouter && l.role != roleRouter {
 		return
 	}
 	w.PutFlags(l.role != roleRouter)
-	for range min(len(g.budgets), budgetsPerMessage) {
-		g.budgetIndex = (g.budgetIndex + 1) % len(g.budgets)
-		b := p.getBudget(g.budgets[g.budgetIndex].provider)
+	for range min(len(p.budgets), budgetsPerMessage) {
+		p.budgetIndex = (p.budgetIndex + 1) % len(p.budgets)
+		b := p.getBudget(p.budgets[p.budgetIndex].provider)
 		if b.provider.isPrivate() {
 			continue
 		}
@@ -120,4 +118,9 @@ func (p *Peer) mergeBudgets(r *wire.Reader) {
 			p.getBudget(provider).pool.Add(received, 1)
 		}
 	}
+}
+
+// hasUnsentBudget reports whether this peer has made requests for a public provider that no neighbor has heard of.
+func (p *Peer) hasUnsentBudget() bool {
+	return slices.ContainsFunc(p.budgets, func(b budget) bool { return b.unsent.GetSize() > 0 && !b.provider.isPrivate() })
 }

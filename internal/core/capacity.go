@@ -68,7 +68,7 @@ func (f *feed) computeRelayBytes() (size int) {
 		}
 	}
 	if f.root != nil {
-		records[3] = f.root.stored
+		records[3] = f.calls.stored
 	}
 	for index, kept := range records {
 		if kept != nil && len(kept.Encoded) > maxBodyBytes && kept != f.holding.getLatest() && !slices.Contains(records[:index], kept) {
@@ -121,9 +121,7 @@ func (s *feedSet) sumRelayBytes() (size int) {
 // limitRelayState runs on each tick. It takes from the neighbor that uses the most, and there from the feeds with the oldest updates.
 func (p *Peer) limitRelayState() {
 	p.store.WriteRunAges(p.now)
-	if s := &p.fetcher; len(s.connections) > maxConnectionCount {
-		s.connections = slices.DeleteFunc(s.connections, func(c connection) bool { return c.usedAt == 0 })
-	}
+	p.limitConnections()
 	if p.feeds.openedCount = 0; len(p.feeds.entries) < minCheckedFeedCount {
 		return
 	}

@@ -43,7 +43,7 @@ func decodeGroupNotice(r *wire.Reader) groupNotice {
 	return n
 }
 
-// enrollment is the part of a rootState that only batched feeds have.
+// enrollment is the part of rootCalls that only batched feeds have.
 type enrollment struct {
 	// level is that of the group which requests the feed, or zero if unknown.
 	level uint8
@@ -60,7 +60,7 @@ type enrollment struct {
 
 // runEnrollment enrolls a watched feed if that is due, and returns when to look again.
 func (p *Peer) runEnrollment(f *feed) Time {
-	own := &f.root.enrollment
+	own := &f.calls.enrollment
 	own.unwatchedAt = 0
 	isNew := p.isNewRoot(f)
 	if own.enrollAt == 0 && f.notice.group.level == 0 && (isNew || f.root.wasHolder) {
@@ -97,11 +97,11 @@ func (p *Peer) enroll(f *feed, latest *Record, n *notice) {
 	var w wire.Writer
 	w.PutUint64(uint64(p.id))
 	w.PutByte(uint8(bits.Len32(f.sumWeights())))
-	f.root.hasEnrolled = true
+	f.calls.hasEnrolled = true
 	if p.getRestoredCount(f).Encode(&w, p.now); latest != nil {
 		p.putEnrolledVersion(&w, latest, n)
 	}
-	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.root.level, f.notice.group.level, batch.TopLevel), w.Bytes)
+	p.sendEnrollment(f.descriptor, f.id, cmp.Or(f.calls.level, f.notice.group.level, batch.TopLevel), w.Bytes)
 }
 
 func (p *Peer) putEnrolledVersion(w *wire.Writer, latest *Record, n *notice) {
@@ -219,7 +219,7 @@ func (p *Peer) enrollItem(m *routed, id FeedID, r *wire.Reader) (group *feed, ha
 
 // noteGroup takes in that the group at level lists f, and reports whether it should. Otherwise it withdraws f from that group.
 func (p *Peer) noteGroup(f *feed, level uint8) bool {
-	own := &f.root.enrollment
+	own := &f.calls.enrollment
 	if f.sumWeights() > 0 {
 		own.unwatchedAt = 0
 	} else if own.unwatchedAt == 0 {
@@ -241,9 +241,9 @@ func (p *Peer) noteGroup(f *feed, level uint8) bool {
 
 // noteGroupAnswer postpones the next enrollment until the request that is due at dueAt is overdue.
 func (p *Peer) noteGroupAnswer(f *feed, dueAt Time) {
-	own := &f.root.enrollment
+	own := &f.calls.enrollment
 	own.enrollAt, own.enrollCount = min(max(dueAt, p.now), p.now+maxRepairInterval+f.descriptor.Contract.Period)+3*p.getBackupDelay(), 0
-	f.root.actAt = min(f.root.actAt, own.enrollAt)
+	f.calls.actAt = min(f.calls.actAt, own.enrollAt)
 }
 
 // noteItemPublication follows a fetcher's publication of a batched feed.
@@ -252,7 +252,7 @@ func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
 		return
 	}
 	if p.isLiteral() && published.HasContent {
-		f.root.stored, f.root.storedNotice = published, n
+		f.calls.stored, f.calls.storedNotice = published, n
 	}
 	// The next enrollment asks for content that is missing, and tells the group of a later record.
 	if p.noteGroup(f, n.group.level) && f.findContent(published) != nil && published.Compare(f.record) >= 0 {
@@ -260,19 +260,19 @@ func (p *Peer) noteItemPublication(f *feed, published *Record, n notice) {
 	}
 	// The request of a withdrawn group counts toward the version's limit in the other. A popularity may be off by one, so that it does not flap.
 	excess := bits.Len32(f.sumWeights()) - int(n.group.popularity)
-	if f.sumWeights() > 0 && (n.group.level != f.root.level || n.group.rootTag != uint8(p.id) || excess*excess > 1) {
+	if f.sumWeights() > 0 && (n.group.level != f.calls.level || n.group.rootTag != uint8(p.id) || excess*excess > 1) {
 		p.enroll(f, published, &n)
 	}
 }
 
 // announceStoredItem announces the last publication of a batched feed, in the literal order.
 func (p *Peer) announceStoredItem(f *feed) {
-	stored := f.root.stored
-	if f.root.stored = nil; stored.Compare(f.record) == 0 {
+	stored := f.calls.stored
+	if f.calls.stored = nil; stored.Compare(f.record) == 0 {
 		// The root may have fetched the version itself, and has then not forwarded it.
 		f.proof = nil
 	}
-	p.acceptAnnouncement(f, stored, f.root.storedNotice, OriginPeer)
+	p.acceptAnnouncement(f, stored, f.calls.storedNotice, OriginPeer)
 }
 
 // itemMessage is what a group tells the root of one of its feeds besides versions. The zero value confirms an enrollment.
@@ -323,7 +323,7 @@ func (p *Peer) handleItem(m *routed, r *wire.Reader) {
 	f.notice.group.level = received.level
 	switch {
 	case received.isMoved:
-		f.root.level, f.root.enrollAt, f.root.actAt = min(received.level+1, batch.MaxLevel), p.now, p.now
+		f.calls.level, f.calls.enrollAt, f.calls.actAt = min(received.level+1, batch.MaxLevel), p.now, p.now
 	case received.isCall:
 		// Only a shortlist that is nearly empty takes any watcher of a small tree.
 		watcherCount := p.distortEstimate(float64(f.sumWeights()))

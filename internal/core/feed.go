@@ -31,6 +31,7 @@ type feed struct {
 	membership *membership    // Set on the feed's shortlist.
 	holding    *holding       // Set while the peer stores versions.
 	root       *rootState     // Set while no neighbor is closer to the feed.
+	calls      *rootCalls     // Set while root is.
 	// volunteerAt is the earliest time of the next registration.
 	volunteerAt Time
 	// passedOnAt is the time of the last passOnUnverified that sent anything.
@@ -66,6 +67,8 @@ type feedSet struct {
 	hasIdle bool
 	// openedCount is the number of feeds that were added since the last tick.
 	openedCount int
+	// isFallback means that the peer cannot reach the mesh, and fetches the feeds that have a cap for itself.
+	isFallback bool
 }
 
 func (s *feedSet) search(id FeedID, isPrivate bool) (int, bool) {
@@ -110,8 +113,9 @@ func (s *feedSet) getDeadline() Time {
 
 func (p *Peer) addFeed(id FeedID, descriptor *Descriptor, isPrivate bool) *feed {
 	index, _ := p.feeds.search(id, isPrivate)
-	f := &feed{id: id, descriptor: descriptor, isPrivate: isPrivate, provider: computeProviderKey(descriptor, isPrivate), clock: computeClockKey(descriptor, isPrivate)}
-	f.status, f.deliveryDelay, f.openedAt = StatusUnconfirmed, p.getBackupDelay(), p.now
+	f := p.allocateFeed()
+	f.id, f.descriptor, f.isPrivate, f.openedAt = id, descriptor, isPrivate, p.now
+	f.provider, f.clock = computeProviderKey(descriptor, isPrivate), computeClockKey(descriptor, isPrivate)
 	p.feeds.entries = slices.Insert(p.feeds.entries, index, feedEntry{id, never, f})
 	p.feeds.hasIdle, p.feeds.openedCount = true, p.feeds.openedCount+1
 	p.prepareVerifier(f)
@@ -142,19 +146,7 @@ func putDescriptor(w *wire.Writer, descriptor *Descriptor) {
 
 // scheduleFeed recomputes the earliest of f's timers. It follows every change to one.
 func (p *Peer) scheduleFeed(f *feed) {
-	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
-	if f.membership != nil {
-		deadline = min(deadline, f.membership.actAt)
-	}
-	if f.election != nil {
-		deadline = min(deadline, f.election.actAt)
-	}
-	if f.holding != nil {
-		deadline = min(deadline, f.holding.maintainAt)
-	}
-	if f.root != nil {
-		deadline = min(deadline, f.root.actAt)
-	}
+	deadline := p.computeDeadline(f)
 	s := &p.feeds
 	if index, isFound := s.search(f.id, f.isPrivate); isFound && s.entries[index].feed == f {
 		if entry := &s.entries[index]; entry.deadline != deadline {
@@ -197,7 +189,7 @@ func (p *Peer) runFeedTimers() {
 		if f.holding != nil && p.now >= f.holding.maintainAt {
 			p.maintainHolding(f)
 		}
-		if f.root != nil && p.now >= f.root.actAt {
+		if f.root != nil && p.now >= f.calls.actAt {
 			p.runRootTimer(f)
 		}
 		p.scheduleFeed(f)
@@ -283,13 +275,45 @@ func (p *Peer) isBuyingAlone(f *feed) bool {
 	if f.isGroup() {
 		return f.isLocalGroup()
 	}
-	return f.isPrivate || (p.join.isFallback && f.maxRequestsPerMinute > 0)
+	return f.isPrivate || (p.feeds.isFallback && f.maxRequestsPerMinute > 0)
 }
 
 // forgetTimes discards every time of f, after the clock stopped for an unknown duration.
 func (p *Peer) forgetTimes(f *feed) {
-	f.notice, f.proof, f.root = notice{}, nil, nil
+	f.resetTimes()
+	f.root, f.calls = nil, nil
 	f.election, f.membership, f.localGroup, p.feeds.hasIdle = nil, nil, nil, true
 	p.updateStatus(f)
 	p.scheduleFeed(f)
+}
+
+// resetTimes discards the announcement and its notice, so that the record has no lease.
+func (f *feed) resetTimes() { f.notice, f.proof = notice{}, nil }
+
+// setFallback starts or ends the direct fallback.
+func (p *Peer) setFallback(isFallback bool) { p.feeds.isFallback = isFallback }
+
+// computeDeadline returns the earliest of f's timers.
+func (p *Peer) computeDeadline(f *feed) Time {
+	deadline := min(cmp.Or(f.staleAt, never), cmp.Or(f.probeAt, never), cmp.Or(f.repairAt, never), cmp.Or(f.reviewAt, never), cmp.Or(f.childPull.at, never))
+	if f.membership != nil {
+		deadline = min(deadline, f.membership.actAt)
+	}
+	if f.election != nil {
+		deadline = min(deadline, f.election.actAt)
+	}
+	if f.holding != nil {
+		deadline = min(deadline, f.holding.maintainAt)
+	}
+	if f.root != nil {
+		deadline = min(deadline, f.calls.actAt)
+	}
+	return deadline
+}
+
+// allocateFeed returns a feed with the initial state of every protocol.
+func (p *Peer) allocateFeed() *feed {
+	f := &feed{}
+	f.status, f.deliveryDelay = StatusUnconfirmed, p.getBackupDelay()
+	return f
 }

@@ -168,9 +168,8 @@ func (p *Peer) expireFetches() {
 	}
 }
 
-// CountExtraRequest takes in that the open request id has needed a further HTTP request, such as the hop of a redirect.
-// Its result then charges the ledgers of all members for that. ChargeRequest charges the caps.
-func (p *Peer) CountExtraRequest(id RequestID) {
+// countExtraRequest adds one paid request to the open request with id.
+func (p *Peer) countExtraRequest(id RequestID) {
 	for _, q := range p.fetcher.requests {
 		if q.id == id {
 			q.extraCount = min(q.extraCount+1, maxExtraRequestCount)
@@ -178,28 +177,20 @@ func (p *Peer) CountExtraRequest(id RequestID) {
 	}
 }
 
-// AdmitExtraRequest is CountExtraRequest for a request that the driver has not sent yet. It reports whether the caps allow that, and charges them.
-func (p *Peer) AdmitExtraRequest(now Time, id RequestID) (isAllowed bool) {
-	if !p.beginCall(now) {
-		return false
-	}
+// admitExtraRequest counts an extra request for the open request with id if the caps allow one, and reports whether they do.
+func (p *Peer) admitExtraRequest(id RequestID) (isAllowed bool) {
 	if isAllowed = slices.ContainsFunc(p.fetcher.requests, func(q *request) bool { return q.id == id && p.takeRequestToken(q.feed) }); isAllowed {
 		p.stats.PaidRequestCount++
-		p.CountExtraRequest(id)
+		p.countExtraRequest(id)
 	}
-	p.finishCall()
 	return isAllowed
 }
 
-// HandleFetchResult passes in a response or a heartbeat.
-func (p *Peer) HandleFetchResult(now Time, id RequestID, result FetchResult) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleFetchResult completes the open request with id, if there is one.
+func (p *Peer) handleFetchResult(id RequestID, result FetchResult) {
 	if index := slices.IndexFunc(p.fetcher.requests, func(q *request) bool { return q.id == id }); index >= 0 {
 		p.completeFetch(p.fetcher.requests[index], &result)
 	}
-	p.finishCall()
 }
 
 // completeFetch displays a response, and sends it with the next round to the holders and the other members.
@@ -227,4 +218,11 @@ func (p *Peer) completeFetch(q *request, result *FetchResult) {
 		p.storeLedger(f)
 	}
 	p.updateStatus(f)
+}
+
+// limitConnections forgets the providers that this peer has never used, once there are over maxConnectionCount.
+func (p *Peer) limitConnections() {
+	if s := &p.fetcher; len(s.connections) > maxConnectionCount {
+		s.connections = slices.DeleteFunc(s.connections, func(c connection) bool { return c.usedAt == 0 })
+	}
 }

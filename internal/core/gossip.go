@@ -2,7 +2,6 @@ package core
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/fetchmesh/fetchmesh/internal/core/overlay"
@@ -31,9 +30,7 @@ type gossipState struct {
 	idleCheckAt Time
 	// spacing is the mean distance between adjacent routers as a fraction of the
 	// id space, so its inverse estimates their number. Zero means unknown.
-	spacing     float64
-	budgets     []budget
-	budgetIndex int // The budget that was gossiped last.
+	spacing float64
 }
 
 // estimatePeerCount returns the gossiped estimate of the number of routers.
@@ -69,8 +66,7 @@ func (p *Peer) runGossip() {
 			quietest = l
 		}
 	}
-	hasNews := slices.ContainsFunc(g.budgets, func(b budget) bool { return b.unsent.GetSize() > 0 && !b.provider.isPrivate() })
-	if quietest != nil && (p.role != roleLeaf || hasNews || p.now-g.sentAt > leafGossipInterval-tickInterval/2) {
+	if quietest != nil && (p.role != roleLeaf || p.hasUnsentBudget() || p.now-g.sentAt > leafGossipInterval-tickInterval/2) {
 		g.sentAt = p.now
 		p.sendNow(quietest, p.buildGossip(quietest, true))
 	}

@@ -308,16 +308,16 @@ func (p *Peer) shouldLeaveGroup(group *feed) bool {
 // runGroupCalls calls for volunteers while a group's shortlist has a vacancy, because no update of the group could carry the call.
 // It returns when to look again.
 func (p *Peer) runGroupCalls(group *feed) Time {
-	actAt, e, root := p.runCalls(group), group.election, group.root
+	actAt, e, calls := p.runCalls(group), group.election, group.calls
 	if count := e.shortlist.CountAvailable(p.now); count == 0 || count >= election.ShortlistSize {
 		return actAt
 	}
-	if p.now >= root.vacancyCallAt {
-		root.vacancyCallAt = p.now + min(2*callInterval<<min(e.unansweredCallCount, 8), maxVacancyCallInterval)
+	if p.now >= calls.vacancyCallAt {
+		calls.vacancyCallAt = p.now + min(2*callInterval<<min(e.unansweredCallCount, 8), maxVacancyCallInterval)
 		e.unansweredCallCount = min(e.unansweredCallCount+1, 2*calledItemCount)
 		p.callThroughItems(group)
 	}
-	return min(actAt, root.vacancyCallAt)
+	return min(actAt, calls.vacancyCallAt)
 }
 
 // callThroughItems asks the roots of random feeds of group to call for volunteers among their watchers.

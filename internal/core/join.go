@@ -65,6 +65,7 @@ func (p *Peer) runJoin() {
 	}
 	if isFallback := p.options.HasDirectFallback && j.joinedAt == 0 && p.now-max(j.isolatedAt, p.startedAt) > fallbackDelay; isFallback != j.isFallback {
 		j.isFallback, p.table.hasChanged = isFallback, true
+		p.setFallback(isFallback)
 	}
 	p.reviewBootstrapRole()
 	p.expireForwardedOffers()
@@ -76,7 +77,7 @@ func (p *Peer) runJoin() {
 		}
 	}
 	// A leaf with an uplink first tries an open dial, unless the time limit of a Get is running.
-	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || len(p.gets) > 0)
+	lacksRouter := p.isCutOff() && (p.table.uplink == nil || p.role != roleLeaf || p.table.attachAttempts > 1 || p.table.uplink.IsSilent() || p.hasPendingGets())
 	needsRoutersForGet := p.needsRoutersForGet()
 	isNeeded := lacksRouter || needsRoutersForGet || p.hasLostMostRouters() || j.term.IsActive(p.now) || (isLingering && j.tracker.IsConnected())
 	switch {
@@ -296,7 +297,7 @@ func (p *Peer) announce() {
 		}
 		offerCount = min(max(offerCount, int(float64(memberCount)/size)), bootstrap.MaxOfferCount)
 	case j.joinedAt != 0 && (isAlone || p.hasLostMostRouters()):
-		if offerCount = a.CountRejoinOffers(memberCount); len(p.gets) > 0 {
+		if offerCount = a.CountRejoinOffers(memberCount); p.hasPendingGets() {
 			offerCount = bootstrap.MaxOfferCount
 		}
 	case j.joinedAt != 0 && !j.term.IsActive(p.now):
@@ -313,7 +314,7 @@ func (p *Peer) announce() {
 		p.backOffTracker(bootstrap.GetJoinBackoff(j.joinFailureCount, j.isolatedAt != 0))
 		return
 	default:
-		offerCount = a.CountJoinOffers(memberCount, !p.store.IsEmpty())
+		offerCount = a.CountJoinOffers(memberCount, p.hasHeldVersions())
 	}
 	if p.createTrackerOffers(offerCount) == 0 {
 		p.sendAnnounce(nil)
@@ -343,11 +344,8 @@ func (p *Peer) createTrackerOffers(count int) (createdCount int) {
 	return createdCount
 }
 
-// HandleTrackerOpen reports that Host.ConnectTracker succeeded.
-func (p *Peer) HandleTrackerOpen(now Time) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleTrackerOpen announces on a new connection to the trackers.
+func (p *Peer) handleTrackerOpen() {
 	if j := &p.join; j.tracker.IsConnecting() {
 		if wasDown := j.tracker.Open(p.now); wasDown {
 			p.share.account.NoteDisruption(p.now)
@@ -360,30 +358,27 @@ func (p *Peer) HandleTrackerOpen(now Time) {
 			p.flushOffers(false)
 		}
 	}
-	p.finishCall()
 }
 
-// HandleTrackerClosed reports that the tracker connection failed or ended.
-func (p *Peer) HandleTrackerClosed(now Time) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleTrackerClosed counts a lost connection to the trackers as a failure.
+func (p *Peer) handleTrackerClosed() {
 	if j := &p.join; !j.tracker.IsDisconnected() {
 		p.forgetTrackerConnection()
 		p.noteTrackerFailure()
 	}
-	p.finishCall()
 }
 
-// HandleTrackerCount passes in the number of peers in the tracker's swarm, this one included.
-func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleTrackerCount records the swarm size, and founds a mesh if the peer is alone.
+func (p *Peer) handleTrackerCount(peerCount int) {
 	p.join.tracker.NoteCount(p.now, peerCount)
 	if peerCount <= 1 && p.join.joinedAt == 0 && p.mayFoundMesh() {
 		p.foundMesh()
 	}
 	p.reviewClaim()
-	p.finishCall()
 }
+
+// hasPendingGets reports whether the application waits for a Get.
+func (p *Peer) hasPendingGets() bool { return len(p.gets) > 0 }
+
+// hasHeldVersions reports whether the store has any version.
+func (p *Peer) hasHeldVersions() bool { return !p.store.IsEmpty() }

@@ -222,22 +222,15 @@ func (p *Peer) openRelayedLink(peer PeerID, via *link) *link {
 	return l
 }
 
-// HandleLinkOpen reports that a link can carry packets.
-func (p *Peer) HandleLinkOpen(now Time, id LinkID) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleLinkOpen opens a link whose connection the driver has established.
+func (p *Peer) handleLinkOpen(id LinkID) {
 	if l := p.links.getByID(id); l != nil && l.state == linkConnecting {
 		p.openLink(l)
 	}
-	p.finishCall()
 }
 
-// HandleLinkClosed reports that a link failed or that the remote side closed it.
-func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleLinkClosed removes a link whose connection has ended.
+func (p *Peer) handleLinkClosed(id LinkID) {
 	if l := p.links.getByID(id); l != nil {
 		p.noteFailedDial(l)
 		l.hasFailed = true
@@ -245,7 +238,6 @@ func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
 		p.removeLink(l)
 		p.relayFailedDial(l)
 	}
-	p.finishCall()
 }
 
 func (p *Peer) openLink(l *link) {

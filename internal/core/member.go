@@ -427,3 +427,10 @@ func (p *Peer) countPinnedLinks() (count int) {
 	}
 	return count
 }
+
+// setMemberOrigin makes the address under which the other members know this peer the origin of m, if it is a member for m's feed.
+func (p *Peer) setMemberOrigin(m *routed) {
+	if f := p.feeds.getPublic(m.feed); f != nil && f.isConfirmedMember() {
+		m.origin = p.getMemberAddress(f)
+	}
+}

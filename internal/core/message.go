@@ -1,6 +1,9 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/wire"
+import (
+	"github.com/fetchmesh/fetchmesh/internal/core/transport"
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 // ProtocolVersion is sent in every hello. Peers with different values do not link.
 const ProtocolVersion = 6
@@ -107,4 +110,42 @@ func (p *Peer) deliverRouted(m *routed) {
 	case wire.MsgSlot:
 		p.handleSlot(m, r)
 	}
+}
+
+// dispatchFirstFragment offers a message whose other fragments have not arrived for cut-through forwarding.
+func (p *Peer) dispatchFirstFragment(from *link, kind wire.MessageType, a *transport.Assembly) {
+	switch kind {
+	case wire.MsgUpdate:
+		p.streamUpdate(from, a)
+	case wire.MsgPublish:
+		p.streamPublication(from, a)
+	case wire.MsgGot:
+		p.streamAnswer(from, a)
+	}
+}
+
+// interceptRouted reports whether the protocol that owns m has handled it at this hop, in place of plain forwarding.
+func (p *Peer) interceptRouted(m *routed) bool {
+	switch {
+	case m.kind == wire.MsgGet && m.mode == routeToKey:
+		return p.interceptGet(m)
+	case m.kind == wire.MsgInventory:
+		p.forwardInventory(m)
+	case m.kind == wire.MsgGot:
+		if len(p.transport.AcceptStream(0)) == 0 {
+			p.forwardAnswer(m)
+		}
+	case (m.kind == wire.MsgSearch || m.kind == wire.MsgEntry) && p.isCongested():
+		// A search is an optimization, which its origin repeats.
+	case m.kind == wire.MsgEntry:
+		p.routeEntry(m)
+	case m.kind == wire.MsgSearch:
+		p.routeSearch(m)
+	case m.kind == wire.MsgPublish && p.isDestination(m):
+		// Its stream can be accepted only while the transport delivers it.
+		p.deliverRouted(m)
+	default:
+		return false
+	}
+	return true
 }

@@ -73,11 +73,8 @@ func (p *Peer) takeDialTokens(urgency transport.Urgency) bool {
 	return !slices.ContainsFunc(p.links.all, (*link).IsSilent) || p.transport.TakeRepairTokens(dialTokenCount, urgency)
 }
 
-// HandlePacket processes a packet, which is valid only during the call.
-func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
-	if !p.beginCall(now) {
-		return
-	}
+// handlePacket passes a received packet to the transport.
+func (p *Peer) handlePacket(id LinkID, packet []byte) {
 	if l := p.links.getByID(id); l != nil && len(packet) <= MaxPacketBytes {
 		p.stats.ReceivedBytes += uint64(len(packet))
 		p.transport.NoteArrival()
@@ -90,7 +87,6 @@ func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
 			p.transport.Receive(&l.Link, packet)
 		}
 	}
-	p.finishCall()
 }
 
 // transportHandler is a Peer as its transport sees it.
@@ -132,14 +128,7 @@ func (h *transportHandler) HandleRawPacket(from *transport.Link, packet []byte) 
 }
 
 func (h *transportHandler) HandleFirstFragment(from *transport.Link, kind wire.MessageType, a *transport.Assembly) {
-	switch kind {
-	case wire.MsgUpdate:
-		(*Peer)(h).streamUpdate(getOwner(from), a)
-	case wire.MsgPublish:
-		(*Peer)(h).streamPublication(getOwner(from), a)
-	case wire.MsgGot:
-		(*Peer)(h).streamAnswer(getOwner(from), a)
-	}
+	(*Peer)(h).dispatchFirstFragment(getOwner(from), kind, a)
 }
 
 func (h *transportHandler) HandleLinkEvent(changed *transport.Link, event transport.Event) {

@@ -65,6 +65,8 @@ type Peer struct {
 	share              shareState
 	fetcher            fetcherState
 	storedLedgers      storedLedgers
+	budgets            []budget
+	budgetIndex        int // The budget that was gossiped last.
 	uplinkLoad         float64
 	uplinkLoadAt       Time
 	steps              election.StepEstimator
@@ -193,16 +195,7 @@ func (p *Peer) Close(now Time) {
 // GetStats returns a snapshot of the counters.
 func (p *Peer) GetStats() Stats {
 	stats := p.stats
-	// Only the tracker can link a side of a split to the holders on the others.
-	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.isTrackerUnreachable()
-	stats.IsJoined, stats.Share = p.isJoined() && !cannotMerge, p.getShare()
-	stats.IsRouter = p.role == roleRouter
-	stats.PeerCountEstimate = p.estimatePeerCount()
-	for _, l := range p.links.all {
-		if l.state >= linkOpen && l.via == nil {
-			stats.LinkCount++
-		}
-	}
+	p.addNetworkStats(&stats)
 	for _, entry := range p.feeds.entries {
 		f := entry.feed
 		if f.isWatched {
@@ -241,6 +234,20 @@ func (p *Peer) beginCall(now Time) bool {
 func (p *Peer) recoverFromPause(gap time.Duration) {
 	p.cancelFetches()
 	p.updateAllStatuses()
+	p.discardLinksAfterPause(gap)
+	for _, entry := range p.feeds.entries {
+		f := entry.feed
+		if f.root, f.calls = nil, nil; f.holding != nil {
+			f.holding.witnessUntil = 0
+		}
+		p.suspendMembership(f)
+		p.scheduleFeed(f)
+	}
+	p.verifyLinksAfterPause(gap)
+}
+
+// discardLinksAfterPause drops the queued messages, the share and the role that a pause of length gap has made invalid.
+func (p *Peer) discardLinksAfterPause(gap time.Duration) {
 	p.transport.DiscardQueued()
 	p.recoverShareFromPause(gap)
 	if gap >= transport.LinkTimeout {
@@ -252,14 +259,10 @@ func (p *Peer) recoverFromPause(gap time.Duration) {
 		p.setRole(roleJoining)
 	}
 	p.table.hasChanged, p.table.nearLostAt = true, p.now
-	for _, entry := range p.feeds.entries {
-		f := entry.feed
-		if f.root = nil; f.holding != nil {
-			f.holding.witnessUntil = 0
-		}
-		p.suspendMembership(f)
-		p.scheduleFeed(f)
-	}
+}
+
+// verifyLinksAfterPause sends a hello on each link. After a long pause a link is used only once it has acknowledged a new packet.
+func (p *Peer) verifyLinksAfterPause(gap time.Duration) {
 	for _, l := range p.links.all {
 		if l.state == linkReady {
 			if gap >= longPause {
@@ -294,13 +297,8 @@ func (p *Peer) finishCall() {
 		if p.now >= p.feeds.getDeadline() {
 			p.runFeedTimers()
 		}
-		if len(p.loopback) == 0 {
+		if !p.deliverLoopback() {
 			break
-		}
-		pending := p.loopback
-		p.loopback = nil
-		for _, m := range pending {
-			p.deliverRouted(m)
 		}
 	}
 	p.transport.Flush()
@@ -309,15 +307,7 @@ func (p *Peer) finishCall() {
 }
 
 func (p *Peer) runTick() {
-	p.expireLinks()
-	wasSlow := p.transport.IsSlow()
-	if p.transport.Tick(); wasSlow != p.transport.IsSlow() {
-		p.table.hasChanged = true
-	}
-	p.runJoin()
-	p.tickRole()
-	p.tickShare()
-	p.runGossip()
+	p.tickNetwork()
 	p.releaseIdleLinks()
 	p.runPlacement()
 	p.bypassStaleParents()
@@ -337,4 +327,31 @@ func (p *Peer) drawIndex(count int) int { return int(p.random.Uint64() % uint64(
 // addJitter returns a duration between 0.75 and 1.25 times base.
 func (p *Peer) addJitter(base time.Duration) time.Duration {
 	return time.Duration(float64(base) * (0.75 + p.drawFraction()/2))
+}
+
+// tickNetwork runs the periodic work on links, joining, roles, the share and gossip.
+func (p *Peer) tickNetwork() {
+	p.expireLinks()
+	wasSlow := p.transport.IsSlow()
+	if p.transport.Tick(); wasSlow != p.transport.IsSlow() {
+		p.table.hasChanged = true
+	}
+	p.runJoin()
+	p.tickRole()
+	p.tickShare()
+	p.runGossip()
+}
+
+// addNetworkStats sets the gauges of stats that describe the links and the component.
+func (p *Peer) addNetworkStats(stats *Stats) {
+	// Only the tracker can link a side of a split to the holders on the others.
+	cannotMerge := p.getRecordedShare() < batch.SplitShare && p.isTrackerUnreachable()
+	stats.IsJoined, stats.Share = p.isJoined() && !cannotMerge, p.getShare()
+	stats.IsRouter = p.role == roleRouter
+	stats.PeerCountEstimate = p.estimatePeerCount()
+	for _, l := range p.links.all {
+		if l.state >= linkOpen && l.via == nil {
+			stats.LinkCount++
+		}
+	}
 }

@@ -192,7 +192,7 @@ func (p *Peer) handleStored(m *routed, r *wire.Reader) {
 }
 
 func (p *Peer) handleAnnounce(m *routed) {
-	if f := p.feeds.getPublic(m.feed); f != nil && f.root != nil && f.root.stored != nil {
+	if f := p.feeds.getPublic(m.feed); f != nil && f.root != nil && f.calls.stored != nil {
 		p.announceStoredItem(f)
 	} else if f != nil && f.root != nil && f.election.hasRound() {
 		if f.record.Compare(f.election.record) == 0 {

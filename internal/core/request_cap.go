@@ -131,12 +131,8 @@ func (p *Peer) takeRequestToken(f *feed) bool {
 	return true
 }
 
-// SetRequestCap caps the peer's requests for all public feeds together. perMinute
-// may be a fraction or zero; positive infinity removes the cap.
-func (p *Peer) SetRequestCap(now Time, perMinute float64) {
-	if !p.beginCall(now) {
-		return
-	}
+// setRequestCap sets the cap on all requests of this peer. Infinity removes it.
+func (p *Peer) setRequestCap(perMinute float64) {
 	if math.IsInf(perMinute, 1) {
 		p.caps.tabWide = nil
 	} else {
@@ -145,18 +141,12 @@ func (p *Peer) SetRequestCap(now Time, perMinute float64) {
 		}
 		p.caps.tabWide.setLimit(p.now, perMinute, p.drawFraction())
 	}
-	p.finishCall()
 }
 
-// ChargeRequest counts a request that the driver sent by itself against the cap of
-// the SubscribeOptions.CapKey source and, if isTabWide, against that of SetRequestCap.
-func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
-	if !p.beginCall(now) {
-		return
-	}
+// chargeRequest counts a request that the driver has sent outside the core against the caps.
+func (p *Peer) chargeRequest(source string, isTabWide bool) {
 	p.caps.findSource(source).charge(p.now)
 	if isTabWide {
 		p.caps.tabWide.charge(p.now)
 	}
-	p.finishCall()
 }

@@ -399,3 +399,8 @@ func (p *Peer) mergeConcurrentRound(f *feed, received *result) {
 		p.startRound(f, e.round)
 	}
 }
+
+// hasUnacknowledgedResult reports whether this peer still repeats the result of its own request for f.
+func (f *feed) hasUnacknowledgedResult() bool {
+	return f.membership != nil && f.membership.outbox != nil
+}

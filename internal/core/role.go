@@ -215,9 +215,7 @@ func (p *Peer) getDemotionRate(sample overlay.Sample) float64 {
 		return 0
 	case p.options.IsMobile && sample.GetPressure() < 0 && ((hasDesktops && estimate > 2*HolderCount) || (sample.GetTabsPerRouter() < 4 && estimate > 4*HolderCount)):
 		return 0.1
-	case desktopCount < 2*minDesktopRouters || slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
-		return entry.feed.holding != nil && p.isCurrentHolder(entry.feed.holding) || entry.feed.root != nil
-	}):
+	case desktopCount < 2*minDesktopRouters || p.isHolderOrRoot():
 		// A holder would have to hand over its versions and its ledger.
 		return 0
 	}
@@ -303,4 +301,11 @@ func (p *Peer) setRole(value role) {
 	}
 	p.answerHeldOffers()
 	p.announceShare()
+}
+
+// isHolderOrRoot reports whether the peer is a current holder or the root of any feed.
+func (p *Peer) isHolderOrRoot() bool {
+	return slices.ContainsFunc(p.feeds.entries, func(entry feedEntry) bool {
+		return entry.feed.holding != nil && p.isCurrentHolder(entry.feed.holding) || entry.feed.root != nil
+	})
 }

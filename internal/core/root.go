@@ -20,16 +20,21 @@ const (
 // rootState is kept by the router closest to a feed. It is the top of the feed's tree, and the
 // holder that messages to the feed's id reach. It decides nothing about who pays.
 type rootState struct {
-	startedAt, actAt Time
+	startedAt Time
 	// wasHolder means that the peer was one of the feed's holders when it became the root.
 	wasHolder bool
+	replicas  [replicaCount]replica
+	// reachedTops are the tops that the last fetcher sent to.
+	reachedTops []PeerID
+}
+
+// rootCalls is the state of a root's probes and its calls for volunteers. It exists exactly while the rootState does.
+type rootCalls struct {
+	actAt Time
 	// confirmationCount counts the consecutive probes that found no closer router.
 	confirmationCount int
 	probeAt, probedAt Time
 	probeCount        uint8
-	replicas          [replicaCount]replica
-	// reachedTops are the tops that the last fetcher sent to.
-	reachedTops []PeerID
 	// callAt is the earliest time of the next call that no update carries.
 	callAt Time
 	// vacancyCallAt is the same for a group that still has members.
@@ -37,24 +42,31 @@ type rootState struct {
 	enrollment
 }
 
+// updateRoles starts or ends the peer's membership and root role for f. isClosest means that no neighbor is closer to f.
+func (p *Peer) updateRoles(f *feed, isClosest, isCarried bool) {
+	p.reviewMembership(f)
+	p.updateRootRole(f, isClosest && (isCarried || f.holding != nil || f.root != nil || (f.getTable() != nil && f.election.isHolder)))
+}
+
 // updateRootRole makes the peer f's root or ends that, and otherwise reacts to a changed table.
 func (p *Peer) updateRootRole(f *feed, isRoot bool) {
 	switch {
 	case !isRoot && f.root != nil:
 		f.holding.requestInventory(p.now)
-		if f.root, p.feeds.hasIdle = nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
+		if f.root, f.calls, p.feeds.hasIdle = nil, nil, true; f.election.hasRound() && !p.isBuyingAlone(f) {
 			// The new root reads the round from a peer that shows that it has one.
 			p.askHolders(f, claimRead, 0)
 		}
 	case isRoot && f.root == nil:
 		f.root = &rootState{startedAt: p.now, wasHolder: f.holding != nil && p.isCurrentHolder(f.holding)}
+		f.calls = &rootCalls{}
 		fallthrough
 	case isRoot:
 		if p.selectReplicas(f) {
 			p.replicate(f)
 			f.holding.requestInventory(p.now)
 		}
-		f.root.actAt = p.now
+		f.calls.actAt = p.now
 	}
 }
 
@@ -65,7 +77,7 @@ func (p *Peer) isConfirmedRoot(f *feed) bool {
 	isAlone := len(p.table.ListRouters()) == 0 && !slices.ContainsFunc(p.links.all, func(l *link) bool {
 		return l.declaredRole == roleRouter && (l.state == linkOpen || (l.state == linkReady && l.loss == nil && !l.IsSilent()))
 	})
-	return p.getShare() > 0 && (isAlone || (f.root.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
+	return p.getShare() > 0 && (isAlone || (f.calls.confirmationCount >= rootProbeCount && !p.mayHaveCompetingRoot(f)))
 }
 
 // mayListFirst reports whether this router may be the first to list a volunteer. A route can end at any router whose table has a gap.
@@ -106,18 +118,18 @@ func (p *Peer) handleRootProbe(id FeedID, isClosest bool, firstHop *link) {
 	if f == nil || f.root == nil {
 		return
 	}
-	root := f.root
+	calls := f.calls
 	if !isClosest {
-		root.confirmationCount = 0
-		root.probeAt = min(root.probeAt, p.now+rootProbeRetry)
+		calls.confirmationCount = 0
+		calls.probeAt = min(calls.probeAt, p.now+rootProbeRetry)
 		// A link to a closer router can take several failed dials. Until then the neighbor that has a route delivers.
 		if firstHop != nil && f.backup == nil && f.sumWeights() > 0 && p.takeRepairToken() {
 			p.setBackup(f, firstHop, p.now+backupInterval)
 		}
-	} else if root.confirmationCount++; root.confirmationCount == rootProbeCount {
-		root.probeAt, root.probeCount = p.now+p.addJitter(p.getRootProbeInterval()), 0
+	} else if calls.confirmationCount++; calls.confirmationCount == rootProbeCount {
+		calls.probeAt, calls.probeCount = p.now+p.addJitter(p.getRootProbeInterval()), 0
 	}
-	root.actAt = p.now
+	calls.actAt = p.now
 	p.scheduleFeed(f)
 }
 
@@ -130,19 +142,19 @@ func (p *Peer) getRootProbeInterval() time.Duration {
 }
 
 func (p *Peer) runRootTimer(f *feed) {
-	root := f.root
-	root.actAt = never
+	calls := f.calls
+	calls.actAt = never
 	if f.sumWeights() == 0 && !f.hasWatchedItems() {
 		return
 	}
-	if p.now >= root.probeAt {
-		root.probeAt, root.probedAt = p.now+p.addJitter(p.getRootProbeInterval()), p.now
-		for range max(1, rootProbeCount-root.confirmationCount) {
+	if p.now >= calls.probeAt {
+		calls.probeAt, calls.probedAt = p.now+p.addJitter(p.getRootProbeInterval()), p.now
+		for range max(1, rootProbeCount-calls.confirmationCount) {
 			p.sendFind(p.selectRandomRouter(), uint64(f.id), prefixExact, f.id)
 		}
-		if root.confirmationCount < rootProbeCount {
-			root.probeAt = p.now + min(rootProbeRetry*time.Duration(2+root.probeCount/2), maxCallInterval)
-			root.probeCount = min(root.probeCount+1, 100)
+		if calls.confirmationCount < rootProbeCount {
+			calls.probeAt = p.now + min(rootProbeRetry*time.Duration(2+calls.probeCount/2), maxCallInterval)
+			calls.probeCount = min(calls.probeCount+1, 100)
 			p.readFromOtherHolders(f)
 		}
 	}
@@ -155,5 +167,5 @@ func (p *Peer) runRootTimer(f *feed) {
 	default:
 		callAt = p.runCalls(f)
 	}
-	root.actAt = min(root.probeAt, callAt)
+	calls.actAt = min(calls.probeAt, callAt)
 }

@@ -124,7 +124,7 @@ func (p *Peer) reviewElection(f *feed) {
 		f.membership.actAt = p.now
 	}
 	if f.root != nil {
-		f.root.actAt = p.now
+		f.calls.actAt = p.now
 	}
 	p.scheduleFeed(f)
 }

@@ -138,9 +138,7 @@ func (p *Peer) isAddressOutdated(gateway PeerID) bool {
 func (p *Peer) newRouted(kind wire.MessageType, feed FeedID, payload []byte) *routed {
 	m := &routed{kind: kind, feed: feed, key: uint64(feed), origin: p.getAddress(uint64(feed)), stamp: p.now, payload: payload, isLocal: true}
 	if kind == wire.MsgClaim || kind == wire.MsgResult {
-		if f := p.feeds.getPublic(feed); f != nil && f.isConfirmedMember() {
-			m.origin = p.getMemberAddress(f)
-		}
+		p.setMemberOrigin(m)
 	}
 	return m
 }
@@ -187,25 +185,9 @@ func (p *Peer) newReply(request *routed, kind wire.MessageType, payload []byte) 
 func (p *Peer) receiveRouted(m *routed) {
 	switch {
 	case m.kind == wire.MsgFind && m.mode == routeToKey && p.answerFind(m, false):
-	case m.kind == wire.MsgGet && m.mode == routeToKey && p.interceptGet(m):
-	case m.kind == wire.MsgInventory:
-		p.forwardInventory(m)
-	case m.kind == wire.MsgGot:
-		if len(p.transport.AcceptStream(0)) == 0 {
-			p.forwardAnswer(m)
-		}
 	case m.kind == wire.MsgOffer && m.mode == routeToKey:
 		p.routeOpenDial(m)
-	case (m.kind == wire.MsgSearch || m.kind == wire.MsgEntry) && p.isCongested():
-		// A search is an optimization, which its origin repeats.
-	case m.kind == wire.MsgEntry:
-		p.routeEntry(m)
-	case m.kind == wire.MsgSearch:
-		p.routeSearch(m)
-	case m.kind == wire.MsgPublish && p.isDestination(m):
-		// Its stream can be accepted only while the transport delivers it.
-		p.deliverRouted(m)
-	default:
+	case !p.interceptRouted(m):
 		p.forwardRouted(m)
 	}
 }
@@ -346,4 +328,14 @@ func (p *Peer) rewriteRecord(feed FeedID, encoded []byte) []byte {
 		return encoded
 	}
 	return p.faults.RewriteRecord(feed, encoded)
+}
+
+// deliverLoopback delivers the messages that the peer has sent to itself, and reports whether there were any.
+func (p *Peer) deliverLoopback() bool {
+	pending := p.loopback
+	p.loopback = nil
+	for _, m := range pending {
+		p.deliverRouted(m)
+	}
+	return len(pending) > 0
 }

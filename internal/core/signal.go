@@ -184,15 +184,11 @@ func (p *Peer) dialAlongPath(peer PeerID, path []PeerID, reserve int) *link {
 	return p.dial(peer, offer, offerTerms{reserve: reserve})
 }
 
-// HandleDescription passes in the local offer or answer of a link.
-func (p *Peer) HandleDescription(now Time, id LinkID, description []byte) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleDescription sends the local offer or answer of a link.
+func (p *Peer) handleDescription(id LinkID, description []byte) {
 	if l := p.links.getByID(id); l != nil && l.state == linkDescribing {
 		p.sendDescription(l, description)
 	}
-	p.finishCall()
 }
 
 func (p *Peer) sendDescription(l *link, description []byte) {

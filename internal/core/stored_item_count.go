@@ -46,7 +46,7 @@ func (p *Peer) noteRestoredCount(f *feed, count batch.RestoredCount) {
 	}
 	if f.restoredCount = count; f.parent != nil {
 		p.sendSubscribe(f, f.parent)
-	} else if f.root != nil && f.root.hasEnrolled {
+	} else if f.root != nil && f.calls.hasEnrolled {
 		p.enroll(f, f.record, &f.notice)
 	}
 }

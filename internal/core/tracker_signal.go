@@ -97,16 +97,12 @@ func (p *Peer) sendAnnounce(offers []Signal) {
 	p.host.AnnounceToTracker(offers)
 }
 
-// HandleTrackerOffer passes in another peer's offer.
-func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleTrackerOffer answers or forwards an offer from a tracker.
+func (p *Peer) handleTrackerOffer(offer Signal) {
 	if header, description := p.decodeSignal(offer); len(description) > 0 {
 		p.observeComponent(header)
 		p.acceptTrackerOffer(trackerOffer{offer.Peer, offer.OfferID, header, description, p.now})
 	}
-	p.finishCall()
 }
 
 // acceptTrackerOffer answers an offer, passes it on to a router with room, or holds it until this peer knows one.
@@ -191,11 +187,8 @@ func (p *Peer) answerHeldOffers() {
 	p.join.heldOffers = nil
 }
 
-// HandleTrackerAnswer passes in the answer to an offer of this peer. Without a description it is a refusal.
-func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleTrackerAnswer completes the link whose offer answer names.
+func (p *Peer) handleTrackerAnswer(answer Signal) {
 	l := p.links.getByID(LinkID(answer.OfferID))
 	header, description := p.decodeSignal(answer)
 	p.observeComponent(header)
@@ -213,5 +206,4 @@ func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
 			p.foundMesh()
 		}
 	}
-	p.finishCall()
 }

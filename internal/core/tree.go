@@ -87,9 +87,8 @@ func (p *Peer) reviewFeed(f *feed) {
 		isCarried = true
 		p.scheduleReview(f, f.holdingUntil)
 	}
-	isRoot := !p.isBuyingAlone(f) && route == nil && p.role == roleRouter
-	p.reviewMembership(f)
-	p.updateRootRole(f, isRoot && (isCarried || f.holding != nil || f.root != nil || (f.getTable() != nil && f.election.isHolder)))
+	isClosest := !p.isBuyingAlone(f) && route == nil && p.role == roleRouter
+	p.updateRoles(f, isClosest, isCarried)
 	best := p.selectParent(f, route)
 	if !isCarried {
 		best, f.repairAt, f.placement, p.feeds.hasIdle = nil, 0, placement{}, true

@@ -57,7 +57,7 @@ func (p *Peer) pullFromChild(f *feed) {
 
 // sendToParent sends f's record to l, its parent or backup. A fetcher's own result is left to resendResult.
 func (p *Peer) sendToParent(f *feed, l *link) {
-	if m := p.buildCatchUp(f, true); m.record != nil && (f.membership == nil || f.membership.outbox == nil) && !p.isCongested() && p.takeRepairToken() {
+	if m := p.buildCatchUp(f, true); m.record != nil && !f.hasUnacknowledgedResult() && !p.isCongested() && p.takeRepairToken() {
 		m.kind = wire.MsgChildUpdate
 		p.send(l, m)
 	}

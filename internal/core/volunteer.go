@@ -211,7 +211,7 @@ func (p *Peer) removeFailedMembers(f *feed) (overdueAt Time) {
 // runCalls calls for volunteers down the tree while no member is left to fetch an update that would carry the call.
 // It returns when to look again.
 func (p *Peer) runCalls(f *feed) Time {
-	e, root := p.openElection(f), f.root
+	e, calls := p.openElection(f), f.calls
 	p.announceOverdueVersion(f)
 	// The other holders, which the volunteers also ask, may count a longer step.
 	overdueAt := p.removeFailedMembers(f)
@@ -220,15 +220,15 @@ func (p *Peer) runCalls(f *feed) Time {
 		return min(overdueAt, p.now+maxCallInterval)
 	case !p.isConfirmedRoot(f):
 		return p.now + tickInterval
-	case p.now >= root.callAt:
-		root.callAt = p.now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
+	case p.now >= calls.callAt:
+		calls.callAt = p.now + min(max(callInterval, 2*p.getStep())*time.Duration(1+e.unansweredCallCount/4), maxCallInterval)
 		// The members may be sending their results to a closer router that this peer has no link to.
-		root.probeAt = min(root.probeAt, max(root.probedAt+maxCallInterval, p.now))
+		calls.probeAt = min(calls.probeAt, max(calls.probedAt+maxCallInterval, p.now))
 		level := p.computeCallLevel(f)
 		e.unansweredCallCount++
 		p.spreadCall(f, level, e.failure)
 	}
-	return root.callAt
+	return calls.callAt
 }
 
 // lacksUploadingMember reports whether f's members send results whose large content does not arrive, while a watcher could join them.

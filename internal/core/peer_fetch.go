@@ -1,0 +1,40 @@
+package core
+
+// HandleFetchResult passes in a response or a heartbeat.
+func (p *Peer) HandleFetchResult(now Time, id RequestID, result FetchResult) {
+	if p.beginCall(now) {
+		p.handleFetchResult(id, result)
+		p.finishCall()
+	}
+}
+
+// SetRequestCap caps the peer's requests for all public feeds together. perMinute
+// may be a fraction or zero; positive infinity removes the cap.
+func (p *Peer) SetRequestCap(now Time, perMinute float64) {
+	if p.beginCall(now) {
+		p.setRequestCap(perMinute)
+		p.finishCall()
+	}
+}
+
+// ChargeRequest counts a request that the driver sent by itself against the cap of
+// the SubscribeOptions.CapKey source and, if isTabWide, against that of SetRequestCap.
+func (p *Peer) ChargeRequest(now Time, source string, isTabWide bool) {
+	if p.beginCall(now) {
+		p.chargeRequest(source, isTabWide)
+		p.finishCall()
+	}
+}
+
+// CountExtraRequest takes in that the open request id has needed a further HTTP request, such as the hop of a redirect.
+// Its result then charges the ledgers of all members for that. ChargeRequest charges the caps.
+func (p *Peer) CountExtraRequest(id RequestID) { p.countExtraRequest(id) }
+
+// AdmitExtraRequest is CountExtraRequest for a request that the driver has not sent yet. It reports whether the caps allow that, and charges them.
+func (p *Peer) AdmitExtraRequest(now Time, id RequestID) (isAllowed bool) {
+	if !p.beginCall(now) {
+		return false
+	}
+	defer p.finishCall()
+	return p.admitExtraRequest(id)
+}

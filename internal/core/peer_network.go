@@ -1,0 +1,73 @@
+package core
+
+// HandleLinkOpen reports that a link can carry packets.
+func (p *Peer) HandleLinkOpen(now Time, id LinkID) {
+	if p.beginCall(now) {
+		p.handleLinkOpen(id)
+		p.finishCall()
+	}
+}
+
+// HandleLinkClosed reports that a link failed or that the remote side closed it.
+func (p *Peer) HandleLinkClosed(now Time, id LinkID) {
+	if p.beginCall(now) {
+		p.handleLinkClosed(id)
+		p.finishCall()
+	}
+}
+
+// HandleDescription passes in the local offer or answer of a link.
+func (p *Peer) HandleDescription(now Time, id LinkID, description []byte) {
+	if p.beginCall(now) {
+		p.handleDescription(id, description)
+		p.finishCall()
+	}
+}
+
+// HandlePacket processes a packet, which is valid only during the call.
+func (p *Peer) HandlePacket(now Time, id LinkID, packet []byte) {
+	if p.beginCall(now) {
+		p.handlePacket(id, packet)
+		p.finishCall()
+	}
+}
+
+// HandleTrackerOpen reports that Host.ConnectTracker succeeded.
+func (p *Peer) HandleTrackerOpen(now Time) {
+	if p.beginCall(now) {
+		p.handleTrackerOpen()
+		p.finishCall()
+	}
+}
+
+// HandleTrackerClosed reports that the tracker connection failed or ended.
+func (p *Peer) HandleTrackerClosed(now Time) {
+	if p.beginCall(now) {
+		p.handleTrackerClosed()
+		p.finishCall()
+	}
+}
+
+// HandleTrackerCount passes in the number of peers in the tracker's swarm, this one included.
+func (p *Peer) HandleTrackerCount(now Time, peerCount int) {
+	if p.beginCall(now) {
+		p.handleTrackerCount(peerCount)
+		p.finishCall()
+	}
+}
+
+// HandleTrackerOffer passes in another peer's offer.
+func (p *Peer) HandleTrackerOffer(now Time, offer Signal) {
+	if p.beginCall(now) {
+		p.handleTrackerOffer(offer)
+		p.finishCall()
+	}
+}
+
+// HandleTrackerAnswer passes in the answer to an offer of this peer. Without a description it is a refusal.
+func (p *Peer) HandleTrackerAnswer(now Time, answer Signal) {
+	if p.beginCall(now) {
+		p.handleTrackerAnswer(answer)
+		p.finishCall()
+	}
+}
