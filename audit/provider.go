@@ -88,18 +88,19 @@ func (p *provider) buildEnvelope(f *feed, now int64, isLagging bool) envelope {
 		response.AsOf = p.epochMs + now
 		signed := response
 		signed.Version = f.getProviderVersion(response.Version)
-		response.Signature = signEnvelope(p.signingKey, signed, f.name)
+		response.Signature = signEnvelope(p.signingKey, signed, f.key, f.name)
 	}
 	return response
 }
 
-func signEnvelope(key ed25519.PrivateKey, response envelope, feedName string) []byte {
-	statement := []byte("fetchmesh statement 1\x00")
+func signEnvelope(key ed25519.PrivateKey, response envelope, sourceKey, feedName string) []byte {
+	statement := []byte("fetchmesh statement 2\x00")
 	for _, field := range []int64{int64(response.Version), response.PublishedAt, response.AsOf, response.NextAt} {
 		statement = binary.BigEndian.AppendUint64(statement, uint64(field))
 	}
 	hash := sha256.Sum256(response.Content)
-	return ed25519.Sign(key, append(append(statement, hash[:]...), feedName...))
+	statement = binary.BigEndian.AppendUint16(append(statement, hash[:]...), uint16(len(sourceKey)))
+	return ed25519.Sign(key, append(statement, sourceKey+feedName...))
 }
 
 // baseURLHeader repeats the base URL of the sender's configuration.

@@ -186,11 +186,11 @@ func (p *provider) buildItem(f *feed, e *entry, dataTime int64, random *rand.Ran
 	case proofSignature:
 		item.Signature[0]++
 	case proofSigner:
-		item.Signature = signEnvelope(undeclaredKey, item, f.name)
+		item.Signature = signEnvelope(undeclaredKey, item, f.key, f.name)
 	case proofVersion:
 		item.Version++
 	case proofFeed:
-		item.Signature = signEnvelope(p.signingKey, item, f.name+"0")
+		item.Signature = signEnvelope(p.signingKey, item, f.key, f.name+"0")
 	}
 	return item
 }

@@ -49,7 +49,7 @@ func buildSignedServer(hasAsOf bool) replayServer {
 			result := n.buildEarlier(age, func() FetchResult { return n.buildResponse(descriptor) })
 			if !hasAsOf {
 				result.AsOf = 0
-				result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
+				result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
 			}
 			return result
 		}

@@ -41,7 +41,7 @@ func TestRelayCannotExtendASignedLeaseWithoutAsOfBeyondThePeriod(t *testing.T) {
 	n.respond = func(descriptor *Descriptor) FetchResult {
 		result := n.buildResponse(descriptor)
 		result.AsOf = 0
-		result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
+		result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, 0, 0))
 		return result
 	}
 	id := n.subscribeAll(descriptor)

@@ -78,7 +78,7 @@ func (p *Peer) startDisplay(f *feed, options *SubscribeOptions) {
 			f.servedBefore = max(p.now-options.RestoredAge, 0)
 		}
 		if f.descriptor.IsSigned() {
-			_, err := p.options.VerifyRecord(f.id, f.descriptor, options.Restored)
+			_, err := p.options.verifyStoredRecord(f.id, f.descriptor, options.Restored)
 			f.floor.isSigned = err == nil
 		}
 	} else if options.IsRestoredFromCopy {

@@ -129,7 +129,7 @@ func (s *orderedSource) writeSignedEntries(run, lastVersion uint64, publishedAt 
 	for distance := range uint64(3) {
 		held := Record{Version: lastVersion - distance, PublishedAt: publishedAt - int64(distance), HasContent: true, Content: fmt.Append(nil, "run ", run)}
 		held.Hash = sha256.Sum256(held.Content)
-		held.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, s.descriptor.Name, held.Version, held.Hash, held.PublishedAt, 0, 0))
+		held.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, s.descriptor.Source, s.descriptor.Name, held.Version, held.Hash, held.PublishedAt, 0, 0))
 		verified, err := record.Verify(s.id, s.descriptor, held.Encode())
 		if err != nil {
 			s.network.t.Fatal(err)

@@ -189,7 +189,7 @@ func (n *testNetwork) signResponse(descriptor *Descriptor, version uint64, publi
 		Version: version, Content: fmt.Appendf(nil, "%s %0*d", descriptor.Name, n.contentBytes, version),
 		PublishedAt: testEpoch + publishedAt.Milliseconds(), AsOf: testEpoch + n.now.Milliseconds(),
 	}
-	statement := record.AppendStatement(nil, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
+	statement := record.AppendStatement(nil, descriptor.Source, descriptor.Name, version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
 	result.Signature = ed25519.Sign(testProviderKey, statement)
 	return result
 }

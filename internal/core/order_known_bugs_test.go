@@ -1,28 +1,11 @@
 package core
 
 import (
-	"crypto/sha256"
 	"testing"
 	"time"
 
-	"github.com/fetchmesh/fetchmesh/internal/core/record"
 	"github.com/fetchmesh/fetchmesh/internal/testbed/knownbug"
 )
-
-func TestSignedRecordOfAnotherSourceIsRejected(t *testing.T) {
-	knownbug.ExpectFailure(t, "guards-8", "verifies as a record of source", func(t *testing.T) {
-		prices, volumes := newTestDescriptor("eth"), newTestDescriptor("eth")
-		volumes.Source = "volumes"
-		result := newTestNetwork(t, 0).buildResponse(volumes)
-		signed := Record{
-			Version: result.Version, PublishedAt: result.PublishedAt, AsOf: result.AsOf, Signature: result.Signature,
-			HasContent: true, Content: result.Content, Hash: sha256.Sum256(result.Content),
-		}
-		if _, err := record.Verify(prices.ComputeID("test"), prices, signed.Encode()); err == nil {
-			t.Errorf("a response of source %q verifies as a record of source %q", volumes.Source, prices.Source)
-		}
-	})
-}
 
 // requireNoEarlierVersion restarts a peer with the value of a minute before its last one, while it cannot reach the mesh and then while the provider is down.
 func requireNoEarlierVersion(t *testing.T, isFromCopy bool) {

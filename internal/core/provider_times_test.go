@@ -103,7 +103,7 @@ func (c timesCase) run(t *testing.T, kind string) {
 			c.editResult(n.now-faultAt, &result)
 		}
 		if kind == "signed" {
-			result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt))
+			result.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, "times", name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt))
 		}
 		return result
 	}

@@ -80,7 +80,7 @@ func TestReplayDoesNotReplaceARestoredSignedRecord(t *testing.T) {
 			encodeSigned := func(version uint64, publishedAt int64) []byte {
 				signed := Record{Version: version, PublishedAt: publishedAt, HasContent: true, Content: fmt.Append(nil, version)}
 				signed.Hash = sha256.Sum256(signed.Content)
-				signed.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Name, version, signed.Hash, publishedAt, 0, 0))
+				signed.Signature = ed25519.Sign(testProviderKey, record.AppendStatement(nil, descriptor.Source, descriptor.Name, version, signed.Hash, publishedAt, 0, 0))
 				return signed.Encode()
 			}
 			id := tab.subscribe(descriptor, SubscribeOptions{Restored: encodeSigned(5000, test.restoredAt)})

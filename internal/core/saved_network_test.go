@@ -84,7 +84,7 @@ func (n *savedNetwork) getLatestVersion() uint64 {
 func (n *savedNetwork) serveLatest(*Descriptor) FetchResult {
 	result := n.publications[len(n.publications)-1]
 	result.AsOf = testEpoch + n.now.Milliseconds()
-	statement := record.AppendStatement(nil, n.descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
+	statement := record.AppendStatement(nil, n.descriptor.Source, n.descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, 0)
 	result.Signature = ed25519.Sign(testProviderKey, statement)
 	return result
 }

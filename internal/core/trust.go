@@ -27,6 +27,16 @@ func (o *Options) completeVerifier() {
 	}
 }
 
+// verifyStoredRecord is VerifyRecord for a record from storage, this peer's or a holder's. It also accepts a provider's
+// statement of the first format, so its result may be held, returned by Get and used as a floor, but is never a feed's live record.
+func (o *Options) verifyStoredRecord(feed FeedID, descriptor *Descriptor, encoded []byte) (*Record, error) {
+	stored, err := o.VerifyRecord(feed, descriptor, encoded)
+	if err != nil && len(descriptor.PublicKey) != 0 {
+		return record.VerifyFormat1(descriptor, encoded)
+	}
+	return stored, err
+}
+
 // prepareVerifier reports whether the peer can verify f's records, and otherwise starts to load what it lacks.
 // Until then it drops them, which is not their sender's fault.
 func (p *Peer) prepareVerifier(f *feed) bool {
@@ -41,11 +51,20 @@ func (p *Peer) isSignedTimeCorroborated(f *feed, c *providerClock) bool {
 
 // verifyRecord returns the record in encoded, or reports it and returns nil if its hash or signature is wrong.
 func (p *Peer) verifyRecord(f *feed, encoded []byte, sender PeerID) *Record {
+	return p.verifyOrReport(f, encoded, sender, p.options.VerifyRecord)
+}
+
+// verifyCopy is verifyRecord with verifyStoredRecord, for a record that one holder sends another.
+func (p *Peer) verifyCopy(f *feed, encoded []byte, sender PeerID) *Record {
+	return p.verifyOrReport(f, encoded, sender, p.options.verifyStoredRecord)
+}
+
+func (p *Peer) verifyOrReport(f *feed, encoded []byte, sender PeerID, verify func(FeedID, *Descriptor, []byte) (*Record, error)) *Record {
 	if f.isGroup() {
 		// A group has no versions.
 		return nil
 	}
-	received, err := p.options.VerifyRecord(f.id, f.descriptor, encoded)
+	received, err := verify(f.id, f.descriptor, encoded)
 	if err != nil && p.prepareVerifier(f) {
 		if f.descriptor.Proof != nil && sender != p.id {
 			f.rejectedAt = p.now

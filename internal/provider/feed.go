@@ -169,11 +169,16 @@ func (f *Feed) VerifySignature(result core.FetchResult, proofs *proof.Verifier) 
 		_, err := proofs.Verify(d.Proof, d.Source, d.Name, result.Signature)
 		return err
 	}
-	statement := record.AppendStatement(nil, f.Descriptor.Name, result.Version, sha256.Sum256(result.Content), result.PublishedAt, result.AsOf, result.NextAt)
-	if key := f.Descriptor.PublicKey; len(key) != 0 && !ed25519.Verify(key, statement, result.Signature) {
-		return errors.New("response signature does not match trust.publicKey for feed " + quote(f.Descriptor.Name))
+	signed := record.Record{
+		Version: result.Version, Hash: sha256.Sum256(result.Content), PublishedAt: result.PublishedAt, AsOf: result.AsOf, NextAt: result.NextAt, Signature: result.Signature,
 	}
-	return nil
+	switch key := f.Descriptor.PublicKey; {
+	case len(key) == 0 || ed25519.Verify(key, signed.BuildProviderStatement(f.Descriptor), result.Signature):
+		return nil
+	case signed.HasFormat1Signature(f.Descriptor):
+		return record.ErrFormat1Statement
+	}
+	return errors.New("response signature does not match trust.publicKey for source " + quote(f.Source.Key) + " and feed " + quote(f.Descriptor.Name))
 }
 
 // Stream parses the lines of one long-poll response with status 200.

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"reflect"
@@ -90,7 +91,7 @@ func TestSignatureCoversTheProvidersExactBytes(t *testing.T) {
 	feed := newTestFeed(t, fmt.Sprintf(`"key":"k","scope":"public","trust":{"publicKey":"%x"},"url":"http://api.test/p","feed":"eth",`+
 		`"response":{"version":"v","content":"c","signature":"s"}`, publicKey))
 	const content = `{ "price": 1 }`
-	signature := ed25519.Sign(privateKey, record.AppendStatement(nil, "eth", 5, sha256.Sum256([]byte(content)), 0, 0, 0))
+	signature := ed25519.Sign(privateKey, record.AppendStatement(nil, "k", "eth", 5, sha256.Sum256([]byte(content)), 0, 0, 0))
 	for version, isValid := range map[int]bool{5: true, 6: false} {
 		result, err := feed.ParseResponse(Response{Status: 200, Body: fmt.Appendf(nil, `{"v":%d,"c":%s,"s":"%x"}`, version, content, signature)})
 		if err != nil || (feed.VerifySignature(result, nil) == nil) != isValid {
@@ -168,4 +169,13 @@ func FuzzParseSource(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestFormat1SignatureNamesTheUpgrade(t *testing.T) {
+	publicKey, privateKey, _ := ed25519.GenerateKey(nil)
+	feed := newTestFeed(t, fmt.Sprintf(`"key":"k","scope":"public","trust":{"publicKey":"%x"},"url":"http://api.test/p","feed":"eth","response":"envelope"`, publicKey))
+	signature := ed25519.Sign(privateKey, record.AppendFormat1Statement(nil, "eth", 5, sha256.Sum256(nil), 0, 0, 0))
+	if err := feed.VerifySignature(core.FetchResult{Version: 5, Signature: signature}, nil); !errors.Is(err, record.ErrFormat1Statement) {
+		t.Errorf("error is %v, expected %v", err, record.ErrFormat1Statement)
+	}
 }

@@ -62,29 +62,6 @@ type Record struct {
 	Announcement []byte
 }
 
-// AppendStatement appends the bytes that a provider signs: the text
-// "fetchmesh statement 1", a zero byte, then version, publishedAt, asOf and
-// nextAt as big-endian 64-bit integers, the content's SHA-256, and name.
-func AppendStatement(buffer []byte, name string, version uint64, hash [sha256.Size]byte, publishedAt, asOf, nextAt int64) []byte {
-	w := wire.Writer{Bytes: append(buffer, "fetchmesh statement 1\x00"...)}
-	for _, value := range [...]uint64{version, uint64(publishedAt), uint64(asOf), uint64(nextAt)} {
-		w.PutUint64(value)
-	}
-	w.PutRaw(hash[:])
-	return append(w.Bytes, name...)
-}
-
-// BuildPeerStatement returns the bytes that a fetching peer signs under trustPeers.
-func (r *Record) BuildPeerStatement(feed wire.FeedID) []byte {
-	w := wire.Writer{Bytes: AppendStatement(nil, "", r.Version, r.Hash, r.PublishedAt, r.AsOf, r.NextAt)}
-	w.PutUint64(uint64(feed))
-	w.PutUint64(r.Revision)
-	if r.Epoch != 0 {
-		w.PutUint64(r.Epoch)
-	}
-	return w.Bytes
-}
-
 // Encode returns the encoding of r's fields. It does not read r.Encoded.
 func (r *Record) Encode() []byte {
 	w := wire.Writer{Bytes: make([]byte, 0, 176+len(r.Content))}
@@ -159,8 +136,7 @@ func Verify(feed wire.FeedID, descriptor *Descriptor, encoded []byte) (*Record, 
 	}
 	key, statement := record.Signer, []byte(nil)
 	if descriptor.IsSigned() {
-		key = descriptor.PublicKey
-		statement = AppendStatement(nil, descriptor.Name, record.Version, record.Hash, record.PublishedAt, record.AsOf, record.NextAt)
+		key, statement = descriptor.PublicKey, record.BuildProviderStatement(descriptor)
 	} else {
 		statement = record.BuildPeerStatement(feed)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/fetchmesh/fetchmesh/internal/core"
@@ -80,17 +79,13 @@ func (a *attacker) forgeRecord(id core.FeedID, original *core.Record) {
 	original.Version++
 	original.Content = flipBytes(original.Content)
 	original.Hash = sha256.Sum256(original.Content)
-	buildStatement := func(name string) []byte {
-		return record.AppendStatement(nil, name, original.Version, original.Hash, original.PublishedAt, original.AsOf, original.NextAt)
-	}
 	if len(original.Signer) == 0 {
 		if index := slices.IndexFunc(a.workload.Feeds, func(feed workload.Feed) bool { return feed.ID == id }); index >= 0 {
-			original.Signature = ed25519.Sign(a.key, buildStatement(a.workload.Feeds[index].Descriptor.Name))
+			original.Signature = ed25519.Sign(a.key, original.BuildProviderStatement(a.workload.Feeds[index].Descriptor))
 		}
 		return
 	}
-	statement := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buildStatement(""), uint64(id)), original.Revision)
-	original.Signer, original.Signature = a.key.Public().(ed25519.PublicKey), ed25519.Sign(a.key, statement)
+	original.Signer, original.Signature = a.key.Public().(ed25519.PublicKey), ed25519.Sign(a.key, original.BuildPeerStatement(id))
 }
 
 func flipBytes(content []byte) []byte {

@@ -19,7 +19,7 @@ func TestRecordRewriters(t *testing.T) {
 	feed := &w.Feeds[0]
 	buildRecord := func(version uint64, signer []byte) []byte {
 		signed := core.Record{Version: version, HasContent: true, Content: []byte{1}, Hash: sha256.Sum256([]byte{1}), Signer: signer}
-		signed.Signature = ed25519.Sign(w.ProviderKey, record.AppendStatement(nil, feed.Descriptor.Name, version, signed.Hash, 0, 0, 0))
+		signed.Signature = ed25519.Sign(w.ProviderKey, record.AppendStatement(nil, feed.Descriptor.Source, feed.Descriptor.Name, version, signed.Hash, 0, 0, 0))
 		return signed.Encode()
 	}
 	for behavior, expected := range map[scenario.Behavior]error{

@@ -113,7 +113,7 @@ func (m *Model) BuildResult(reply Reply) core.FetchResult {
 		result.Outcome, result.Content = core.OutcomeContent, content
 	}
 	if key := m.workload.ProviderKey; key != nil {
-		statement := record.AppendStatement(nil, feed.Descriptor.Name, result.Version, sha256.Sum256(content), result.PublishedAt, result.AsOf, result.NextAt)
+		statement := record.AppendStatement(nil, feed.Descriptor.Source, feed.Descriptor.Name, result.Version, sha256.Sum256(content), result.PublishedAt, result.AsOf, result.NextAt)
 		result.Signature = ed25519.Sign(key, statement)
 	}
 	return result

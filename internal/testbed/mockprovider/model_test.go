@@ -55,7 +55,7 @@ func fetchResult(m *Model, feed int, now time.Duration) core.FetchResult {
 
 func isSignatureValid(m *Model, feed int, result core.FetchResult) bool {
 	descriptor := m.workload.Feeds[feed].Descriptor
-	statement := record.AppendStatement(nil, descriptor.Name, result.Version, m.ComputeHash(feed, result.Version), result.PublishedAt, result.AsOf, result.NextAt)
+	statement := record.AppendStatement(nil, descriptor.Source, descriptor.Name, result.Version, m.ComputeHash(feed, result.Version), result.PublishedAt, result.AsOf, result.NextAt)
 	return ed25519.Verify(descriptor.PublicKey, statement, result.Signature)
 }
 

@@ -14,7 +14,7 @@ func TestCacheSharesOnlyIdenticalChecks(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	descriptor := &core.Descriptor{Name: "a", PublicKey: key.Public().(ed25519.PublicKey)}
 	signed := core.Record{Version: 1, HasContent: true, Content: []byte("content"), Hash: sha256.Sum256([]byte("content"))}
-	signed.Signature = ed25519.Sign(key, record.AppendStatement(nil, "a", 1, signed.Hash, 0, 0, 0))
+	signed.Signature = ed25519.Sign(key, record.AppendStatement(nil, "", "a", 1, signed.Hash, 0, 0, 0))
 	cache, encoded := New(), signed.Encode()
 
 	first, err := cache.VerifyRecord(1, descriptor, encoded)
