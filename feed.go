@@ -3,6 +3,8 @@ package fetchmesh
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -83,6 +85,8 @@ type Value[T any] struct {
 	Data T
 	// Content is what Data was parsed from.
 	Content []byte
+	// Hash is the SHA-256 of Content, as 64 lowercase hex digits. With Version it names this value.
+	Hash string
 	// Version is the provider's version. If the provider has none, it is the Unix
 	// millisecond at which changed content was fetched.
 	Version uint64
@@ -97,7 +101,7 @@ type Value[T any] struct {
 
 func (f *Feed[T]) decodeValue(record *core.Record, origin core.Origin) (Value[T], error) {
 	// The record is shared with the protocol, so the application gets a copy.
-	value := Value[T]{Content: bytes.Clone(record.Content), Version: record.Version}
+	value := Value[T]{Content: bytes.Clone(record.Content), Hash: hex.EncodeToString(record.Hash[:]), Version: record.Version}
 	value.Origin = [...]Origin{core.OriginPeer: OriginPeer, core.OriginProvider: OriginProvider, core.OriginStorage: OriginStorage}[origin]
 	if record.PublishedAt != 0 {
 		value.PublishedAt = time.UnixMilli(record.PublishedAt)
@@ -129,7 +133,7 @@ func FetchDirect[T any](ctx context.Context, mesh *Mesh, feed *Feed[T]) (Value[T
 	if err != nil {
 		return Value[T]{}, err
 	}
-	record := &core.Record{Version: result.Version, Content: result.Content, PublishedAt: result.PublishedAt}
+	record := &core.Record{Version: result.Version, Hash: sha256.Sum256(result.Content), Content: result.Content, PublishedAt: result.PublishedAt}
 	if feed.inner.Descriptor.Contract.IsUnversioned {
 		record.Version = uint64(time.Now().UnixMilli())
 	}

@@ -7,6 +7,7 @@
 package fetchmesh
 
 import (
+	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -85,6 +86,8 @@ type Event struct {
 	// FeedID is 16 hex digits. It and Version are not set for joined and isolated.
 	FeedID  string
 	Version uint64
+	// Hash is the Value.Hash of the content that is held or saved. Other events have none.
+	Hash string
 	// Source and Feed are the source's key and the feed's name, if this peer subscribes to it.
 	Source, Feed string
 }
@@ -158,6 +161,9 @@ func (m *Mesh) queueEvent(event core.Event, feed *provider.Feed) {
 	converted := Event{Type: event.Kind.String(), Version: event.Version}
 	if event.Feed != 0 {
 		converted.FeedID = fmt.Sprintf("%016x", uint64(event.Feed))
+	}
+	if event.Kind.HasHash() {
+		converted.Hash = hex.EncodeToString(event.Hash[:])
 	}
 	if feed != nil {
 		converted.Source, converted.Feed = feed.Descriptor.Source, feed.Descriptor.Name

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -91,7 +89,7 @@ func runConfiguredPeer(parent context.Context, config *peerConfig, encoder *json
 	options := config.options
 	options.Logger = slog.Default()
 	options.OnEvent = func(event fetchmesh.Event) {
-		line := peerLine{Event: event.Type, Source: event.Source, Feed: event.Feed, FeedID: event.FeedID}
+		line := peerLine{Event: event.Type, Source: event.Source, Feed: event.Feed, FeedID: event.FeedID, Hash: event.Hash}
 		if event.FeedID != "" {
 			line.Version = &event.Version
 		} else {
@@ -180,8 +178,7 @@ func buildStateLine(feed configuredFeed, state fetchmesh.State[[]byte]) peerLine
 	if !state.HasValue {
 		return line
 	}
-	hash := sha256.Sum256(state.Content)
-	line.Epoch, line.Version, line.Origin, line.Hash = &state.Epoch, &state.Version, state.Origin, hex.EncodeToString(hash[:])
+	line.Epoch, line.Version, line.Origin, line.Hash = &state.Epoch, &state.Version, state.Origin, state.Hash
 	if !state.PublishedAt.IsZero() {
 		line.PublishedAt = state.PublishedAt.UnixMilli()
 	}

@@ -155,7 +155,11 @@ func (d *driver) ReportEvent(event core.Event) {
 	if s := d.findSubscription(event.Feed); s != nil {
 		handle = s.handle
 	}
-	hostReportEvent(event.Kind.String(), handle, uint64(event.Feed), event.Version)
+	var hash []byte
+	if event.Kind.HasHash() {
+		hash = event.Hash[:]
+	}
+	hostReportEvent(event.Kind.String(), handle, uint64(event.Feed), event.Version, viewBytes(hash))
 }
 
 //go:wasmimport fetchmesh reportStats
@@ -163,7 +167,7 @@ func hostReportStats(peer uint64, isJoined, isRouter bool, linkCount int32, peer
 	watchedFeedCount, relayedFeedCount, heldVersionCount int32, displayCount, sharedDisplayCount, sentBytes, receivedBytes float64)
 
 //go:wasmimport fetchmesh reportEvent
-func hostReportEvent(kind string, handle uint32, feed, version uint64)
+func hostReportEvent(kind string, handle uint32, feed, version uint64, hash string)
 
 //go:wasmimport fetchmesh reportError
 func hostReportError(message string)

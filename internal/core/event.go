@@ -1,6 +1,10 @@
 package core
 
-import "github.com/fetchmesh/fetchmesh/internal/core/wire"
+import (
+	"crypto/sha256"
+
+	"github.com/fetchmesh/fetchmesh/internal/core/wire"
+)
 
 // EventKind identifies a telemetry event.
 type EventKind uint8
@@ -15,9 +19,9 @@ const (
 	EventFetched
 	// EventStored: the holders acknowledged a version that this peer bought. Feed, Version.
 	EventStored
-	// EventHeld: a version that this peer holds has reached its storage, or was restored from it. Feed, Version.
+	// EventHeld: a version that this peer holds has reached its storage, or was restored from it. Feed, Version, Hash.
 	EventHeld
-	// EventSaved: three holders acknowledged a version. Feed, Version, Holders.
+	// EventSaved: three holders acknowledged one content of a version. Feed, Version, Hash, Holders.
 	// More than one peer may report the same version.
 	EventSaved
 	// EventRejected: a record failed its hash, signature or version check. Feed, Peer.
@@ -29,11 +33,15 @@ func (k EventKind) String() string {
 	return [...]string{"joined", "isolated", "fetched", "stored", "held", "saved", "rejected"}[k]
 }
 
+// HasHash reports whether events of kind k set Event.Hash.
+func (k EventKind) HasHash() bool { return k == EventHeld || k == EventSaved }
+
 // Event is one item of telemetry.
 type Event struct {
 	Kind    EventKind
 	Feed    FeedID
 	Version uint64
+	Hash    [sha256.Size]byte
 	Peer    PeerID
 	Holders [HolderCount]PeerID
 }

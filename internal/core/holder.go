@@ -108,7 +108,7 @@ func (p *Peer) storeRecord(f *feed, held *Record, storedAt Time) bool {
 // noteDurable counts this peer as a holder of the versions in records.
 func (p *Peer) noteDurable(f *feed, records ...*Record) {
 	for _, held := range records {
-		p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: held.Version})
+		p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: held.Version, Hash: held.Hash})
 	}
 	if f.root != nil {
 		p.reportSaved(f)

@@ -100,7 +100,7 @@ func (p *Peer) reviewOwnSaves(f *feed) {
 			}
 		}
 		if v.IsSaved = len(holders) >= HolderCount; v.IsSaved {
-			p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Holders: [HolderCount]PeerID(holders)})
+			p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [HolderCount]PeerID(holders)})
 			continue
 		}
 		if p.now >= save.retryAt && !p.isCongested() {

@@ -422,7 +422,7 @@ func (p *Peer) reportSaved(f *feed) {
 				holders = append(holders, r.link.peer)
 			}
 		}
-		p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Holders: [HolderCount]PeerID(holders)})
+		p.host.ReportEvent(Event{Kind: EventSaved, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash, Holders: [HolderCount]PeerID(holders)})
 	}
 	if h.publisher.Peer == 0 {
 		return

@@ -51,7 +51,7 @@ func (p *Peer) reportRestored(f *feed) {
 		h.hasUnreportedRestore = false
 		for _, v := range h.history.Versions() {
 			if v.IsRestored {
-				p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: v.Record.Version})
+				p.host.ReportEvent(Event{Kind: EventHeld, Feed: f.id, Version: v.Record.Version, Hash: v.Record.Hash})
 			}
 		}
 	}

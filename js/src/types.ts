@@ -104,7 +104,9 @@ export interface FeedReference {
 /** One item of telemetry. */
 export type MeshEvent =
   | { type: 'joined' | 'isolated' }
-  | ({ type: 'fetched' | 'stored' | 'held' | 'saved' | 'rejected'; feedId: string; version: bigint } & Partial<FeedReference>)
+  | ({ type: 'fetched' | 'stored' | 'rejected'; feedId: string; version: bigint } & Partial<FeedReference>)
+  /** `hash` names the content, as in {@link FeedValue}. */
+  | ({ type: 'held' | 'saved'; feedId: string; version: bigint; hash: string } & Partial<FeedReference>)
   | ({ type: 'request'; mode: Mode; durationMs: number; error: Error | undefined } & FeedReference)
   | ({ type: 'shadow_compared'; version: bigint; result: 'match' | 'mismatch' | 'mesh_missed' } & FeedReference)
   | { type: 'mode_changed'; key: string; mode: Mode }

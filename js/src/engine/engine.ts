@@ -374,8 +374,9 @@ export class Engine {
       case 'finish_fetch':
         return session.requests.finish(message);
       case 'event': {
-        const { kind: type, feedId, version } = message;
+        const { kind: type, feedId, version, hash } = message;
         const reference = subscriber && { key: subscriber.feed.key, parameters: subscriber.feed.parameters };
+        if (type === 'held' || type === 'saved') return this.emit({ type, feedId, version, hash, ...reference });
         return this.emit(type === 'joined' || type === 'isolated' ? { type } : { type, feedId, version, ...reference });
       }
       case 'stats':

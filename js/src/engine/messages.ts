@@ -91,6 +91,6 @@ export type WorkerMessage =
   | { type: 'request_outdated'; handle: number }
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
   | { type: 'preconnect'; handle: number }
-  | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint }
+  | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint; hash: string }
   | { type: 'stats'; stats: CoreStats }
   | { type: 'error' | 'crashed'; message: string };

@@ -91,6 +91,6 @@ export interface WasmImports {
     sentBytes: number,
     receivedBytes: number,
   ): void;
-  reportEvent(...kindHandleFeedVersion: [...Slice, number, bigint, bigint]): void;
+  reportEvent(...kindHandleFeedVersionHash: [...Slice, number, bigint, bigint, ...Slice]): void;
   reportError(...message: Slice): void;
 }

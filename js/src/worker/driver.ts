@@ -1,3 +1,4 @@
+import { bytesToHex } from '@noble/hashes/utils.js';
 import type { CoreEventKind, CoreStatus, EngineOptions, ItemCheck, PageMessage, WorkerMessage } from '../engine/messages.ts';
 import { toError } from '../errors.ts';
 import type { WasmImports } from './abi.ts';
@@ -208,10 +209,11 @@ export class Driver {
         // The first statistics tell the page that the engine runs.
         outbox[this.statsTimer === undefined ? 'post' : 'postTelemetry']({ type: 'stats', stats });
       },
-      reportEvent: (address, size, handle, feed, version) => {
+      reportEvent: (address, size, handle, feed, version, ...hashSlice) => {
         const kind = peer.readText(address, size) as CoreEventKind;
         const isFrequent = kind !== 'joined' && kind !== 'isolated';
-        outbox[isFrequent ? 'postTelemetry' : 'post']({ type: 'event', kind, handle, feedId: formatId(feed), version: toUnsigned(version) });
+        const hash = bytesToHex(peer.viewBytes(...hashSlice));
+        outbox[isFrequent ? 'postTelemetry' : 'post']({ type: 'event', kind, handle, feedId: formatId(feed), version: toUnsigned(version), hash });
       },
       reportError: (...message) => outbox.post({ type: 'error', message: peer.readText(...message) }),
     };
