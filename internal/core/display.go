@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// leaseMargin ends every lease early, to cover the errors of link offsets.
-	leaseMargin = 130 * time.Millisecond
 	// catchUpTimeout is how long a new subscription waits in an undivided mesh before it shows an outdated value. No peer is fetching the feed then.
 	catchUpTimeout = requestTimeout + FreshnessBound
 	// intactWaitTime is how long an old value of intact storage waits for the mesh. The driver cannot see a run of another release or container.
@@ -307,71 +305,4 @@ func (p *Peer) overrulesFloor(f *feed) bool {
 	candidate := Record{Version: f.record.Version, Hash: f.record.Hash, PublishedAt: f.record.PublishedAt}
 	response := record.Response{ReceivedAt: p.now, WallClock: p.getWallClock(), MaxTime: record.MaxUnixMilliseconds}
 	return s.history.Judge(contract, f.displayed, &candidate, &response) == record.VerdictNewEpoch
-}
-
-// evaluateLease returns whether f.record is live, expired or unconfirmed, and when that changes if nothing arrives.
-func (p *Peer) evaluateLease(f *feed) (status Status, changeAt Time) {
-	if f.proof == nil {
-		return StatusUnconfirmed, 0
-	}
-	if p.isRefutedByRestoredItems(f) {
-		// The items that refute it can be unsubscribed.
-		return StatusUnconfirmed, p.now + floorReviewInterval
-	}
-	leaseAt := f.limitRestoredLease(p.getLeaseTime(f))
-	if f.descriptor.IsSigned() && f.proof.AsOf != 0 {
-		// A relay could attach a new notice to an old record.
-		c, limit, isKnown := p.findClock(f.clock), Time(0), false
-		if c != nil && p.isClockTrusted(c) && p.isSignedTimeCorroborated(f, c) {
-			limit, isKnown = c.bounds.GetSignedLimit(&f.descriptor.Contract, f.proof, p.now)
-		}
-		if !isKnown {
-			return StatusUnconfirmed, p.now + clockSettleTime/4
-		}
-		leaseAt = min(leaseAt, limit)
-	}
-	timerDelay := p.timerDelay.Predict()
-	if p.areTimersThrottled {
-		timerDelay = lease.MaxTimerDelay
-	}
-	staleAt := leaseAt + FreshnessBound - leaseMargin - timerDelay
-	switch {
-	case p.now < staleAt:
-		return StatusLive, staleAt
-	case lease.IsUnbounded(leaseAt, p.now):
-		return StatusUnconfirmed, 0
-	}
-	return StatusExpired, 0
-}
-
-// explainStatus replaces a stale status with its cause, if that is known.
-func (p *Peer) explainStatus(f *feed, status Status) Status {
-	if status == StatusLive {
-		return status
-	}
-	switch joinStatus := p.getJoinStatus(); {
-	case joinStatus != StatusLive && !p.isBuyingAlone(f):
-		status = joinStatus
-	case f.notice.failure != StatusLive:
-		status = f.notice.failure
-	case f.cooldown.failedAt > f.notice.checkedAt:
-		// No other tab has had an answer since this one's request failed.
-		status = f.cooldown.status
-	case p.now < p.caps.throttledUntil[getThrottleKey(f)] && p.now >= f.notice.dueAt:
-		// Another feed's Retry-After keeps this peer from making the request that is due.
-		status = StatusProviderThrottled
-	case p.share.isJoined && p.share.isSmallSide && !p.isBuyingAlone(f):
-		status = StatusIsolated
-	}
-	return status
-}
-
-// GetStaleTime returns when a live, watched feed turns stale if nothing more
-// arrives, or zero if it is not live. It lets a driver mark the feed stale even
-// if it cannot run the Peer in time.
-func (p *Peer) GetStaleTime(id FeedID) Time {
-	if f := p.feeds.get(id); f != nil && f.isWatched && f.status == StatusLive {
-		return f.staleAt - clockBase
-	}
-	return 0
 }
