@@ -18,12 +18,9 @@ export class Contradiction {
   private last: { version: bigint; publishedAt: number; time: number } | undefined;
   private readonly contract: Contract;
   private readonly refusedVersions: RefusedVersions | undefined;
-  private readonly mayHaveOtherOwner: boolean;
 
-  /** `mayHaveOtherOwner` means that the shown value is private, and may be another user's. */
-  constructor(contract: Contract, refusedVersions: RefusedVersions | undefined, mayHaveOtherOwner = false) {
+  constructor(contract: Contract, refusedVersions: RefusedVersions | undefined) {
     this.refusedVersions = refusedVersions;
-    this.mayHaveOtherOwner = mayHaveOtherOwner;
     this.contract = contract;
   }
 
@@ -49,10 +46,10 @@ export class Contradiction {
     }
     // An earlier time that advances will pass the shown one.
     if (hasTimes && !isShownFromPeer) return false;
-    const mayBeStuckReplica = !this.contract.isUnversioned && current.version < shown.version && !isShownFromPeer && !this.mayHaveOtherOwner;
+    const mayBeStuckReplica = !this.contract.isUnversioned && current.version < shown.version && !isShownFromPeer;
     const refusedRate = (mayBeStuckReplica && this.refusedVersions?.add(shown, current.version)) || 0;
-    // A sequence that has stopped will not reach the shown version. If the provider gave that version to this user, the sequence is a stuck replica's.
-    const hasStopped = unchangedMs >= MAX_CATCH_UP_MS && (isShownFromPeer || this.mayHaveOtherOwner);
+    // A sequence that has stopped will not reach the shown version. If the provider gave that version to this browser, the sequence is a stuck replica's.
+    const hasStopped = unchangedMs >= MAX_CATCH_UP_MS && isShownFromPeer;
     const growth = hasStopped ? 0 : Number(current.version - first.version);
     if (growth > 0 && !isShownFromPeer && isWithinReplicaLag(shown, current, (1000 * growth) / Math.max(elapsedMs - unchangedMs, 1))) return false;
     if (growth > 0) return isRepeated && !hasTimes && (Number(shown.version - current.version) / growth) * elapsedMs > MAX_CATCH_UP_MS;

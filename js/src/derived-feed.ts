@@ -4,7 +4,7 @@ import type { Feed, FeedState, FeedValue } from './types.ts';
 /** A view of another feed. It uses that feed's subscription, so it adds no request, and any number of views can coexist. */
 export interface DerivedFeed<T, Base = unknown> extends Feed<T> {
   readonly base: Feed<Base>;
-  /** Converts the data of `base`. If it throws, the view's status is `error`. */
+  /** Converts the data of `base`. If it throws, the view's status is `error`, or the view lacks `cached` if that was the argument. */
   derive(data: Base): T;
 }
 
@@ -31,12 +31,13 @@ export function deriveValue<T>(feed: Feed<T>, value: FeedValue<unknown>): FeedVa
 
 /** Converts a state of the definition of `feed` to one of `feed`. */
 export function deriveState<T>(feed: Feed<T>, state: FeedState<unknown>): FeedState<T> {
-  if (!isDerived(feed) || state.version === undefined) return state as FeedState<T>;
+  if (!isDerived(feed) || (state.version === undefined && !state.cached)) return state as FeedState<T>;
   return memoize(derivedStates, state, feed.id, (): FeedState<T> => {
     try {
-      return { ...state, ...deriveValue(feed, state) };
+      if (state.version !== undefined) return { ...state, ...deriveValue(feed, state) };
+      return { ...state, cached: state.cached && deriveValue(feed, state.cached) };
     } catch (error) {
-      return { status: 'error', error: toError(error) };
+      return state.version === undefined ? { ...state, cached: undefined } : { status: 'error', error: toError(error) };
     }
   });
 }

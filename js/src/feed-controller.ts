@@ -11,6 +11,7 @@ import { FeedStorage } from './feed-storage.ts';
 import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
+import type { StartEpoch } from './start-epoch.ts';
 import type { FeedState, MeshEvent, MeshOptions, Mode, Origin, StaleReason } from './types.ts';
 import type { Entry, ValueStore } from './value-store.ts';
 
@@ -20,7 +21,7 @@ const HANDOVER_TIMEOUT_MS = 10_000;
 /** A restart for other credentials costs a request, and an application may compute a header in every render. */
 const MIN_RESTART_INTERVAL_MS = 10_000;
 
-export const LOADING_STATE: FeedState<never> = /* @__PURE__ */ Object.freeze({ status: 'loading' });
+export const LOADING_STATE: FeedState<never> & { status: 'loading' } = /* @__PURE__ */ Object.freeze({ status: 'loading' });
 
 export interface FeedContext extends PollContext {
   options: MeshOptions;
@@ -28,6 +29,7 @@ export interface FeedContext extends PollContext {
   providers: ProviderStates;
   refusedItems: RefusedItems;
   store: ValueStore;
+  startEpoch: StartEpoch;
   /** Set from `pagehide` until the feeds have resumed. */
   hasLeftPage?: boolean;
   emit: (event: MeshEvent) => void;
@@ -83,6 +85,7 @@ export class FeedController<T> implements EngineSubscriber {
     this.display = new FeedDisplay(
       feed,
       this.storage,
+      context.startEpoch,
       this.pollJudge,
       () => this.publishState(),
       (cause) => context.emit({ type: 'error', error: new Error(`source "${feed.key}": invalid content from a peer: ${cause.message}`, { cause }) }),
@@ -98,7 +101,7 @@ export class FeedController<T> implements EngineSubscriber {
   getState(): FeedState<T> {
     const next = this.computeState();
     const { state } = this;
-    const isSame = (['status', 'staleReason', 'content', 'epoch', 'version'] as const).every((key) => next[key] === state[key]);
+    const isSame = (['status', 'staleReason', 'content', 'epoch', 'version', 'cached'] as const).every((key) => next[key] === state[key]);
     // Each failed retry creates a new Error, which is no change of state.
     if (isSame && next.error?.message === state.error?.message) return state;
     this.state = next;
@@ -137,6 +140,11 @@ export class FeedController<T> implements EngineSubscriber {
     if (this.isSuspended && !isSuspended && sharesFloor && this.display.refreshStoredEntry()) this.awaitRestoration();
     this.isSuspended = isSuspended;
     this.update();
+  }
+
+  /** Makes the feed catch up as in a new page. The page must be suspended. */
+  restart(): void {
+    this.display.restart();
   }
 
   /** Reports whether the last poll had an older version of this feed, which keeps `other` in the same response from being live. */
@@ -337,7 +345,8 @@ export class FeedController<T> implements EngineSubscriber {
     } else {
       this.context.refusedItems.remove(this);
     }
-    if (this.poller && this.display.value) this.pollJudge.noteShown(this.display.value, this.display.storedAt);
+    const lastValue = this.display.value ?? this.display.cached;
+    if (this.poller && lastValue) this.pollJudge.noteShown(lastValue, this.display.storedAt);
     // The lease is read before the state, so that a state that is live always has a timer.
     const remainingMs = this.display.getRemainingLeaseMs();
     clearTimeout(this.expiryTimer);
@@ -357,13 +366,14 @@ export class FeedController<T> implements EngineSubscriber {
   }
 
   private computeState(): FeedState<T> {
-    const { value } = this.display;
+    const { value, cached } = this.display;
     const error = this.getError();
-    if (error) return value ? { status: 'error', error, ...value } : { status: 'error', error };
+    if (error) return value ? { status: 'error', error, ...value } : { status: 'error', error, ...(cached && { cached }) };
     if (value && !this.isSuspended && this.mode !== 'off' && this.display.getRemainingLeaseMs() > 0 && !this.context.refusedItems.isOutdated(this)) return { status: 'live', ...value };
     const staleReason = this.getStaleReason();
     if (value) return { status: 'stale', staleReason, ...value };
-    return staleReason === 'unconfirmed' || staleReason === 'expired' ? LOADING_STATE : { status: 'loading', staleReason };
+    const state = staleReason === 'unconfirmed' || staleReason === 'expired' ? LOADING_STATE : { status: 'loading' as const, staleReason };
+    return cached ? { ...state, cached } : state;
   }
 
   private getError(): Error | undefined {

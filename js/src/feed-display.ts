@@ -1,3 +1,5 @@
+import { sha256 } from '@noble/hashes/sha2.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
 import { areBytesEqual } from './bytes.ts';
 import { Contradiction } from './contradiction.ts';
 import { Deadline } from './deadline.ts';
@@ -10,14 +12,16 @@ import { isBefore } from './floor-store.ts';
 import { dropRefutedTimes } from './lease/credible-times.ts';
 import { FRESHNESS_BOUND_MS } from './lease/evidence.ts';
 import { WALL_CLOCK_TOLERANCE } from './lease/history.ts';
-import { OwnerChange } from './owner-change.ts';
 import type { PolledVersion } from './refused-items.ts';
-import type { FeedDefinition, Reading } from './sources/feed-definition.ts';
+import type { FeedDefinition } from './sources/feed-definition.ts';
+import type { StartEpoch } from './start-epoch.ts';
 import type { FeedValue, Origin } from './types.ts';
 import type { Entry, StoredEntry } from './value-store.ts';
 
 /** The most by which the evidence of a record's first lease is taken to follow the record's arrival. */
 const FIRST_LEASE_TOLERANCE_MS = 1000;
+/** How long the floor of other credentials holds, which may be this user's previous token. It is core.catchUpTimeout. */
+const OTHER_CREDENTIALS_TIMEOUT_MS = 20_000;
 
 export type Transport = 'direct' | 'mesh';
 
@@ -47,21 +51,27 @@ function getEvidenceTime({ lease }: Candidate<unknown>): number {
 }
 
 export function buildValue<T>({ epoch, version, content, publishedAt }: Entry, data: T, origin: Origin): FeedValue<T> {
-  return { data, content: content.slice(), epoch, version, origin, publishedAt };
+  return { data, content: content.slice(), hash: bytesToHex(sha256(content)), epoch, version, origin, publishedAt };
 }
 
 /**
  * Decides which version of a feed is shown. A version is decoded and stored before it is shown, and never
  * precedes, by epoch and version, one that this origin has shown, whichever transport, tab or page load delivered either.
+ * Storage may be an old copy, so its entry is only a floor: every `value` is one that a transport has delivered.
+ * The `epoch` of an entry counts withdrawals, and that of `value` is the count plus the page's start epoch.
  */
 export class FeedDisplay<T> {
   value: FeedValue<T> | undefined;
+  /** The stored value, while there is no `value`. */
+  cached: FeedValue<T> | undefined;
   /** Resolves when the stored entry has been read. */
   restored: Promise<void>;
   /** The last shown version that is from a poll, of this page or an earlier one. */
   lastPolled: PolledVersion | undefined;
-  /** The last entry shown. `value` lacks it if its content is not stored or no longer decodes. */
+  /** The floor: the last entry that this page or an earlier one has shown. */
   private lastEntry: StoredEntry | undefined;
+  /** Set while `lastEntry` is from other credentials: the time after which it is taken for another user's. */
+  private floorDeadline: Deadline | undefined;
   /** The Unix millisecond at which `lastEntry`, or an entry that it repeats, was first stored, if that is known. */
   storedAt: number | undefined;
   /** Set if the mesh has delivered `lastEntry` to this page, and it repeats no polled or restored entry. */
@@ -77,18 +87,19 @@ export class FeedDisplay<T> {
   private confirmedBy: Deadline | undefined;
   /** The `performance.now()` at which the mesh delivered `lastEntry`, unless it is from a poll or from storage. */
   private deliveredAt: number | undefined;
-  private readonly ownerChanges = { publishedAt: new OwnerChange(), asOf: new OwnerChange() };
   private isProcessing = false;
   private needsProcessing = false;
   private readonly feed: FeedDefinition<T>;
   private readonly storage: FeedStorage;
+  private readonly startEpoch: StartEpoch;
   private readonly pollJudge: PollJudge;
   private readonly onChange: () => void;
   private readonly onInvalidContent: (error: Error) => void;
 
-  constructor(feed: FeedDefinition<T>, storage: FeedStorage, pollJudge: PollJudge, onChange: () => void, onInvalidContent: (error: Error) => void) {
+  constructor(feed: FeedDefinition<T>, storage: FeedStorage, startEpoch: StartEpoch, pollJudge: PollJudge, onChange: () => void, onInvalidContent: (error: Error) => void) {
     this.feed = feed;
     this.storage = storage;
+    this.startEpoch = startEpoch;
     this.pollJudge = pollJudge;
     this.onChange = onChange;
     this.onInvalidContent = onInvalidContent;
@@ -100,6 +111,13 @@ export class FeedDisplay<T> {
     if (!this.storage.mayHaveLaterEntry(this.lastEntry)) return false;
     this.restored = this.restored.then(() => this.restore());
     return true;
+  }
+
+  /** Makes the feed catch up as in a new page, because the start epoch has risen. */
+  restart(): void {
+    if (this.value && this.feed.options.scope === 'public') this.cached = { ...this.value, epoch: 0, origin: 'storage' };
+    this.value = undefined;
+    this.confirmations = {};
   }
 
   /** Returns what a new subscription of the core starts from. */
@@ -174,17 +192,18 @@ export class FeedDisplay<T> {
   private async restore(): Promise<void> {
     const row: (StoredEntry & { storedAt?: number }) | undefined = await this.storage.restore();
     if (this.lastEntry && !(row && isBefore(this.lastEntry, row))) return;
-    this.value = this.contradiction = this.deliveredAt = undefined;
+    this.value = this.cached = this.contradiction = this.deliveredAt = undefined;
     this.confirmations = {};
     this.isNewFromMesh = false;
     this.lastEntry = row;
+    this.floorDeadline = row && this.storage.hasOtherCredentials(row) ? Deadline.after(OTHER_CREDENTIALS_TIMEOUT_MS) : undefined;
     this.storedAt = row?.storedAt;
     if (row?.storedAt !== undefined && !row.record) this.lastPolled = { version: row.version, storedAt: row.storedAt };
     this.confirmedBy = Deadline.after(0);
     const content = this.lastEntry?.content;
     if (!this.lastEntry || !content) return;
     try {
-      this.value = buildValue({ ...this.lastEntry, content }, await this.feed.decode(content), 'storage');
+      this.cached = buildValue({ ...this.lastEntry, epoch: 0, content }, await this.feed.decode(content), 'storage');
     } catch {
       return; // An earlier release of the application accepted it. Its version still holds.
     }
@@ -194,6 +213,7 @@ export class FeedDisplay<T> {
   private async processCandidates(): Promise<void> {
     this.isProcessing = true;
     while (this.needsProcessing) {
+      await this.startEpoch.choose();
       await this.restored;
       this.needsProcessing = false;
       for (const candidate of [...this.pending.values()]) {
@@ -210,27 +230,21 @@ export class FeedDisplay<T> {
 
   /** Sets the candidate's lease and returns its entry at or after the last one, or undefined if it must not be shown. */
   private orderPoll(candidate: Candidate<T>, polled: DirectResult<T>): Entry | undefined {
-    const lastEpoch = this.lastEntry?.epoch ?? 0;
-    const isOtherOwner = this.feed.options.scope === 'private' && !this.value && this.detectOwnerChange(polled.reading);
-    const judged = this.pollJudge.judge(isOtherOwner ? undefined : this.lastEntry, polled, this.deliveredAt, this.storedAt);
+    const foreign = this.floorDeadline?.hasPassed() ? this.lastEntry : undefined;
+    const judged = this.pollJudge.judge(foreign ? undefined : this.lastEntry, polled, this.deliveredAt, this.storedAt);
     if (!judged) return undefined;
     const { epoch, version, revision } = judged.sample;
     candidate.lease = judged.lease;
-    return { ...candidate.entry, epoch: isOtherOwner ? lastEpoch + 1 : epoch, version, revision };
-  }
-
-  /** Passes the time that orders `reading` to its `OwnerChange`, if it is earlier than the stored one. Without versions, `asOf` orders what `publishedAt` does not. */
-  private detectOwnerChange(reading: Reading): boolean {
-    const hasOtherPublishTime = Boolean(reading.publishedAt && this.lastEntry?.publishedAt) && reading.publishedAt !== this.lastEntry?.publishedAt;
-    const name = this.feed.isVersioned || hasOtherPublishTime ? 'publishedAt' : 'asOf';
-    const [storedTime, time] = [this.lastEntry?.[name] ?? 0, reading[name] ?? Infinity];
-    return time < storedTime && this.ownerChanges[name].add(storedTime, time);
+    const entry = { ...candidate.entry, epoch: foreign?.epoch ?? epoch, version, revision };
+    return foreign && isBefore(entry, foreign) ? { ...entry, epoch: entry.epoch + 1 } : entry;
   }
 
   /** Returns the entry of a record at or after the last one, or undefined if it may be older. The core knows no value that was polled. */
   private orderRecord(candidate: Candidate<T>): Entry | undefined {
     const { entry } = candidate;
     const { lastEntry: last, feed } = this;
+    // The core delivers the restored record, which counts once it has a lease.
+    if (candidate.origin === 'storage' && !isLive(candidate)) return undefined;
     if (!last) return entry;
     const isOrderedByCore = last.record !== undefined;
     const isPreferred = isLive(candidate) && this.getRemainingLeaseMs() <= 0;
@@ -289,13 +303,15 @@ export class FeedDisplay<T> {
   }
 
   private async show(candidate: Candidate<T>, entry: Entry): Promise<void> {
-    const { lastEntry: last, feed } = this;
+    const { lastEntry: last, cached, feed } = this;
     this.contradiction = undefined;
     this.storage.refusedVersions.clear();
-    const isShown = this.value && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
+    const isStored = (this.value ?? cached) && last?.epoch === entry.epoch && last.version === entry.version && last.revision === entry.revision;
     const coreEpoch = candidate.polled ? this.coreEpoch : candidate.entry.epoch;
     const confirmedBy = candidate.polled?.sendTime;
-    if (isShown) {
+    if (isStored) {
+      this.value ??= cached && { ...cached, epoch: this.startEpoch.getEpoch(entry.epoch), origin: candidate.origin };
+      this.cached = undefined;
       this.confirmedBy = confirmedBy;
       this.coreEpoch = coreEpoch;
       this.confirmations[candidate.transport] = candidate;
@@ -318,11 +334,13 @@ export class FeedDisplay<T> {
     this.confirmedBy = confirmedBy;
     this.coreEpoch = coreEpoch;
     this.lastEntry = { ...entry };
+    this.floorDeadline = undefined;
     this.storedAt = firstStoredAt ?? Date.now();
     if (candidate.polled) this.lastPolled = { version: entry.version, storedAt: this.storedAt };
     this.isNewFromMesh = !candidate.polled && firstStoredAt === undefined;
     this.deliveredAt = candidate.polled ? undefined : performance.now();
-    this.value = buildValue(entry, data, candidate.origin);
+    this.value = buildValue({ ...entry, epoch: this.startEpoch.getEpoch(entry.epoch) }, data, candidate.origin);
+    this.cached = undefined;
     this.confirmations = { [candidate.transport]: candidate };
   }
 }

@@ -1,7 +1,8 @@
 import { withTimeout } from './errors.ts';
-import { getFloorKey, isBefore, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
+import { deleteFloor, getFloorKey, isBefore, isLocalStorageDenied, raiseFloor, readFloor } from './floor-store.ts';
 import { RefusedVersions } from './refused-versions.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
+import { describeRequestSettings } from './sources/request-settings.ts';
 import { hashStorageKey, STORAGE_TIMEOUT_MS, type Entry, type StoredEntry, type ValueStore } from './value-store.ts';
 
 /** How long a feed waits for a database that does not open or, if its floor is unknown, that fails. */
@@ -9,6 +10,8 @@ const UNKNOWN_FLOOR_TIMEOUT_MS = 30_000;
 const RETRY_DELAY_MS = 500;
 /** After this many failed reads a feed uses its floor in localStorage, if it has one. */
 const MAX_FAILURE_COUNT = 4;
+/** Few enough hex digits that a fingerprint cannot confirm a guessed password. Two users with one fingerprint share a floor, and no data. */
+const FINGERPRINT_LENGTH = 4;
 
 /**
  * Reports whether `error` means that the browser denies IndexedDB to the page, which then has stored nothing in it.
@@ -19,54 +22,84 @@ function isStorageDenied(error: unknown): boolean {
 }
 
 /** A private feed keeps only what orders its versions. */
-function removePrivateData({ epoch, version, revision, publishedAt, asOf }: StoredEntry): StoredEntry {
-  return { epoch, version, revision, content: undefined, publishedAt, asOf, record: undefined };
+function removePrivateData({ epoch, version, revision, publishedAt, asOf, fingerprint }: StoredEntry): StoredEntry {
+  return { epoch, version, revision, content: undefined, publishedAt, asOf, record: undefined, fingerprint };
+}
+
+/** The keys of one entry. */
+interface EntryKeys {
+  rowKey: string;
+  floorKey: string;
+  /** The pairs of a key and its key in release 0.1.0. A private feed's rows may still be under plain keys, which are read first because they are being moved. */
+  readKeys: [key: string, format1Key?: string][];
+}
+
+/** Returns the keys of `feed` for `owner`, or those that earlier releases and sources without an owner use. */
+function buildKeys({ storageId, format1Id, options }: FeedDefinition, namespace: string, owner: string | undefined): EntryKeys {
+  const [key, format1Key] = [JSON.stringify(namespace) + storageId, JSON.stringify(namespace) + format1Id];
+  const rowKey = options.scope === 'private' ? hashStorageKey(key + (owner ?? '')) : key;
+  const readKeys: EntryKeys['readKeys'] = owner === undefined ? [[key, format1Key]] : [[rowKey]];
+  if (options.scope === 'private' && owner === undefined) readKeys.push([rowKey, hashStorageKey(format1Key)]);
+  return { rowKey, floorKey: getFloorKey(rowKey), readKeys };
 }
 
 /** The last shown entry of one feed: whole in IndexedDB, and its position in localStorage too. */
 export class FeedStorage {
   readonly key: string;
   readonly refusedVersions: RefusedVersions;
-  /** The pairs of a key and its key in release 0.1.0. A private feed's rows may still be under plain keys, which are read first because they are being moved. */
-  private readonly readKeys: [string, string][];
-  private readonly floorKey: string;
+  private readonly keys: EntryKeys;
+  /** Set for a source with `owner`, whose floor is the entry without an owner until it has its own. */
+  private readonly ownerlessKeys: EntryKeys | undefined;
+  /** Set until the first write if that entry is the floor. */
+  private inheritedKeys: EntryKeys | undefined;
+  /** Set for a private source without `owner`, whose users differ only in the credentials that it declares. */
+  private readonly fingerprint: string | undefined;
   private readonly isPrivate: boolean;
   private readonly store: ValueStore;
   private isClosed = false;
 
   constructor(feed: FeedDefinition, store: ValueStore, namespace: string) {
-    this.isPrivate = feed.options.scope === 'private';
-    const [key, format1Key] = [JSON.stringify(namespace) + feed.storageId, JSON.stringify(namespace) + feed.format1Id];
-    this.key = this.isPrivate ? hashStorageKey(key) : key;
-    this.readKeys = [[key, format1Key]];
-    if (this.isPrivate) this.readKeys.push([this.key, hashStorageKey(format1Key)]);
-    this.floorKey = getFloorKey(this.key);
-    this.refusedVersions = new RefusedVersions(this.floorKey);
+    const { scope, owner, url, headers, secrets } = feed.options;
+    this.isPrivate = scope === 'private';
+    this.keys = buildKeys(feed, namespace, owner);
+    this.key = this.keys.rowKey;
+    if (owner !== undefined) this.ownerlessKeys = buildKeys(feed, namespace, undefined);
+    else if (this.isPrivate) this.fingerprint = hashStorageKey(this.key + describeRequestSettings({ scope, url, headers, secrets })).slice(0, FINGERPRINT_LENGTH);
+    this.refusedVersions = new RefusedVersions(this.keys.floorKey);
     this.store = store;
   }
 
-  /** Returns an entry that precedes none that this browser has shown. It lacks its content if only the floor could be read. */
+  /** Returns an entry that precedes none that this storage has seen shown. It lacks its content if only the floor could be read. */
   async restore(): Promise<StoredEntry | undefined> {
-    // A running tab raises the floor after its write, so a floor that is read first is not ahead of a healthy database.
-    const floor = readFloor(this.floorKey);
-    const stored = await this.readEntry(floor !== undefined);
-    if (floor && (!stored || isBefore(stored, floor))) return floor;
-    const entry = stored && this.isPrivate ? { ...stored, ...removePrivateData(stored) } : stored;
-    if (entry) raiseFloor(this.floorKey, entry);
-    return entry;
+    const entry = await this.restoreEntry(this.keys);
+    if (entry || !this.ownerlessKeys) return entry;
+    const inherited = await this.restoreEntry(this.ownerlessKeys);
+    this.inheritedKeys = inherited && this.ownerlessKeys;
+    return inherited;
+  }
+
+  /** Reports whether `entry` and this feed both lack an owner, and were declared with different credentials. */
+  hasOtherCredentials({ fingerprint }: StoredEntry): boolean {
+    return fingerprint !== undefined && this.fingerprint !== undefined && fingerprint !== this.fingerprint;
   }
 
   /** Reports whether the floor in localStorage is after `entry`, or unknown. */
   mayHaveLaterEntry(entry: StoredEntry | undefined): boolean {
-    const floor = readFloor(this.floorKey);
+    const floor = readFloor(this.keys.floorKey);
     return !floor || !entry || isBefore(entry, floor);
   }
 
   /** Resolves when `entry` may be shown. `isInDatabase` is set if the Worker has written it. `storedAt` is the date of an earlier entry that it repeats. */
   async save(entry: Entry, isInDatabase: boolean, storedAt?: number): Promise<void> {
-    const stored = this.isPrivate ? removePrivateData(entry) : entry;
+    const stored = this.isPrivate ? removePrivateData({ ...entry, fingerprint: this.fingerprint }) : entry;
     if (!isInDatabase || storedAt !== undefined) await this.store.write(this.key, stored, storedAt);
-    raiseFloor(this.floorKey, stored);
+    raiseFloor(this.keys.floorKey, stored);
+    const { inheritedKeys } = this;
+    if (!inheritedKeys) return;
+    // The next owner must not inherit the same floor.
+    this.inheritedKeys = undefined;
+    deleteFloor(inheritedKeys.floorKey);
+    await this.store.deleteRows(inheritedKeys.rowKey);
   }
 
   /** Ends the retries of `restore`. */
@@ -74,12 +107,22 @@ export class FeedStorage {
     this.isClosed = true;
   }
 
+  private async restoreEntry(keys: EntryKeys): Promise<StoredEntry | undefined> {
+    // A running tab raises the floor after its write, so a floor that is read first is not ahead of a healthy database.
+    const floor = readFloor(keys.floorKey);
+    const stored = await this.readEntry(keys, floor !== undefined);
+    if (floor && (!stored || isBefore(stored, floor))) return floor;
+    const entry = stored && this.isPrivate ? { ...stored, ...removePrivateData(stored) } : stored;
+    if (entry) raiseFloor(keys.floorKey, entry);
+    return entry;
+  }
+
   /** Waits for a slow read and repeats a failed one, until the floor is known from localStorage or the database counts as unavailable. */
-  private async readEntry(isFloorKnown: boolean): Promise<StoredEntry | undefined> {
+  private async readEntry({ readKeys }: EntryKeys, isFloorKnown: boolean): Promise<StoredEntry | undefined> {
     const { store } = this;
     let reading: Promise<{ entry: StoredEntry | undefined } | undefined> | undefined;
     for (let waitedMs = 0, failureCount = 0; !this.isClosed; ) {
-      reading ??= Promise.all(this.readKeys.map((keys) => store.read(...keys, this.isPrivate))).then(
+      reading ??= Promise.all(readKeys.map(([key, format1Key]) => store.read(key, format1Key, this.isPrivate))).then(
         (entries) => ({ entry: entries.reduce((a, b) => (!a || (b && isBefore(a, b)) ? b : a)) }),
         (error: unknown) => (store.reportError(error), isStorageDenied(error) ? { entry: undefined } : undefined),
       );

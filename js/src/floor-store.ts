@@ -27,9 +27,9 @@ export function getFloorKey(storageKey: string): string {
 /** Returns an entry without content, or undefined if localStorage is unavailable or has no valid item under `key`. */
 export function readFloor(key: string): StoredEntry | undefined {
   try {
-    const [, epoch, version, revision, publishedAt] = /^\d+ (\d{1,15}) (\d{1,20}) (\d{1,20}) (\d{1,16})$/.exec(localStorage.getItem(key) ?? '') ?? [];
+    const [, epoch, version, revision, publishedAt, fingerprint] = /^\d+ (\d{1,15}) (\d{1,20}) (\d{1,20}) (\d{1,16})(?: (\w+))?$/.exec(localStorage.getItem(key) ?? '') ?? [];
     if (!epoch || !version || !revision) return undefined;
-    return { epoch: Number(epoch), version: BigInt(version), revision: BigInt(revision), publishedAt: Number(publishedAt) || undefined, content: undefined, record: undefined };
+    return { epoch: Number(epoch), version: BigInt(version), revision: BigInt(revision), publishedAt: Number(publishedAt) || undefined, content: undefined, record: undefined, fingerprint };
   } catch {
     return undefined;
   }
@@ -38,14 +38,18 @@ export function readFloor(key: string): StoredEntry | undefined {
 /** Stores the position of `entry`, unless another tab has stored that or a later one. */
 export function raiseFloor(key: string, entry: StoredEntry): void {
   const floor = readFloor(key);
-  if (floor && !isBefore(floor, entry)) return;
+  if (floor && (isBefore(entry, floor) || (!isBefore(floor, entry) && floor.fingerprint === entry.fingerprint))) return;
   try {
-    try {
-      localStorage.setItem(key, [Date.now(), entry.epoch, entry.version, entry.revision, Math.max(Math.floor(entry.publishedAt ?? 0), 0)].join(' '));
-    } catch {
-      // A reader must not take an outdated item for the floor.
-      localStorage.removeItem(key);
-    }
+    localStorage.setItem(key, [Date.now(), entry.epoch, entry.version, entry.revision, Math.max(Math.floor(entry.publishedAt ?? 0), 0), entry.fingerprint].join(' ').trimEnd());
+  } catch {
+    // A reader must not take an outdated item for the floor.
+    deleteFloor(key);
+  }
+}
+
+export function deleteFloor(key: string): void {
+  try {
+    localStorage.removeItem(key);
   } catch {
     // The user blocks site data.
   }

@@ -15,6 +15,7 @@ import { RolloutController } from './rollout.ts';
 import { getDefinition, type FeedDefinition } from './sources/feed-definition.ts';
 import { getSubscriptionKey } from './sources/request-settings.ts';
 import { parseSigners } from './sources/signers.ts';
+import { StartEpoch } from './start-epoch.ts';
 import type { Feed, FeedState, FeedValue, Mesh, MeshEvent, MeshOptions, MeshStats, Mode } from './types.ts';
 import { ValueStore } from './value-store.ts';
 
@@ -79,7 +80,7 @@ class PageMesh implements Mesh {
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     client.onRedirect = (feed) => caps.chargeRedirect(feed);
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
-    this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError) };
+    this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace) };
     if (typeof document === 'undefined') return;
 
     deleteOldestFloors();
@@ -269,6 +270,10 @@ class PageMesh implements Mesh {
   /** A suspended page holds no connection, Worker or database, so that the back-forward cache admits it. */
   private setSuspended(isSuspended: boolean): void {
     if (isSuspended === this.isSuspended) return;
+    // The tab may have shown a later page's epoch, so a return from the back-forward cache is a start.
+    if (!isSuspended && this.context.hasLeftPage && this.context.startEpoch.raiseAboveLaterPages()) {
+      for (const { controller } of this.subscriptions.values()) controller.restart();
+    }
     this.isSuspended = isSuspended;
     this.applyModes();
     if (isSuspended) this.context.store.close();

@@ -4,7 +4,7 @@ import type { Feed, FeedState, Mesh } from './types.ts';
 import type { ReadStatus, ReadStatusStore } from './viem/read-status.ts';
 
 export interface UseFeedOptions<T, Selected> {
-  /** Derives `data`. It runs again only for a new version or a new function. */
+  /** Derives `data`, also that of `cached`. It runs again only for a new version or a new function. */
   select?: (data: T) => Selected;
   /** While it is false the hook does not subscribe, and its state is `loading`. Default true. */
   enabled?: boolean;
@@ -93,9 +93,11 @@ export function useFeed<T, Selected = T>(mesh: Mesh, feed: Feed<T> | undefined, 
   useEffect(() => {
     if (state.version !== undefined || state.staleReason !== undefined || state.error?.name === 'ProviderError') restarts.count = 0;
   }, [state, restarts]);
-  const hasValue = state.version !== undefined;
-  const data = useMemo(() => (select && hasValue ? select(state.data) : state.data), [select, hasValue, state.data]);
-  return useMemo(() => (select && hasValue ? { ...state, data } : state) as FeedState<Selected>, [select, hasValue, state, data]);
+  const value = state.version === undefined ? state.cached : state;
+  const hasValue = value !== undefined;
+  const data = useMemo(() => (select && hasValue ? select(value.data) : undefined), [select, hasValue, value?.data]);
+  const cached = useMemo(() => state.cached && { ...state.cached, data }, [state.cached, data]);
+  return useMemo(() => (select && hasValue ? { ...state, ...(cached ? { cached } : { data }) } : state) as FeedState<Selected>, [select, hasValue, state, cached, data]);
 }
 
 /** Returns the status of a result of `createSharedReads` from `fetchmesh/viem`, for the page's stale mark. */

@@ -54,7 +54,7 @@ export interface Source<T, ParameterName extends string = string> extends Feed<T
   withParameters(parameters: Readonly<[ParameterName] extends [never] ? Record<string, never> : Record<ParameterName, string | number>>): Feed<T>;
 }
 
-/** Where a value came from: another tab, this tab's own request, or storage. */
+/** Where a value came from: another tab, this tab's own request or, for `cached`, storage. */
 export type Origin = 'peer' | 'provider' | 'storage';
 
 /** One version of a feed. */
@@ -62,7 +62,9 @@ export interface FeedValue<T> {
   data: T;
   /** The bytes that `data` was parsed from. */
   content: Uint8Array;
-  /** Grows when the provider withdraws or restarts its numbering, or contradicts a forged version. The pair (`epoch`, `version`) never decreases. */
+  /** The SHA-256 of `content`, as 64 lowercase hex digits. With `version` it names this value for `Mesh.get`. */
+  hash: string;
+  /** Grows at each page load, and when the provider withdraws or restarts its numbering, or contradicts a forged version. The pair (`epoch`, `version`) never decreases. */
   epoch: number;
   /** The provider's version or, if it has none, the Unix millisecond at which changed content was fetched. */
   version: bigint;
@@ -88,12 +90,19 @@ export type StaleReason =
 
 type NoValue = { [Key in keyof FeedValue<never>]?: undefined };
 
+interface BeforeFirstValue<T> extends NoValue {
+  /** The last value that this browser stored for a public feed. No promise covers it: it can precede one that was shown. Its `epoch` is 0. */
+  cached?: FeedValue<T> | undefined;
+}
+
+type WithValue<T> = FeedValue<T> & { cached?: undefined };
+
 /** The state of a feed, keyed by `status`. A state is immutable, and replaced only when it changes. */
 export type FeedState<T> =
-  | ({ status: 'loading'; staleReason?: StaleReason; error?: undefined } & NoValue)
-  | ({ status: 'live'; staleReason?: undefined; error?: undefined } & FeedValue<T>)
-  | ({ status: 'stale'; staleReason: StaleReason; error?: undefined } & FeedValue<T>)
-  | ({ status: 'error'; staleReason?: undefined; error: Error } & (FeedValue<T> | NoValue));
+  | ({ status: 'loading'; staleReason?: StaleReason; error?: undefined } & BeforeFirstValue<T>)
+  | ({ status: 'live'; staleReason?: undefined; error?: undefined } & WithValue<T>)
+  | ({ status: 'stale'; staleReason: StaleReason; error?: undefined } & WithValue<T>)
+  | ({ status: 'error'; staleReason?: undefined; error: Error } & (WithValue<T> | BeforeFirstValue<T>));
 
 /** The feed that an event is about. */
 export interface FeedReference {

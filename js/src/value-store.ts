@@ -4,7 +4,7 @@ import { toError, withTimeout } from './errors.ts';
 
 /** One version of a feed, as it is displayed and stored. */
 export interface Entry {
-  /** Counts the times that the provider's numbering was abandoned. Entries are ordered by epoch, version and revision. */
+  /** Counts the times that the provider's numbering was abandoned; a value's epoch adds the page's `StartEpoch`. Entries are ordered by epoch, version and revision. */
   epoch: number;
   version: bigint;
   /** Orders different contents under one version. */
@@ -20,7 +20,11 @@ export interface Entry {
 }
 
 /** An entry of a private source has no content: only its version is kept. */
-export type StoredEntry = Omit<Entry, 'content'> & { content: Uint8Array | undefined };
+export type StoredEntry = Omit<Entry, 'content'> & {
+  content: Uint8Array | undefined;
+  /** The fingerprint of the credentials of a private source without `owner`. Earlier releases did not store it. */
+  fingerprint?: string | undefined;
+};
 
 export type Row = StoredEntry & { storedAt: number };
 
@@ -65,7 +69,7 @@ export class ValueStore {
 
   /**
    * Returns an entry that precedes none that a tab has shown for `feed` or, in release 0.1.0, for `format1Feed`. Rejects if that is unknown.
-   * It moves the row of `format1Feed`, which no later feed id may inherit, and which that release would show again after a rollback.
+   * It moves the row of `format1Feed`, which no later feed id may inherit.
    * With `isPrivate` it waits until the rows have their hashed keys, because that move would bring a deleted row back.
    */
   async read(feed: string, format1Feed?: string, isPrivate = false): Promise<Row | undefined> {
@@ -108,6 +112,11 @@ export class ValueStore {
       return waitForTransaction(transaction);
     });
     await withTimeout('writing', STORAGE_TIMEOUT_MS, writing).catch((error: unknown) => this.reportError(error));
+  }
+
+  /** Resolves when the rows of `feed` are deleted, or that has failed. */
+  deleteRows(feed: string): Promise<void> {
+    return this.replaceRows(feed, feed, undefined);
   }
 
   /** Closes the connection after the pending transactions. The next operation opens another. */

@@ -218,22 +218,18 @@ test("web-10: one user's Retry-After does not stop the next user, whose token is
   expect(feeds.map((feed) => mesh.getState(feed))).toMatchObject([{ status: 'live', data: 'bob' }, { staleReason: 'provider_throttled' }]);
 });
 
-test("web-9: the next user's feed loads although its version rises and then stays one below the previous user's", async () => {
+test("the next owner's feed loads at once although its version is below the previous owner's", async () => {
   const mesh = openMesh({ mode: 'direct' });
   let version = 10;
-  const declare = (user: string): Feed<string> => declareAccount('cookie', '', { response: { version: 'version', content: 'user' }, fetch: () => Promise.resolve(Response.json({ version, user })) });
+  const declare = (user: string): Feed<string> => declareAccount('cookie', '', { owner: user, response: { version: 'version', content: 'user' }, fetch: () => Promise.resolve(Response.json({ version, user })) });
   const unsubscribe = mesh.subscribe(declare('alice'), () => undefined);
   await advance(100);
   unsubscribe();
   const feed = declare('bob');
   version = 8;
   mesh.subscribe(feed, () => undefined);
-  await advance(5000);
-  version = 9;
-  await advance(55_000);
-  expect(mesh.getState(feed).status).toBe('loading');
-  await advance(8000);
-  expect(mesh.getState(feed)).toMatchObject({ status: 'live', data: 'bob', epoch: 1 });
+  await advance(100);
+  expect(mesh.getState(feed)).toMatchObject({ status: 'live', data: 'bob', epoch: 0 });
 });
 
 test("polls keep the first listener's parse after it has left", async () => {
@@ -251,19 +247,17 @@ test.for([
   ['constant', false, {}],
   ['advancing', true, {}],
   ['constant, with an equal publish time', false, { publishedAt: 'createdAt' }],
-] as const)("hooks-2: the next user's feed loads although its asOf is an hour earlier (%s)", async ([, isAdvancing, mapping]) => {
+] as const)("the next owner's feed loads at once although its asOf is an hour earlier (%s)", async ([, isAdvancing, mapping]) => {
   const [mesh, startTime] = [openMesh({ mode: 'direct' }), Date.now()];
   const declare = (user: string, getTime: () => number): Feed<string> =>
-    declareAccount('cookie', '', { response: { content: 'user', asOf: 'time', ...mapping }, fetch: () => Promise.resolve(Response.json({ user, time: getTime(), createdAt: startTime - 7_200_000 })) });
+    declareAccount('cookie', '', { owner: user, response: { content: 'user', asOf: 'time', ...mapping }, fetch: () => Promise.resolve(Response.json({ user, time: getTime(), createdAt: startTime - 7_200_000 })) });
   const unsubscribe = mesh.subscribe(declare('alice', Date.now), () => undefined);
   await advance(100);
   unsubscribe();
   const feed = declare('bob', () => (isAdvancing ? Date.now() : startTime) - 3_600_000);
   mesh.subscribe(feed, () => undefined);
-  await advance(19_000);
-  expect(mesh.getState(feed).status).toBe('loading');
-  await advance(3000);
-  expect(mesh.getState(feed)).toMatchObject({ data: 'bob', epoch: 1 });
+  await advance(100);
+  expect(mesh.getState(feed)).toMatchObject({ data: 'bob', epoch: 0 });
 });
 
 test.for([

@@ -63,7 +63,7 @@ test('tabs-3: a record with an earlier asOf shows once the mesh has confirmed it
   await watchFeed(mesh, feed);
   await advance(100);
   await getWorker().display(Date.now() - 3000, 1, { asOf: Date.now() - 3000 });
-  expect(mesh.getState(feed).data).toBe(first.values.at(-1));
+  expect(mesh.getState(feed)).toMatchObject({ status: 'loading', cached: { data: first.values.at(-1) } });
   for (let index = 0; index < 5; index++) {
     await advance(2000);
     getWorker().send({ type: 'freshness', handle: getWorker().getHandle(), status: 'live', leaseMs: 5000, sentAtWallMs: Date.now() });

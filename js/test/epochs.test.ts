@@ -54,9 +54,9 @@ const WITH_AND_WITHOUT_TIMES = [{ hasTimes: true }, { hasTimes: false }];
 test("the first poll replaces a peer's absurd version, and a reload keeps the new epoch", async () => {
   await storePeerValue(prices, GLITCH_VERSION, 1);
   const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
-  expect(states).toEqual(['loading', `stale unconfirmed v${GLITCH_VERSION} 1`, 'live e1 v1 100']);
+  expect(states).toEqual(['loading', `loading cached v${GLITCH_VERSION} 1`, 'live e1 v1 100']);
 
-  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('stale unconfirmed e1 v1 100');
+  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('loading cached v1 100');
   expect(getWorker().findMessages('subscribe')).toMatchObject([{ restored: undefined, restoredEpoch: 1 }]);
 });
 
@@ -102,6 +102,7 @@ test.for(WITH_AND_WITHOUT_TIMES)('a replica that is stuck behind the mesh moves 
   provider.rewrite = () => stuck;
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   await advance(90_000);
+  expect(states.at(-1)).toBe('loading cached v1000 1000');
   expect(new Set(listPrices(states))).toEqual(new Set([1000]));
 });
 
@@ -158,7 +159,7 @@ test("the core's new epoch reaches the application, and a reload passes it back"
   await getWorker().display(3, 101, { epoch: 1 });
   await getWorker().display(4, 102, { epoch: 1 });
   expect(states).toEqual(['loading', 'live v500 100', 'live e1 v3 101', 'live e1 v4 102']);
-  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('stale unconfirmed e1 v4 102');
+  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('loading cached v4 102');
   expect(getWorker().findMessages('subscribe')).toMatchObject([{ restored: new TextEncoder().encode('102'), restoredEpoch: 1 }]);
 });
 
@@ -173,7 +174,7 @@ test('the mesh replaces an absurd version that this browser polled', async () =>
   expect(states.slice(-2)).toEqual(['live e1 v9 9', 'live e2 v2 2']);
 });
 
-test('a reload shows the newest content of two tabs whose epochs differ', async () => {
+test('a reload starts from the newest content of two tabs whose epochs differ', async () => {
   await watchFeed(openMesh(), prices);
   const remaining = getWorker();
   const closing = openMesh();
@@ -183,7 +184,8 @@ test('a reload shows the newest content of two tabs whose epochs differ', async 
   closing.close();
   await advance(1000);
   await remaining.display(11, 111);
-  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('stale unconfirmed e1 v11 111');
+  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('loading cached v11 111');
+  expect(getWorker().findMessages('subscribe')).toMatchObject([{ restoredEpoch: 1 }]);
 });
 
 // The core must not replace the stored value by the result of a request that may have overlapped its own.

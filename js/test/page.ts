@@ -6,6 +6,7 @@ import { afterEach, beforeEach, vi } from 'vitest';
 import type { CoreStats, PageMessage, WorkerMessage } from '../src/engine/messages.ts';
 import { createMesh, httpSource } from '../src/index.ts';
 import type { Feed, FeedState, HttpSourceOptions, Mesh, MeshEvent, MeshOptions, RemoteConfig, Source } from '../src/index.ts';
+import { StartEpoch } from '../src/start-epoch.ts';
 
 export class FakeWorker {
   static instances: FakeWorker[] = [];
@@ -81,6 +82,8 @@ beforeEach(() => {
   Object.assign(FakeWorker, { instances: [], canLoad: true });
   events.length = 0;
   localStorage.clear();
+  // Epochs are then counts of withdrawals, which tests can compare across page loads. catch-up.test.ts has the real ones.
+  vi.spyOn(StartEpoch.prototype, 'getEpoch').mockImplementation((withdrawalCount) => withdrawalCount);
   vi.stubGlobal('indexedDB', new IDBFactory());
   vi.stubGlobal('Worker', FakeWorker);
   vi.stubGlobal('fetch', (url: string) => {
@@ -120,7 +123,7 @@ export function declarePrices(options: Partial<HttpSourceOptions<number>> = {}):
   return httpSource({ key: 'prices', scope: 'public', trust: 'trustPeers', url: '/prices', response: { version: 'version', content: 'price' }, ...options });
 }
 
-/** Subscribes, and returns the list to which each state is appended, such as "stale expired v3 100". */
+/** Subscribes, and returns the list to which each state is appended, such as "stale expired v3 100" or "loading cached v3 100". */
 export async function watchFeed(mesh: Mesh, feed: Feed<number>): Promise<string[]> {
   const states: string[] = [];
   mesh.subscribe(feed, (state) => states.push(formatState(state)));
@@ -128,6 +131,6 @@ export async function watchFeed(mesh: Mesh, feed: Feed<number>): Promise<string[
   return states;
 }
 
-export function formatState({ status, staleReason, error, epoch, version, data }: FeedState<number>): string {
-  return [status, staleReason, error?.message, epoch ? `e${epoch}` : '', version === undefined ? '' : `v${version} ${data}`].filter(Boolean).join(' ');
+export function formatState({ status, staleReason, error, epoch, version, data, cached }: FeedState<number>): string {
+  return [status, staleReason, error?.message, epoch ? `e${epoch}` : '', version === undefined ? '' : `v${version} ${data}`, cached && `cached v${cached.version} ${cached.data}`].filter(Boolean).join(' ');
 }

@@ -5,7 +5,7 @@ import { createRoot } from 'react-dom/client';
 import { afterEach, expect, onTestFinished, test, vi } from 'vitest';
 import { useFeed, useReadStatus } from '../src/react.ts';
 import type { ReadStatus } from '../src/viem/read-status.ts';
-import { advance, declarePrices, formatState, getWorker, openMesh, server } from './page.ts';
+import { advance, declarePrices, formatState, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 afterEach(cleanup);
 
@@ -36,6 +36,23 @@ test('select runs once per version, and its result survives a change of status',
   expect(result.current).toMatchObject({ status: 'stale', staleReason: 'expired', data: { cents: 200 } });
   expect(result.current.data).toBe(data);
   expect(select).toHaveBeenCalledTimes(1);
+});
+
+test('select also derives the cached value, once', async () => {
+  const earlier = openMesh({ mode: 'direct' });
+  await watchFeed(earlier, declarePrices());
+  earlier.close();
+  const mesh = openMesh();
+  const select = vi.fn((price: number) => ({ cents: price * 100 }));
+  const { result, rerender } = renderHook(() => useFeed(mesh, declarePrices(), { select }));
+  await act(() => advance(1));
+  const state = result.current;
+  expect(state).toEqual({ status: 'loading', cached: expect.objectContaining({ data: { cents: 10_000 }, version: 1n, origin: 'storage' }) });
+  rerender();
+  expect(result.current).toBe(state);
+  expect(select).toHaveBeenCalledTimes(1);
+  await act(() => getWorker().display(2, 3));
+  expect([result.current.data, result.current.cached]).toEqual([{ cents: 300 }, undefined]);
 });
 
 test('a new feed never shows the data of the previous one', async () => {

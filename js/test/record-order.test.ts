@@ -11,18 +11,15 @@ function buildEntry(version: number): Entry {
   return { epoch: 0, version: BigInt(version), revision: 0n, content: new TextEncoder().encode(String(100 + version)), publishedAt: undefined, record: undefined };
 }
 
-test('the value of release 0.1.0 passes to one feed id, and again after each rollback', async () => {
+test('the value of release 0.1.0 passes to one feed id', async () => {
   const store = new ValueStore(() => undefined);
   const [first, second] = [declarePrices(), declarePrices({ url: '/other-prices' })];
   const format1Key = `"test"${getDefinition(first).format1Id}`;
   await store.write(format1Key, buildEntry(13));
-  for (let run = 0; run < 2; run++) expect((await watchFeed(openMesh(), first)).at(-1)).toBe('stale unconfirmed v13 113');
+  for (let run = 0; run < 2; run++) expect((await watchFeed(openMesh(), first)).at(-1)).toBe('loading cached v13 113');
   await getWorker().display(17, 117);
   expect(await watchFeed(openMesh(), second)).toEqual(['loading']);
   expect(await store.read(format1Key)).toBeUndefined();
-
-  await store.write(format1Key, buildEntry(20));
-  expect((await watchFeed(openMesh(), first)).at(-1)).toBe('stale unconfirmed v20 120');
 });
 
 test.for([{ isVersioned: false }, { isVersioned: true }])('a poll that was sent before the mesh delivered other content does not replace it (%j)', ({ isVersioned }) => {
@@ -47,7 +44,7 @@ test('replayed records of a signed feed do not replace a polled version', async 
     await getWorker().display(version, version);
     await advance(2000);
   }
-  expect(states.at(-1)).toMatch(/^stale \w+ v5000 5000$/);
+  expect(states.at(-1)).toBe('loading cached v5000 5000');
 });
 
 test.for([0, 1_438_269_973])('the genesis block of a syncing node is never live and replaces no head (timestamp %i)', async (timestamp) => {
@@ -68,7 +65,7 @@ test.for([0, 1_438_269_973])('the genesis block of a syncing node is never live 
     return [...shown];
   };
   expect(await runPage('running', () => (block = { number: 0, timestamp }))).toEqual(['live 20000000', 'stale 20000000']);
-  expect(await runPage('running', () => undefined)).toEqual(['stale 20000000']);
+  expect(await runPage('running', () => undefined)).toEqual([]);
   expect(await runPage('new', () => undefined)).toEqual(['stale 0']);
 });
 
@@ -91,7 +88,7 @@ test.for([{ hasTimes: true }, { hasTimes: false }])("the mesh's last version of 
   await getWorker().display(5002, 5002, { epoch: 1, leaseMs: -15_000, publishedAt: hasTimes ? startTime + 4000 : undefined });
   await advance(2000);
   await getWorker().display(getVersion(), getVersion(), { epoch: 2, publishedAt: hasTimes ? Date.now() : undefined });
-  expect(states[1]).toBe(`stale unconfirmed e1 v${version} ${version}`);
+  expect(states[1]).toBe(`loading cached v${version} ${version}`);
   expect(states.join()).not.toContain('5002');
   expect(states.at(-1)).toBe(`live e1 v${getVersion()} ${getVersion()}`);
 });

@@ -6,7 +6,7 @@ import { advance, declarePrices, events, getWorker, openMesh, runTasks, server, 
 
 const prices = declarePrices();
 
-test('after a reload the last value is stale, and no older version is shown', async () => {
+test('after a reload the last value is cached, and no older version is shown', async () => {
   const first = openMesh();
   await watchFeed(first, prices);
   await getWorker().display(20, 100);
@@ -14,7 +14,7 @@ test('after a reload the last value is stale, and no older version is shown', as
 
   server.version = 19;
   const states = await watchFeed(openMesh({ mode: 'direct' }), prices);
-  expect(states.at(-1)).toMatch(/^stale \w+ v20 100$/);
+  expect(states.at(-1)).toBe('loading cached v20 100');
   server.version = 21;
   await advance(4000);
   expect(states.at(-1)).toBe('live v21 100');
@@ -59,7 +59,7 @@ test('a slower tab does not overwrite a newer version', async () => {
   await watchFeed(openMesh(), prices);
   await fast.display(16, 116);
   await getWorker().display(9, 109);
-  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('stale unconfirmed v16 116');
+  expect((await watchFeed(openMesh(), prices)).at(-1)).toBe('loading cached v16 116');
   expect(await watchFeed(openMesh({ namespace: 'other' }), prices)).toEqual(['loading']);
 });
 
@@ -100,7 +100,7 @@ test('a reorg replaces the content under one version, across a reload too', asyn
   server.price = 99;
   await advance(4000);
   expect(states).toEqual(['loading', 'live v1 100', 'live v1 99']);
-  expect((await watchFeed(openMesh(), feed)).at(-1)).toBe('stale unconfirmed v1 99');
+  expect((await watchFeed(openMesh(), feed)).at(-1)).toBe('loading cached v1 99');
 });
 
 test('without provider versions, a tab with a fast clock still follows the mesh', async () => {

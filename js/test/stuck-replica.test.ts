@@ -66,7 +66,7 @@ test('a stored version that is not overdue is live after a reload', async () => 
   expect((await watchFeed(openMesh({ mode: 'direct' }), feed)).at(-1)).toBe('live v1 100');
 });
 
-test('pages-11: a private feed whose asOf stood still while it was refused is not live in its new epoch', async () => {
+test('pages-11: a private feed whose asOf stood still before the stored one is not shown', async () => {
   let getTime = (): number => Date.now();
   const fetch = (): Promise<Response> => Promise.resolve(Response.json({ price: Math.floor(getTime() / 1000), time: getTime() }));
   const [mesh, feed] = [openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', fetch, pollIntervalMs: 2000, response: { content: 'price', asOf: 'time' } })];
@@ -77,8 +77,7 @@ test('pages-11: a private feed whose asOf stood still while it was refused is no
   getTime = () => stuckAt;
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   await advance(40_000);
-  expect(listLive(states)).toEqual([]);
-  expect(states.at(-1)).toMatch(/^stale expired e1 /);
+  expect(states).toEqual(['loading']);
   getTime = () => Date.now();
   await advance(6000);
   expect(states.at(-1)).toMatch(/^live /);

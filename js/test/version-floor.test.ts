@@ -3,7 +3,7 @@ import { expect, test, vi } from 'vitest';
 import { withTimeout } from '../src/errors.ts';
 import { getDefinition } from '../src/sources/feed-definition.ts';
 import { ValueStore, waitForRequest } from '../src/value-store.ts';
-import { advance, declarePrices, getWorker, openMesh, server, watchFeed } from './page.ts';
+import { advance, declarePrices, formatState, getWorker, openMesh, server, watchFeed } from './page.ts';
 
 const prices = declarePrices({ pollIntervalMs: 1000 });
 
@@ -46,7 +46,7 @@ test('a read that fails is repeated', async () => {
   await advance(10_000);
   opening.mockRestore();
   await advance(1000);
-  expect(states).toEqual(['loading', 'stale expired v20 100']);
+  expect(states).toEqual(['loading', 'loading cached v20 100']);
 });
 
 test('while IndexedDB keeps failing, values show from the floor on', async () => {
@@ -114,11 +114,11 @@ test('sources that differ in timing are two feeds with one floor', async () => {
   await showVersionAndLag();
   const mesh = openMesh({ mode: 'direct' });
   const slow = declarePrices({ pollIntervalMs: 60_000 });
-  expect((await watchFeed(mesh, slow)).at(-1)).toBe('stale expired v20 100');
+  expect((await watchFeed(mesh, slow)).at(-1)).toBe('loading cached v20 100');
   await watchFeed(mesh, prices);
   server.version = 21;
   await advance(10_000);
-  expect([slow, prices].map((feed) => mesh.getState(feed).version)).toEqual([20n, 21n]);
+  expect([slow, prices].map((feed) => formatState(mesh.getState(feed)))).toEqual(['loading cached v20 100', 'live v21 100']);
 });
 
 async function dumpStorage(): Promise<string> {
@@ -154,27 +154,13 @@ test('a private row of release 0.1.0 is the floor of the first endpoint only', a
   }
 });
 
-test.for([{}, { version: 'version' }])('the publish time of one user does not keep the next one loading (%j)', async (layout) => {
-  const feed = declarePrices({ scope: 'private', trust: undefined, pollIntervalMs: 1000, response: { ...layout, content: 'price', publishedAt: { header: 'Updated-At' } } });
-  Object.assign(server, { version: 50, headers: { 'Updated-At': String(Date.now() - 86_400_000) } });
-  const first = openMesh();
-  await watchFeed(first, feed);
-  expect(first.getState(feed).data).toBe(100);
-  first.close();
-  Object.assign(server, { version: 7, price: 200, headers: { 'Updated-At': String(Date.now() - 2 * 86_400_000) } });
-  const second = openMesh();
-  await watchFeed(second, feed);
-  await advance(21_000);
-  expect(second.getState(feed).data).toBe(200);
-});
-
 test('a decode function that changes its argument changes neither the content nor the stored value', async () => {
   const feed = declarePrices({ decode: (bytes) => Number(new TextDecoder().decode(bytes.reverse())) });
   server.price = 123;
   const mesh = openMesh({ mode: 'direct' });
   await watchFeed(mesh, feed);
   expect(new TextDecoder().decode(mesh.getState(feed).content)).toBe('123');
-  expect((await watchFeed(openMesh(), feed)).at(-1)).toBe('stale unconfirmed v1 321');
+  expect((await watchFeed(openMesh(), feed)).at(-1)).toBe('loading cached v1 321');
 });
 
 test.for(['parse', 'decode'])('the Worker stores no record that %s may reject', async (name) => {
@@ -201,7 +187,7 @@ test('an outdated floor in localStorage does not replace a database that opens s
   await advance(10_000);
   request.onsuccess?.(new Event('success'));
   await advance(1000);
-  expect(states).toEqual(['loading', 'stale expired v20 100']);
+  expect(states).toEqual(['loading', 'loading cached v20 100']);
 });
 
 test('after a reload, a private feed without versions ignores a replica that is 25 s behind until it has caught up', async () => {
@@ -217,10 +203,4 @@ test('after a reload, a private feed without versions ignores a replica that is 
   openMesh().subscribe(feed, ({ data }) => data !== undefined && times.push(data));
   await advance(30_000);
   expect(times[0]).toBeGreaterThanOrEqual(shownTime);
-});
-
-test.fails('page-9: release 002b095 finds the floor of a private feed after a rollback', async () => {
-  const feed = declarePrices({ scope: 'private', trust: undefined });
-  await watchFeed(openMesh(), feed);
-  expect(await new ValueStore(() => undefined).read(`"test"${getDefinition(feed).storageId}`)).toMatchObject({ version: 1n });
 });

@@ -27,7 +27,7 @@ test.for([
   { isReloaded: false, hasAsOf: false },
   { isReloaded: true, hasAsOf: false },
 ])('a stuck replica of a source without versions does not replace later content (%j)', async ({ isReloaded, hasAsOf }) => {
-  expect(await serveEarlierPublication(isReloaded, hasAsOf)).toMatch(/^stale \w+ v\d+ 2$/);
+  expect(await serveEarlierPublication(isReloaded, hasAsOf)).toMatch(isReloaded ? /^loading cached v\d+ 2$/ : /^stale \w+ v\d+ 2$/);
 });
 
 // The previous test has the same inputs, and needs the opposite answer.
@@ -83,7 +83,7 @@ test('after a reload, an earlier publication that Age dates before the stored on
   isCached = true;
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   await advance(180_000);
-  expect(states.at(-1)).toMatch(/^stale \w+ v\d+ 2$/);
+  expect(states.at(-1)).toMatch(/^loading cached v\d+ 2$/);
 });
 
 async function expectFloorAgainstStuckReplica(scope: 'public' | 'private', firstVersion = 139): Promise<void> {
@@ -98,12 +98,14 @@ async function expectFloorAgainstStuckReplica(scope: 'public' | 'private', first
   const states = await watchFeed(openMesh({ mode: 'direct' }), feed);
   for (; version < 145; version++) await advance(1000);
   await advance(180_000);
-  expect(states.at(-1)).toMatch(/^stale \w+ v158 158$/);
+  expect(states).toEqual(scope === 'public' ? ['loading', 'loading cached v158 158'] : ['loading']);
 }
 
 test('after a reload, a replica that advances and then sticks does not lower the version', () => expectFloorAgainstStuckReplica('public'));
 
-test('lag-11: nor does one that is stuck from its first response', () => expectFloorAgainstStuckReplica('public', 145));
+test('nor does one that is stuck from its first response', () => expectFloorAgainstStuckReplica('public', 145));
+
+test.for([139, 145])('nor does a stuck replica lower the version of a private feed (first version: %i)', (firstVersion) => expectFloorAgainstStuckReplica('private', firstVersion));
 
 test('after a reload, a numbering that has restarted and rested is followed once it advances', async () => {
   let version = 100_000;
@@ -139,26 +141,23 @@ async function listStatesOfVisits(mode: 'direct' | 'mesh', visits: number[][], d
         await advance(2000);
       }
     }
-    lastStates.push(states.at(-1)?.replace(/^stale \w+/, 'stale'));
+    lastStates.push(states.at(-1));
   }
   return lastStates;
 }
 
 test.for(['direct', 'mesh'] as const)('tabs-1: a numbering that has restarted and advances only between visits is followed in %s mode', async (mode) => {
-  expect(await listStatesOfVisits(mode, [[1], [1], [2]])).toEqual(['stale v500 100', 'stale v500 100', 'live e1 v2 100']);
+  expect(await listStatesOfVisits(mode, [[1], [1], [2]])).toEqual(['loading cached v500 100', 'loading cached v500 100', 'live e1 v2 100']);
 });
 
 test('tabs-1: so is one whose first visit met a lagging replica of the old numbering', async () => {
-  expect(await listStatesOfVisits('direct', [[499], [1], [2]])).toEqual(['stale v500 100', 'stale v500 100', 'live e1 v2 100']);
+  expect(await listStatesOfVisits('direct', [[499], [1], [2]])).toEqual(['loading cached v500 100', 'loading cached v500 100', 'live e1 v2 100']);
 });
 
 test('a replica that has advanced in one visit and is stuck in the next does not lower the version', async () => {
-  expect(await listStatesOfVisits('direct', [[480, 485], [485]])).toEqual(['stale v500 100', 'stale v500 100']);
+  expect(await listStatesOfVisits('direct', [[480, 485], [485]])).toEqual(['loading cached v500 100', 'loading cached v500 100']);
 });
 
 test('two stuck replicas are no numbering that advances if the shown version was confirmed between them', async () => {
-  expect(await listStatesOfVisits('direct', [[480], [500], [485]])).toEqual(['stale v500 100', 'live v500 100', 'stale v500 100']);
+  expect(await listStatesOfVisits('direct', [[480], [500], [485]])).toEqual(['loading cached v500 100', 'live v500 100', 'loading cached v500 100']);
 });
-
-// The test of web-9 has the same inputs from another user, and needs the lower version.
-test.fails('lag-11: nor does it in a private feed whose user is unknown', () => expectFloorAgainstStuckReplica('private'));

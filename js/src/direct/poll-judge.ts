@@ -137,7 +137,7 @@ export class PollJudge {
     const provider = this.providers.get(feed);
     if (!isAtSamePosition(this.known, shown) || provider !== this.provider) {
       this.known = shown && toSample(shown);
-      this.contradiction = shown && new Contradiction(contract, this.refusedVersions, feed.options.scope === 'private' && shown.content === undefined);
+      this.contradiction = shown && new Contradiction(contract, this.refusedVersions);
       this.provider = provider;
       this.evidence = this.refusals = undefined;
       this.mayBeStuck = false;

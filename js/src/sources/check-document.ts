@@ -5,7 +5,7 @@ import { checkEthereumBatch, checkHttpBatch } from './batch-options.ts';
 import { getJsonType, quote, Section } from './section.ts';
 import { expandTemplate, listPlaceholders, splitTemplate } from './template.ts';
 
-const COMMON_KEYS = 'kind key scope trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond';
+const COMMON_KEYS = 'kind key scope owner trust provider url endpointGroup headers secrets timing pollIntervalMs maxRequestsPerMinute maxVersionsPerSecond';
 const MAX_SOURCE_BYTES = 128 << 10;
 export const MAX_LABEL_BYTES = 256;
 const MIN_PERIOD_MS = 100;
@@ -49,6 +49,8 @@ function checkSharing(root: Section, hasProofs: boolean): void {
     root.fail('scope', 'is missing: set "public" to share the feed\'s name and content with other peers, or "private" to fetch it alone and send nothing about it');
   }
   const isPrivate = root.getChoice('scope', ['public', 'private']) === 'private';
+  if (root.has('owner') && root.getString('owner') === '') root.fail('owner', 'is empty');
+  if (root.has('owner') && !isPrivate) root.fail('owner', 'needs the scope "private"');
   if (root.hasString('trust')) {
     if (root.getString('trust').toLowerCase() !== 'trustpeers') root.fail('trust', `is ${quote(root.getString('trust'))}: ${TRUST_CHOICES}`);
     root.members.trust = 'trustPeers';

@@ -12,6 +12,8 @@ import type { Section } from './section.ts';
 export interface CommonSourceOptions {
   /** A `private` source is fetched by this tab alone, and never reaches the Worker or a peer. */
   scope: 'public' | 'private';
+  /** Names the user of a private source, such as an account id. Each owner has its own state and its own stored versions. */
+  owner?: string | undefined;
   /** Required for a public source. */
   trust?: Trust;
   /** Part of the identity of the feeds: tabs with different URLs do not share. */
@@ -96,7 +98,7 @@ export interface FeedDefinition<T = unknown> extends Feed<T> {
   readonly options: CommonSourceOptions;
   /** The result of `describeRequestSettings`. */
   readonly requestSettings: string;
-  /** The `id` without the contract and the provider's name. Feeds that differ only in those have one numbering, and so one version floor. */
+  /** The `id` without the contract, the provider's name and the owner. Feeds that differ only in the first two have one numbering, and so one version floor. */
   readonly storageId: string;
   /** The `id` under which release 0.1.0 stored the feed's last value. It does not separate endpoints. */
   readonly format1Id: string;
@@ -195,7 +197,7 @@ export function defineFeed<T>(declaration: FeedDeclaration<T>): FeedDefinition<T
   const dataIdentity = [...label, declaration.identity, declaration.endpoint];
   const hasMaxLag = timing?.mode === 'none' && timing.maxLagMs !== undefined;
   return {
-    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(schedule), hasMaxLag, ...timeFacts]),
+    id: JSON.stringify([...dataIdentity, options.provider ?? key, Object.values(schedule), hasMaxLag, ...timeFacts, ...(options.owner === undefined ? [] : [options.owner])]),
     requestSettings: describeRequestSettings(options),
     storageId: JSON.stringify(dataIdentity),
     format1Id: JSON.stringify([...label, declaration.format1Identity]),

@@ -1,0 +1,45 @@
+import { readSetting, writeSetting } from './local-settings.ts';
+
+/** A stored epoch above this is damaged, and its successors would not be exact. */
+const MAX_STORED_EPOCH = 2 ** 52;
+
+/**
+ * The epoch in which a page starts all its feeds. A value's epoch is this plus the feed's stored count of withdrawals.
+ * Any storage may be an old copy that lacks withdrawals, so it is at least the Unix millisecond of the start, which grows faster than a count.
+ */
+export class StartEpoch {
+  private epoch = 0;
+  private choosing: Promise<void> | undefined;
+  private readonly namespace: string;
+
+  constructor(namespace: string) {
+    this.namespace = namespace;
+  }
+
+  /** Resolves when the epoch is chosen and stored. */
+  choose(): Promise<void> {
+    return (this.choosing ??= Promise.resolve().then(() => this.raise(Date.now())));
+  }
+
+  /** Returns the epoch of a value with `withdrawalCount`. `choose` must have resolved. */
+  getEpoch(withdrawalCount: number): number {
+    return this.epoch + withdrawalCount;
+  }
+
+  /** Raises the epoch above that of any page that has started since this one, and reports whether there was one. */
+  raiseAboveLaterPages(): boolean {
+    if (this.epoch === 0 || this.readStoredEpoch() <= this.epoch) return false;
+    this.raise(0);
+    return true;
+  }
+
+  private raise(minEpoch: number): void {
+    this.epoch = Math.max(minEpoch, this.readStoredEpoch() + 1);
+    writeSetting(this.namespace, 'epoch', String(this.epoch));
+  }
+
+  private readStoredEpoch(): number {
+    const epoch = Number(readSetting(this.namespace, 'epoch'));
+    return Number.isInteger(epoch) && epoch <= MAX_STORED_EPOCH ? epoch : 0;
+  }
+}

@@ -1,0 +1,96 @@
+// @vitest-environment happy-dom
+// The floors of private feeds in a browser with several users.
+import { expect, test } from 'vitest';
+import type { Feed, HttpSourceOptions } from '../src/index.ts';
+import { getDefinition } from '../src/sources/feed-definition.ts';
+import { hashStorageKey, ValueStore } from '../src/value-store.ts';
+import { advance, declarePrices, openMesh, server, watchFeed } from './page.ts';
+
+const DAY_MS = 86_400_000;
+
+function declareAccount(options: Partial<HttpSourceOptions<number>> = {}): Feed<number> {
+  return declarePrices({ scope: 'private', pollIntervalMs: 1000, ...options });
+}
+
+/** Returns the states after `loading` of a page in which the provider answers with `version` for `durationMs`. */
+async function runPage(feed: Feed<number>, version: number, durationMs = 0): Promise<string[]> {
+  Object.assign(server, { version, price: version });
+  const mesh = openMesh({ mode: 'direct' });
+  const states = await watchFeed(mesh, feed);
+  await advance(durationMs);
+  const shownStates = states.slice(1);
+  mesh.close();
+  return shownStates;
+}
+
+test('each owner has its own floor, which outlasts a stuck replica and a new token', async () => {
+  const declareFor = (owner: string, token: string): Feed<number> => declareAccount({ owner, headers: { Authorization: token } });
+  expect(await runPage(declareFor('alice', 'first'), 50)).toEqual(['live v50 50']);
+  expect(await runPage(declareFor('bob', 'first'), 7)).toEqual(['live v7 7']);
+  expect(await runPage(declareFor('alice', 'second'), 49, 120_000)).toEqual([]);
+  expect(await runPage(declareFor('bob', 'second'), 8)).toEqual(['live v8 8']);
+  expect(JSON.stringify(Object.entries(localStorage))).not.toMatch(/alice|bob/);
+});
+
+test('two owners in one page share no state', async () => {
+  const mesh = openMesh({ mode: 'direct' });
+  await watchFeed(mesh, declareAccount({ owner: 'alice' }));
+  server.status = 503;
+  expect(await watchFeed(mesh, declareAccount({ owner: 'bob' }))).toEqual(['loading', 'loading provider_failed']);
+});
+
+test.for([{}, { version: 'version' }])('without an owner, a user with other headers is held back by the stored publish time for only 20 s (%j)', async (layout) => {
+  const declareFor = (user: string): Feed<number> => declareAccount({ headers: { Authorization: user }, response: { ...layout, content: 'price', publishedAt: { header: 'Updated-At' } } });
+  server.headers = { 'Updated-At': String(Date.now() - DAY_MS) };
+  await runPage(declareFor('alice'), 50);
+  server.headers = { 'Updated-At': String(Date.now() - 2 * DAY_MS) };
+  const expected = 'version' in layout ? /^live e1 v7 7$/ : /^live v\d+ 7$/;
+  expect((await runPage(declareFor('bob'), 7, 21_000)).at(-1)).toMatch(expected);
+  expect((await runPage(declareFor('bob'), 7)).at(-1)).toMatch(expected);
+});
+
+test('without an owner, a new token keeps the floor against a replica that lags by under 20 s, and the same one for good', async () => {
+  await runPage(declareAccount({ headers: { Authorization: 'first' } }), 50);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 49, 19_000)).toEqual([]);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'second' } }), 50)).toEqual(['live v50 50']);
+  expect(await runPage(declareAccount({ headers: { authorization: 'second' } }), 49, 120_000)).toEqual([]);
+});
+
+const EARLIER_KEYS: Record<string, (feed: Feed<number>) => string> = {
+  '0.1.0': (feed) => `"test"${getDefinition(feed).format1Id}`,
+  '0.2.0': (feed) => `"test"${getDefinition(feed).storageId}`,
+  '0.3.0': (feed) => hashStorageKey(`"test"${getDefinition(feed).storageId}`),
+};
+
+/** Writes version 50 as `release` did, and with content, which no release stored for a private feed. */
+function writeEarlierRow(release: string): Promise<void> {
+  const entry = { epoch: 0, version: 50n, revision: 0n, content: new TextEncoder().encode('50'), publishedAt: undefined, record: undefined };
+  return new ValueStore(() => undefined).write(EARLIER_KEYS[release]?.(declareAccount()) ?? '', entry);
+}
+
+test.for(Object.keys(EARLIER_KEYS))('a private row of %s is the floor until an owner has passed it, and is never cached', async (release) => {
+  await writeEarlierRow(release);
+  expect(await runPage(declareAccount({ headers: { Authorization: 'alice' } }), 49, 120_000)).toEqual([]);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 49, 120_000)).toEqual([]);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 50)).toEqual(['live v50 50']);
+  expect(await runPage(declareAccount({ owner: 'bob' }), 7)).toEqual(['live v7 7']);
+  expect(await runPage(declareAccount({ owner: 'alice' }), 49)).toEqual([]);
+});
+
+test.for(Object.keys(EARLIER_KEYS))('a private row of %s is not shown in a source that has become public', async (release) => {
+  await writeEarlierRow(release);
+  server.status = 503;
+  expect(await runPage(declareAccount({ scope: 'public' }), 50)).toEqual(['loading provider_failed']);
+});
+
+test('a public value is not shown in a source that has become private', async () => {
+  await runPage(declareAccount({ scope: 'public' }), 50);
+  server.status = 503;
+  for (const owner of [undefined, 'alice']) expect(await runPage(declareAccount({ owner }), 50)).toEqual(['loading provider_failed']);
+});
+
+test('owner must be a nonempty string, of a private source', () => {
+  expect(() => declareAccount({ owner: '' })).toThrow('source "prices": owner is empty');
+  expect(() => declareAccount({ owner: 7 as unknown as string })).toThrow('owner has type number, expected string');
+  expect(() => declareAccount({ owner: 'alice', scope: 'public' })).toThrow('owner needs the scope "private"');
+});
