@@ -126,6 +126,14 @@ func HandleSleep(nowMs float64) {
 	}
 }
 
+// SetReferenceClock takes the bounds on UTC at nowMs, in Unix milliseconds.
+//
+//go:wasmexport setReferenceClock
+func SetReferenceClock(nowMs, earliestMs, latestMs float64) {
+	d := beginCall(nowMs)
+	d.peer.SetReferenceClock(d.now, time.UnixMilli(int64(earliestMs)), time.UnixMilli(int64(math.Ceil(latestMs))))
+}
+
 //go:wasmexport setTimersThrottled
 func SetTimersThrottled(nowMs float64, isThrottled bool) {
 	d := beginCall(nowMs)

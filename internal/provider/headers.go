@@ -49,12 +49,7 @@ func parseRetryAfter(headers []Header) time.Duration {
 
 // readCacheHeaders sets the fields of result that Age, Cache-Control and Date give (RFC 9111).
 func readCacheHeaders(result *core.FetchResult, headers []Header) {
-	// Stacked caches may each add an Age. The largest is the safe one.
-	for text := range strings.SplitSeq(findHeader(headers, "Age"), ",") {
-		if age, ok := parseDeltaSeconds(text); ok {
-			result.Age, result.HasAge = max(result.Age, age), true
-		}
-	}
+	result.Age, result.HasAge = ParseAge(findHeader(headers, "Age"))
 	if date, ok := parseHTTPDate(findHeader(headers, "Date")); ok && date <= maxUnixMilliseconds {
 		result.Date = int64(date)
 	}
@@ -66,6 +61,16 @@ func readCacheHeaders(result *core.FetchResult, headers []Header) {
 		// CORS hides Age by default, and some caches omit it, so its absence does not show that the origin has answered.
 		result.AgeBound = result.MaxAge + maxStale
 	}
+}
+
+// ParseAge parses the values of an Age header, joined by commas. Stacked caches may each add one, and the largest is the safe one.
+func ParseAge(values string) (maxAge time.Duration, hasAge bool) {
+	for text := range strings.SplitSeq(values, ",") {
+		if age, ok := parseDeltaSeconds(text); ok {
+			maxAge, hasAge = max(maxAge, age), true
+		}
+	}
+	return maxAge, hasAge
 }
 
 // parseCacheControl returns a response's freshness lifetime in a shared cache, and the time after it

@@ -121,6 +121,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case path == "/healthz":
 		// A full tracker is healthy: a restart would only add its peers to the load.
 		_, _ = io.WriteString(writer, "ok\n")
+	case request.Method == http.MethodHead:
+		// Peers take their reference clock from the Date header, which net/http adds.
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		writer.Header().Set("Access-Control-Expose-Headers", "Date, Age")
+		writer.Header().Set("Cache-Control", "no-store")
 	case path == "/metrics" && s.options.Metrics != nil:
 		s.options.Metrics.ServeHTTP(writer, request)
 	default:

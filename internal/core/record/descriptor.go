@@ -39,7 +39,7 @@ type Contract struct {
 	// MinInterval and MaxInterval bound the time between versions. Zero means unknown.
 	MinInterval time.Duration
 	MaxInterval time.Duration
-	// MaxLag bounds how far a response without AsOf is behind, if HasMaxLag. It applies to TimingNone.
+	// MaxLag bounds how far a response without AsOf is behind, if HasMaxLag.
 	MaxLag    time.Duration
 	HasMaxLag bool
 	// PublishDelay is the least time by which the provider's times precede what they describe: a response cannot show
@@ -134,8 +134,6 @@ func (c *Contract) Validate() error {
 		return errors.New("invalid Period " + c.Period.String() + ", expected at least 100ms")
 	case c.MaxLag < 0 || c.MaxLag > MaxContractDuration || c.MaxLag%time.Millisecond != 0 || (c.MaxLag != 0 && !c.HasMaxLag):
 		return errors.New("MaxLag is " + c.MaxLag.String() + ", expected HasMaxLag and whole milliseconds from 0s to 24h")
-	case c.HasMaxLag && c.Timing != TimingNone:
-		return errors.New("HasMaxLag is set with Timing " + strconv.Itoa(int(c.Timing)) + ", expected TimingNone")
 	case c.MaxInterval != 0 && c.MaxInterval < c.MinInterval:
 		return errors.New("MaxInterval is " + c.MaxInterval.String() + ", expected at least MinInterval " + c.MinInterval.String())
 	}

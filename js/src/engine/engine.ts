@@ -80,6 +80,8 @@ export class Engine {
   loadError: Error | undefined;
   /** Set once a Worker has started, which shows that the site serves it and the browser can run it. */
   hasRun = false;
+  /** Returns the bounds on UTC minus `performance.now()`, if the page has them. */
+  getUtcOffsets: (() => { minOffset: number; maxOffset: number } | undefined) | undefined;
   private session: Session | undefined;
   private isEnabled = false;
   private restartTimer: ReturnType<typeof setTimeout> | undefined;
@@ -200,6 +202,13 @@ export class Engine {
     if (!this.session?.isRunning || this.session.signers === signers) return;
     this.session.signers = signers;
     this.post({ type: 'set_signers', signers });
+  }
+
+  /** Passes on the current bounds of the reference clock. */
+  reportReferenceClock(): void {
+    const offsets = this.getUtcOffsets?.();
+    const [sentAtWallMs, now] = [Date.now(), performance.now()];
+    if (offsets) this.post({ type: 'set_reference_clock', earliestMs: now + offsets.minOffset, latestMs: now + offsets.maxOffset, sentAtWallMs });
   }
 
   /** Counts a request of the page against the core's caps, so that the tab is not elected without a token. */
@@ -339,6 +348,7 @@ export class Engine {
       this.reportVisibility();
       this.reportRequestCap();
       this.reportSigners();
+      this.reportReferenceClock();
       this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
       this.gets.forEach((pending, handle) => this.sendGet(handle, pending));
     }
@@ -379,6 +389,8 @@ export class Engine {
         if (type === 'held' || type === 'saved') return this.emit({ type, feedId, version, hash, ...reference });
         return this.emit(type === 'joined' || type === 'isolated' ? { type } : { type, feedId, version, ...reference });
       }
+      case 'reference_clock_lost':
+        return this.reportReferenceClock();
       case 'stats':
         return this.handleHeartbeat(session, message.stats);
       case 'error':

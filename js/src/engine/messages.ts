@@ -78,6 +78,8 @@ export type PageMessage =
   | { type: 'get'; handle: number; document: string; parameters: string; version: bigint }
   | { type: 'set_request_cap'; perMinute: number }
   | { type: 'set_signers'; signers: string }
+  /** The bounds on UTC when the page's wall clock read `sentAtWallMs`. */
+  | { type: 'set_reference_clock'; earliestMs: number; latestMs: number; sentAtWallMs: number }
   | { type: 'charge_request'; key: string; isTabWide: boolean }
   | { type: 'visibility'; isHidden: boolean }
   | { type: 'online' | 'close' };
@@ -92,5 +94,6 @@ export type WorkerMessage =
   | { type: 'subscription_failed' | 'get_failed'; handle: number; message: string }
   | { type: 'preconnect'; handle: number }
   | { type: 'event'; kind: CoreEventKind; handle: number; feedId: string; version: bigint; hash: string }
+  | { type: 'reference_clock_lost' }
   | { type: 'stats'; stats: CoreStats }
   | { type: 'error' | 'crashed'; message: string };

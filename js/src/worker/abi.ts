@@ -14,6 +14,7 @@ export interface WasmCalls {
   start: [wallMs: number, device: number, trackerCount: number, isMobile: boolean, isReceiveOnly: boolean, hasDirectFallback: boolean];
   handleTimer: [];
   handleSleep: [];
+  setReferenceClock: [earliestMs: number, latestMs: number];
   setTimersThrottled: [isThrottled: boolean];
   setRequestCap: [perMinute: number];
   chargeRequest: [isTabWide: boolean];

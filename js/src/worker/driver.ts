@@ -48,6 +48,7 @@ export class Driver {
       onTimer: (latenessMs) => {
         if (this.isHidden && latenessMs > THROTTLED_LATENESS_MS) this.setThrottled(true);
       },
+      onSleep: () => outbox.post({ type: 'reference_clock_lost' }),
       onCrash: (error) => outbox.post({ type: 'crashed', message: toError(error).message }),
     });
     this.curve = new CurveLoader(options.curveUrl, (error) => (error ? outbox.post({ type: 'error', message: error.message }) : this.repeatDeferredMessages()));
@@ -120,8 +121,14 @@ export class Driver {
         return;
       case 'online':
         // A peer with no link joins again at once instead of waiting for its backoff.
-        if (this.linkCount === 0) peer.call('handleSleep', []);
-        return;
+        if (this.linkCount > 0) return;
+        peer.call('handleSleep', []);
+        return this.outbox.post({ type: 'reference_clock_lost' });
+      case 'set_reference_clock': {
+        // The wall clock is the only one that both threads read alike, to a millisecond. If it has stepped, the bounds only widen.
+        const queuedMs = Math.abs(Date.now() - message.sentAtWallMs) + 1;
+        return peer.call('setReferenceClock', [message.earliestMs, message.latestMs + queuedMs]);
+      }
       case 'close':
         peer.call('closePeer', []);
         peer.stop();

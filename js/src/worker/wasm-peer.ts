@@ -12,6 +12,8 @@ const decoder = new TextDecoder();
 export interface WasmPeerHandlers {
   /** Called with the delay of each timer beyond its due time. */
   onTimer(latenessMs: number): void;
+  /** Called when the device has slept, which ends the reference clock of the module. */
+  onSleep?(): void;
   /** Called once if the module throws. Later calls are ignored. */
   onCrash(error: unknown): void;
 }
@@ -69,7 +71,10 @@ export class WasmPeer {
     const previousOffsetMs = this.clockOffsetMs;
     this.clockOffsetMs = Date.now() - nowMs;
     try {
-      if (this.clockOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) this.exports.handleSleep(nowMs);
+      if (this.clockOffsetMs - previousOffsetMs > SLEEP_THRESHOLD_MS) {
+        this.exports.handleSleep(nowMs);
+        this.handlers.onSleep?.();
+      }
       for (const argument of byteArguments) {
         const bytes = typeof argument === 'string' ? encoder.encode(argument) : argument;
         this.viewBytes(this.exports.pushArgument(bytes.length), bytes.length).set(bytes);

@@ -1,0 +1,168 @@
+package refclock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const roundTrip = 80 * time.Millisecond
+
+// fakeNetwork answers each request in virtual time, by the handler of its host. UTC is the local time plus offset.
+type fakeNetwork struct {
+	offset time.Duration
+
+	mutex    sync.Mutex
+	handlers map[string]handler
+	methods  []string
+}
+
+type handler func(method string, utc time.Time, header http.Header)
+
+func sendCurrentDate(_ string, utc time.Time, header http.Header) {
+	header.Set("Date", utc.UTC().Format(http.TimeFormat))
+}
+
+func (n *fakeNetwork) setHandlers(handlers map[string]handler) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.handlers = handlers
+}
+
+func (n *fakeNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
+	n.mutex.Lock()
+	handle := n.handlers[request.URL.Scheme+"://"+request.URL.Host]
+	n.methods = append(n.methods, request.Method)
+	n.mutex.Unlock()
+	if handle == nil {
+		return nil, errors.New("connection refused")
+	}
+	time.Sleep(roundTrip / 2)
+	recorder := httptest.NewRecorder()
+	handle(request.Method, time.Now().Add(n.offset), recorder.Header())
+	time.Sleep(roundTrip / 2)
+	return recorder.Result(), nil
+}
+
+// checkBounds fails unless bounds contain UTC, and returns how far their upper end is ahead of it.
+func (n *fakeNetwork) checkBounds(t *testing.T, bounds Bounds) time.Duration {
+	t.Helper()
+	utc := bounds.ReadAt.Add(n.offset)
+	if utc.Before(bounds.Earliest) || utc.After(bounds.Latest) {
+		t.Errorf("bounds are %v to %v from UTC, expected them to contain it", bounds.Earliest.Sub(utc), bounds.Latest.Sub(utc))
+	}
+	return bounds.Latest.Sub(utc)
+}
+
+// newCache returns a cache that has held the response to HEAD for age, and passes other methods on.
+func newCache(age time.Duration, keepsDate bool) handler {
+	var storedAt time.Time
+	return func(method string, utc time.Time, header http.Header) {
+		if storedAt.IsZero() {
+			storedAt = utc.Add(-age)
+		}
+		sendCurrentDate(method, utc, header)
+		if header.Set("Age", "0"); method != http.MethodHead {
+			return
+		}
+		if header.Set("Age", strconv.Itoa(int(utc.Sub(storedAt)/time.Second))); keepsDate {
+			sendCurrentDate(method, storedAt, header)
+		}
+	}
+}
+
+func TestSamplesContainUTCAndNarrowToARoundTrip(t *testing.T) {
+	for name, test := range map[string]struct {
+		newHandler      func() handler
+		maxOptionsCount int
+	}{
+		"an origin":                          {func() handler { return sendCurrentDate }, 0},
+		"a cache that sends the stored Date": {func() handler { return newCache(time.Hour, true) }, maxSampleCount},
+		"a cache with a new copy":            {func() handler { return newCache(900*time.Millisecond, true) }, maxSampleCount},
+		"a cache that sends a current Date":  {func() handler { return newCache(time.Hour, false) }, 1},
+	} {
+		for phase := time.Duration(0); phase < time.Second; phase += 37 * time.Millisecond {
+			t.Run(fmt.Sprint(name, " ", phase), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					network := &fakeNetwork{offset: 3*time.Minute + phase, handlers: map[string]handler{"https://site.test": test.newHandler()}}
+					var excess time.Duration
+					host, err := Measure(t.Context(), Options{URL: "https://site.test/", Transport: network}, func(bounds Bounds) { excess = network.checkBounds(t, bounds) })
+					optionsCount := strings.Count(strings.Join(network.methods, " "), http.MethodOptions)
+					if host != "site.test" || err != nil || excess > targetWidth+roundTrip || optionsCount > test.maxOptionsCount {
+						t.Errorf("got host %q, error %v and an upper bound %v ahead after the requests %v", host, err, excess, network.methods)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestURLPrecedesTrackersWhichPrecedeTheSystemClock(t *testing.T) {
+	sendNoDate := func(string, time.Time, http.Header) {}
+	sendWrongDate := func(method string, utc time.Time, header http.Header) {
+		sendCurrentDate(method, utc.Add(time.Hour), header)
+	}
+	for name, test := range map[string]struct {
+		handlers      map[string]handler
+		isSystemClock bool
+	}{
+		"the URL":              {handlers: map[string]handler{"https://site.test": sendCurrentDate, "http://first.test": sendWrongDate}},
+		"a tracker":            {handlers: map[string]handler{"https://second.test": sendCurrentDate}},
+		"a URL without a Date": {handlers: map[string]handler{"https://site.test": sendNoDate, "http://first.test": sendCurrentDate}},
+		"no server":            {isSystemClock: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := &fakeNetwork{offset: time.Minute, handlers: test.handlers}
+				reports := startFollowing(t, network)
+				bounds := <-reports
+				if !test.isSystemClock {
+					network.checkBounds(t, bounds)
+				} else if !bounds.Latest.Equal(bounds.ReadAt) {
+					t.Errorf("got %+v, expected the system clock", bounds)
+				}
+			})
+		})
+	}
+}
+
+func TestServerReplacesTheSystemClockAndItsOutageDoesNotBringThatBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &fakeNetwork{offset: time.Minute}
+		reports := startFollowing(t, network)
+		<-reports
+		network.setHandlers(map[string]handler{"http://first.test": sendCurrentDate})
+		time.Sleep(10 * time.Second)
+		network.setHandlers(nil)
+		time.Sleep(time.Hour)
+		if len(reports) == 0 {
+			t.Fatal("got no sample from the tracker that came up")
+		}
+		for len(reports) > 0 {
+			network.checkBounds(t, <-reports)
+		}
+		network.setHandlers(map[string]handler{"https://site.test": sendCurrentDate})
+		network.checkBounds(t, <-reports)
+	})
+}
+
+func startFollowing(t *testing.T, network *fakeNetwork) <-chan Bounds {
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(func() {
+		cancel()
+		time.Sleep(roundTrip) // Open requests end.
+	})
+	reports := make(chan Bounds, 1000)
+	options := Options{URL: "https://site.test/", Trackers: []string{"ws://first.test/announce", "wss://second.test"}, Transport: network}
+	go Follow(ctx, options, func(now time.Time) time.Time { return now }, slog.New(slog.DiscardHandler), func(bounds Bounds) { reports <- bounds })
+	return reports
+}
