@@ -133,6 +133,9 @@ func (p *Peer) startFetch(f *feed, rankedAt Time, selected *batchRequest) {
 	if hasKnownVersion {
 		fetch.KnownVersion = f.record.Version
 	}
+	if f.record != nil {
+		fetch.KnownContent = f.record.Content
+	}
 	if selected != nil {
 		fetch = p.startBatch(q)
 	}
