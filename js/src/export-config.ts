@@ -7,6 +7,8 @@ import type { Feed, MeshOptions } from './types.ts';
  */
 export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>[], origin?: string): string {
   const { namespace, trackers, iceServers, receiveOnly, directFallback, signers } = options;
+  // Only a page can resolve a path.
+  const clockUrl = options.clockUrl?.startsWith('/') ? origin && new URL(origin).origin + options.clockUrl : options.clockUrl;
   const declarations = feeds.map((feed) => {
     const { key, document, parameters, options: declared } = getDefinition(feed);
     const source = JSON.parse(document) as { key?: string };
@@ -24,5 +26,5 @@ export function exportConfig(options: MeshOptions, feeds: readonly Feed<unknown>
   });
   const documents = sources.size > 0 ? [...sources.values()].map((text) => JSON.parse(text) as object) : undefined;
   // The commands would replace ${NAME} with an environment variable.
-  return JSON.stringify({ namespace, trackers, iceServers, receiveOnly, directFallback, signers, sources: documents, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
+  return JSON.stringify({ namespace, trackers, clockUrl, iceServers, receiveOnly, directFallback, signers, sources: documents, feeds: entries }, undefined, 2).replaceAll('${', '\\u0024{');
 }

@@ -8,6 +8,7 @@ import type { CoreStatus } from './engine/messages.ts';
 import { callListener } from './errors.ts';
 import { FeedDisplay, isLive, type Candidate } from './feed-display.ts';
 import { FeedStorage } from './feed-storage.ts';
+import type { ReferenceClock } from './reference-clock.ts';
 import type { PolledVersion, RefusedItems } from './refused-items.ts';
 import { ShadowComparator } from './shadow-comparator.ts';
 import type { FeedDefinition } from './sources/feed-definition.ts';
@@ -27,6 +28,7 @@ export interface FeedContext extends PollContext {
   options: MeshOptions;
   engine: Engine;
   providers: ProviderStates;
+  referenceClock: ReferenceClock;
   refusedItems: RefusedItems;
   store: ValueStore;
   startEpoch: StartEpoch;

@@ -8,6 +8,7 @@ import { buildValue } from './feed-display.ts';
 import { deleteOldestFloors } from './floor-store.ts';
 import { watchLifecycle } from './page-lifecycle.ts';
 import { ProviderClient } from './provider-client.ts';
+import { ReferenceClock } from './reference-clock.ts';
 import { RefusedItems } from './refused-items.ts';
 import { checkMode } from './remote-config.ts';
 import { RequestCaps } from './request-cap.ts';
@@ -25,7 +26,7 @@ const UNSUBSCRIBE_DELAY_MS = 1000;
 const CLOCK_CHECK_INTERVAL_MS = 250;
 
 const OPTION_KEYS =
-  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs receiveOnly directFallback isMobile signers onEvent';
+  'namespace trackers iceServers iceTransportPolicy mode remoteConfigUrl remoteConfigIntervalMs clockUrl receiveOnly directFallback isMobile signers onEvent';
 
 function checkOptions(options: MeshOptions): void {
   checkKeys('the argument of createMesh', options, OPTION_KEYS.split(' '));
@@ -36,6 +37,9 @@ function checkOptions(options: MeshOptions): void {
   if (!Array.isArray(trackers) || trackers.length === 0) throw new TypeError('trackers is missing or empty, expected an array of WebSocket URLs');
   for (const url of options.trackers) {
     if (!/^wss?:\/\/[^\s/#]+[^\s#]*$/i.test(url)) throw new TypeError(`tracker URL is ${JSON.stringify(url)}, expected ws://HOST or wss://HOST`);
+  }
+  if (options.clockUrl !== undefined && !/^(https?:\/\/[^\s/#]|\/(?!\/))\S*$/i.test(options.clockUrl)) {
+    throw new TypeError(`clockUrl is ${JSON.stringify(options.clockUrl)}, expected http://HOST, https://HOST or /path`);
   }
   checkMode('mode', mode);
   checkRange('remoteConfigIntervalMs', remoteConfigIntervalMs, 100, 86_400_000);
@@ -80,7 +84,9 @@ class PageMesh implements Mesh {
     const caps = new RequestCaps((key, isTabWide) => engine.chargeRequest(key, isTabWide));
     client.onRedirect = (feed) => caps.chargeRedirect(feed);
     const engine: Engine = new Engine(options, client, caps, emit, () => this.updateFeeds(), () => this.checkClocks());
-    this.context = { options, client, caps, engine, emit, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace) };
+    const referenceClock = new ReferenceClock(options.clockUrl, () => engine.reportReferenceClock(), reportError);
+    engine.getUtcOffsets = () => referenceClock.getOffsets();
+    this.context = { options, client, caps, engine, emit, referenceClock, pollers: new Map(), providers: new ProviderStates(), refusedItems: new RefusedItems(), store: new ValueStore(reportError), startEpoch: new StartEpoch(options.namespace) };
     if (typeof document === 'undefined') return;
 
     deleteOldestFloors();
@@ -94,6 +100,7 @@ class PageMesh implements Mesh {
         onResume: () => this.setSuspended(false),
         onVisibilityChange: () => {
           engine.reportVisibility();
+          referenceClock.refresh();
           this.updateFeeds();
         },
         onConnectivityChange: () => this.handleConnectivityChange(),
@@ -203,6 +210,7 @@ class PageMesh implements Mesh {
     const error = new Error('the mesh is closed');
     this.abortController.abort(error);
     this.rollout?.close();
+    this.context.referenceClock.setRunning(false);
     clearTimeout(this.clockTimer);
     for (const [key, { controller, removalTimer }] of this.subscriptions) {
       clearTimeout(removalTimer);
@@ -257,6 +265,7 @@ class PageMesh implements Mesh {
       if (mode) pending.onModeKnown();
     }
 
+    context.referenceClock.setRunning(!this.isSuspended && [...this.subscriptions.values()].some(({ controller }) => this.getMode(controller.feed) !== 'off'));
     if (!this.isSuspended && (publicModes.length > 0 ? publicModes : [rollout.getMode()]).some(needsEngine)) context.engine.enable();
     else context.engine.disable(!this.isSuspended);
     for (const { controller } of [...changed]) controller.setMode(this.getMode(controller.feed), this.isSuspended);
@@ -283,6 +292,7 @@ class PageMesh implements Mesh {
   private handleConnectivityChange(): void {
     if (navigator.onLine) {
       this.context.engine.reportOnline();
+      this.context.referenceClock.refresh();
       for (const { controller } of this.subscriptions.values()) controller.handleOnline();
     }
     this.updateFeeds();
@@ -299,6 +309,7 @@ class PageMesh implements Mesh {
     const previous = this.lastClockCheck;
     this.lastClockCheck = { monotonicMs: performance.now(), wallMs: Date.now() };
     const elapsedMs = this.lastClockCheck.monotonicMs - previous.monotonicMs;
+    this.context.referenceClock.detectSleep();
     if (this.lastClockCheck.wallMs - previous.wallMs - elapsedMs > CLOCK_CHECK_INTERVAL_MS / 10) this.updateFeeds();
     // A long gap means that the page itself was paused, which says nothing about the Worker.
     this.context.engine.checkHeartbeat(Math.min(elapsedMs, 1000));

@@ -176,6 +176,8 @@ export interface MeshOptions {
   remoteConfigUrl?: string;
   /** How often that file is read. Default 30,000. */
   remoteConfigIntervalMs?: number;
+  /** A URL whose `Date` header is the reference clock. Default: the page's own path. Another origin must expose that header. */
+  clockUrl?: string;
   /** Makes the tab a leaf that never pays for a public feed in `mesh` mode. */
   receiveOnly?: boolean;
   /**

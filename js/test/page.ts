@@ -6,6 +6,7 @@ import { afterEach, beforeEach, vi } from 'vitest';
 import type { CoreStats, PageMessage, WorkerMessage } from '../src/engine/messages.ts';
 import { createMesh, httpSource } from '../src/index.ts';
 import type { Feed, FeedState, HttpSourceOptions, Mesh, MeshEvent, MeshOptions, RemoteConfig, Source } from '../src/index.ts';
+import { ReferenceClock } from '../src/reference-clock.ts';
 import { StartEpoch } from '../src/start-epoch.ts';
 
 export class FakeWorker {
@@ -73,6 +74,17 @@ interface ServerState {
 
 const createServerState = (): ServerState => ({ version: 1, price: 100, status: 200, headers: {}, requestTimes: [], remoteConfig: undefined });
 export const server = createServerState();
+/** The page's origin, which gives the reference clock. */
+export const origin = { deviceErrorMs: 0, isReachable: true };
+/** Returns UTC in Unix milliseconds. A plain `vi.setSystemTime` moves it too, as a sleep does. */
+export const getUtc = (): number => Date.now() - origin.deviceErrorMs;
+
+/** Sets the device's wall clock `errorMs` ahead of UTC. */
+export function setDeviceClockError(errorMs: number): void {
+  vi.setSystemTime(getUtc() + errorMs);
+  origin.deviceErrorMs = errorMs;
+}
+
 export const events: MeshEvent[] = [];
 const meshes: Mesh[] = [];
 
@@ -84,6 +96,11 @@ beforeEach(() => {
   localStorage.clear();
   // Epochs are then counts of withdrawals, which tests can compare across page loads. catch-up.test.ts has the real ones.
   vi.spyOn(StartEpoch.prototype, 'getEpoch').mockImplementation((withdrawalCount) => withdrawalCount);
+  Object.assign(origin, { deviceErrorMs: 0, isReachable: true });
+  // Tests replace `fetch` with their providers. reference-clock.test.ts has the real request.
+  vi.spyOn(ReferenceClock.prototype, 'requestHeaders').mockImplementation(() =>
+    origin.isReachable ? Promise.resolve({ type: 'basic', headers: new Headers({ Date: new Date(getUtc()).toUTCString() }) }) : Promise.reject(new TypeError('Failed to fetch')),
+  );
   vi.stubGlobal('indexedDB', new IDBFactory());
   vi.stubGlobal('Worker', FakeWorker);
   vi.stubGlobal('fetch', (url: string) => {
