@@ -38,9 +38,10 @@ async function checkPeer(peer: Peer, chain: Chain, key: string, startTime: numbe
   assertMonotonicVersions(peer.name, states);
   assert.deepEqual(await peer.listEventsOfType('uncaught'), []);
   let liveMs = 0;
+  const startEpoch = states.find(({ version }) => version !== undefined)?.epoch;
   for (const [index, { time, status, version, content, epoch }] of states.entries()) {
     if (version === undefined) continue;
-    assert.equal(epoch ?? 0, 0, `${peer.name} took a lagging node for a restart of ${key}`);
+    assert.equal(epoch, startEpoch, `${peer.name} took a lagging node for a restart of ${key}`);
     const block = chain.blocks.find(({ number }) => number === version);
     const data = JSON.parse(content ?? '') as { hash?: string; balances?: Record<string, string> };
     assert.ok(block && (data.hash === block.hash || data.balances?.[WATCHED_ADDRESS] === block.balance), `${peer.name} showed the wrong value ${content}`);

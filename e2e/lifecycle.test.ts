@@ -39,13 +39,16 @@ test('a tab in a mesh', async (context) => {
   const { page } = tab;
   await waitForSharedValue(tab, KEY);
 
-  await context.test('shows its last value first after a reload, marked stale', async () => {
+  await context.test('has its last value as cached after a reload, and continues in a higher epoch', async () => {
     const before = await waitForStatus(tab, KEY, 'live');
     await page.reload();
     await waitForSharedValue(tab, KEY);
-    const first = (await tab.listStates()).find(({ version }) => version !== undefined);
-    assert.deepEqual([first?.status, first?.origin], ['stale', 'storage']);
-    assert.ok((first?.version ?? 0) >= (before.version ?? Infinity), `version ${first?.version} was restored after version ${before.version}`);
+    const states = await tab.listStates();
+    const { status, cached } = states.find((state) => state.cached) ?? {};
+    assert.equal(status, 'loading');
+    assert.ok((cached?.version ?? 0) >= (before.version ?? Infinity), `version ${cached?.version} was restored after version ${before.version}`);
+    assert.ok((states.at(-1)?.epoch ?? 0) > (before.epoch ?? Infinity), `epoch ${states.at(-1)?.epoch} followed epoch ${before.epoch}`);
+    assertMonotonicVersions(tab.name, [before, ...states]);
     await assertSafety([tab]);
   });
 
@@ -109,12 +112,12 @@ test('a reloaded tab never shows an older version, even if the provider has only
   await tab.page.reload();
   const requestCount = requestTimes.length;
   await waitUntil('the tab has fetched the older version twice', () => requestTimes.length >= requestCount + 2);
-  assert.match(await tab.getRowText(source.key), /^STALE .*"version":10/);
+  assert.match(await tab.getRowText(source.key), /^LOADING .*"version":10/);
 
   version = 11;
   await waitForStatus(tab, source.key, 'live');
   const shownVersions = new Set((await tab.listStates()).map((state) => state.version));
-  assert.deepEqual([...shownVersions], [undefined, 10, 11]);
+  assert.deepEqual([...shownVersions], [undefined, 11]);
 });
 
 test("the engine's timers are not throttled in a hidden tab whose page timers are", async (context) => {

@@ -73,11 +73,11 @@ test("direct mode shows the provider's value after a peer has spread a wrong one
   await reloadInDirectMode(tab);
   await waitForPrice([tab], 60_000);
   const reloadedStates = await tab.listStates();
-  assert.deepEqual(reloadedStates.filter(({ version }) => version === FIXTURE_BODY.version), []);
+  assert.deepEqual(reloadedStates.filter(({ version, cached }) => (version ?? cached?.version) === FIXTURE_BODY.version), []);
   assertMonotonicVersions(tab.name, [...states, ...reloadedStates], ({ version }) => version === FIXTURE_BODY.version);
 });
 
-test('the mesh and direct mode follow a restarted sequence in a new epoch, which a reload keeps', async (context) => {
+test('the mesh and direct mode follow a restarted sequence in a new epoch, which a reload does not lower', async (context) => {
   let firstVersion = 0;
   const provider = await startJsonProvider(context, KEY, PERIOD_MS, () => ({ version: buildProductionBody().version - firstVersion, usd: firstVersion ? 2 : 1 }));
   const deployment = await Deployment.start(context, (await startTracker(context)).url, [provider.source]);
@@ -88,12 +88,15 @@ test('the mesh and direct mode follow a restarted sequence in a new epoch, which
   firstVersion = buildProductionBody().version;
   await waitForPrice(peers, 2);
   for (const peer of peers) {
-    assertMonotonicVersions(peer.name, await peer.listStates(), ({ content = '' }) => JSON.parse(content).usd === 1);
-    assert.equal((await peer.getState(KEY))?.epoch, 1, `epoch of ${peer.name}`);
+    const states = await peer.listStates();
+    assertMonotonicVersions(peer.name, states, ({ content = '' }) => JSON.parse(content).usd === 1);
+    const epochs = states.flatMap(({ version, epoch = 0 }) => (version === undefined ? [] : epoch));
+    assert.equal(Math.max(...epochs) - Math.min(...epochs), 1, `the rise of the epoch of ${peer.name}`);
   }
+  const before = await waitForStatus(meshTab, KEY, 'live');
   await meshTab.page.reload();
   await waitForPrice(peers, 2);
-  assert.deepEqual((await meshTab.listStates()).filter(({ version, epoch }) => version !== undefined && epoch !== 1), []);
+  assertMonotonicVersions(meshTab.name, [before, ...(await meshTab.listStates())]);
 });
 
 test('the remote file caps the mesh, turns it off and rolls it back', async (context) => {

@@ -16,10 +16,11 @@ export interface DatabaseDump {
 }
 
 export interface FixtureProvider {
-  /** The version with which the provider answers. */
+  /** The version and the HTTP status with which the provider answers. */
   version: number;
-  /** Returns the query of the test page for all sources, whose keys begin with `mode`. */
-  buildQuery(trackerUrl: string, keyPrefix: string, mode: 'mesh' | 'direct'): URLSearchParams;
+  status: number;
+  /** Returns the query of the test page for all sources, whose keys begin with `keyPrefix`. `owner` is that of the private source. */
+  buildQuery(trackerUrl: string, keyPrefix: string, mode: 'mesh' | 'direct', owner?: string): URLSearchParams;
 }
 
 export const FIXTURE_VERSION = 500;
@@ -31,20 +32,21 @@ export const FIXTURE_SOURCE_NAMES = ['price', 'private', 'block'] as const;
  */
 export async function startFixtureProvider(scope: Scope, endpointGroup?: string): Promise<FixtureProvider> {
   const { url } = await startHttpServer(scope, (request, response) => {
-    const { version } = provider;
+    const { version, status } = provider;
     const [number, timestamp] = [version, 1_700_000_000 + version].map((value) => `0x${value.toString(16)}`);
     const [hash, parentHash] = [version, version - 1].map((value) => `0x${value.toString(16).padStart(64, '0')}`);
-    response.writeHead(200, { 'access-control-allow-origin': '*', 'access-control-allow-headers': '*' });
+    response.writeHead(status, { 'access-control-allow-origin': '*', 'access-control-allow-headers': '*' });
     response.end(JSON.stringify(request.url === '/rpc' ? { jsonrpc: '2.0', id: 1, result: { number, timestamp, hash, parentHash } } : { version, price: version / 4 }));
   });
   const provider: FixtureProvider = {
     version: FIXTURE_VERSION,
-    buildQuery(trackerUrl, keyPrefix, mode) {
+    status: 200,
+    buildQuery(trackerUrl, keyPrefix, mode, owner) {
       const common = { scope: 'public', trust: 'trustPeers', endpointGroup, timing: { mode: 'sampled', periodMs: 1000 } } as const;
       const price = { ...common, kind: 'http', url: `${url}/price`, response: { version: 'version', content: 'price' } } as const;
       const sources: SourceDocument[] = [
         { ...price, key: `${keyPrefix}/price` },
-        { ...price, key: `${keyPrefix}/private`, scope: 'private' },
+        { ...price, key: `${keyPrefix}/private`, scope: 'private', ...(owner && { owner }) },
         { ...common, kind: 'ethereum', key: `${keyPrefix}/block`, query: 'block', chainId: 1, url: `${url}/rpc` },
       ];
       const config: PageConfig = { options: { namespace: 'fixture', trackers: [trackerUrl], mode }, sources };

@@ -43,8 +43,9 @@ for (const source of config.sources) {
   mesh.subscribe(createFeed(source), ({ status, staleReason, origin, publishedAt, epoch, ...state }) => {
     const content = state.content && new TextDecoder().decode(state.content);
     const version = state.version === undefined ? undefined : Number(state.version);
-    states.push({ time: Date.now(), key: source.key, status, staleReason, epoch, version, origin, publishedAt, content });
-    row.textContent = `${status.toUpperCase()} ${staleReason ?? ''} ${content ?? ''}`;
+    const cached = state.cached && { version: Number(state.cached.version), content: new TextDecoder().decode(state.cached.content) };
+    states.push({ time: Date.now(), key: source.key, status, staleReason, epoch, version, origin, publishedAt, content, cached });
+    row.textContent = `${status.toUpperCase()} ${staleReason ?? ''} ${content ?? cached?.content ?? ''}`;
   });
 }
 addEventListener('error', ({ message }) => events.push({ time: Date.now(), type: 'uncaught', message }));

@@ -23,6 +23,8 @@ export interface ObservedState {
   origin?: string;
   publishedAt?: number;
   content?: string;
+  /** The stored value of a tab that has no value yet. */
+  cached?: { version: number; content: string };
 }
 
 export interface ObservedEvent {

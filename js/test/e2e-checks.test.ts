@@ -25,6 +25,13 @@ test('T3: the order check accepts a new epoch after a withdrawal, and states wit
   expect(() => checkOrder({}, { version: 5, content: 'withdrawn' }, {}, { epoch: 1, version: 1 }, { epoch: 1, version: 2 })).not.toThrow();
 });
 
+test("the order check accepts a start's higher epoch, and compares versions across it", () => {
+  expect(() => checkOrder({ epoch: 1, version: 5 }, {}, { epoch: 9, version: 5 }, { epoch: 9, version: 6 })).not.toThrow();
+  expect(() => checkOrder({ epoch: 1, version: 5 }, {}, { epoch: 9, version: 4 })).toThrow('tab showed version');
+  expect(() => checkOrder({ epoch: 9, version: 5 }, {}, { epoch: 1, version: 6 })).toThrow('tab showed version');
+  expect(() => checkOrder({ epoch: 1, version: 5 }, {}, { epoch: 8, version: 5 }, { epoch: 9, version: 6 })).toThrow('tab showed version');
+});
+
 test('T3: the order check rejects older content under a higher version without publishedAt', () => {
   expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'second' }, { version: 3, content: 'first' })).toThrow('with the content of version 1');
   expect(() => checkOrder({ version: 1, content: 'first' }, { version: 2, content: 'first' }, { version: 3, content: 'second' })).not.toThrow();

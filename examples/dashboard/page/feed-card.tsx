@@ -27,19 +27,21 @@ interface FeedCardProps {
 }
 
 export function FeedCard({ mesh, watched: { feed, index, kind, label }, purchases }: FeedCardProps): ReactElement {
-  const { data, status, staleReason, error, origin, version, publishedAt } = useFeed(mesh, feed);
+  const state = useFeed(mesh, feed);
+  const { status, staleReason, error, cached } = state;
+  const { data, origin, version, publishedAt } = cached ?? state;
   const fetcher = origin === 'provider' ? 'this tab' : purchases.find((bought) => bought.feed === index && bought.version === Number(version))?.peer;
   const explanation = staleReason ? (STALE_EXPLANATIONS[staleReason] ?? 'no update has arrived') : 'connecting';
   const note = status === 'live' ? `fetched by ${fetcher ?? 'a peer'}` : (error?.message ?? explanation);
   const age = status !== 'live' && publishedAt !== undefined && `${formatAge(Date.now() - publishedAt)} old`;
   return (
-    <li className="feed" data-status={status} data-version={version?.toString()}>
+    <li className="feed" data-status={status} data-cached={cached && ''} data-version={state.version?.toString()}>
       <div className="feed-heading">
         <h3>{kind === 'balance' ? `${label.slice(0, 6)}…${label.slice(-4)}` : label}</h3>
-        <span className="badge">{status}</span>
+        <span className="badge">{cached && status === 'loading' ? 'cached' : status}</span>
       </div>
       <div className="feed-value">{data ? formatValue(data) : '–'}</div>
-      {kind === 'price' && <Sparkline value={data?.kind === 'price' ? data.price : undefined} />}
+      {kind === 'price' && <Sparkline value={state.data?.kind === 'price' ? state.data.price : undefined} />}
       {data?.kind === 'block' && <small className="feed-detail">{`${data.transaction_count} transactions · ${data.hash}`}</small>}
       <div className="feed-footer">
         <span>{note}</span>
