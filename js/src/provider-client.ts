@@ -1,7 +1,7 @@
 import { ChainCheck } from './direct/chain-check.ts';
 import { ProviderError } from './direct/provider-error.ts';
 import { RetryDelays } from './direct/retry-after.ts';
-import { UncachedFetcher } from './http-cache.ts';
+import { FreshFetcher } from './fresh-fetch.ts';
 import type { FeedDefinition, HttpRequest } from './sources/feed-definition.ts';
 import { getCredentialsKey } from './sources/request-settings.ts';
 
@@ -15,11 +15,9 @@ export class ProviderClient {
   /** The signer sets that this tab accepts from oracles, by source key, in JSON. */
   signers = '{}';
   readonly retryDelays = new RetryDelays();
-  /** Called for the second request that a redirect has caused, which has no token. */
+  /** Called for the second request that a redirect or a refused nonce has caused, which has no token. */
   onRedirect: ((feed: FeedDefinition) => void) | undefined;
-  private readonly fetcher = new UncachedFetcher();
-  /** Resolves when the page has loaded. */
-  readonly pageLoaded = this.fetcher.loaded;
+  private readonly fetcher = new FreshFetcher();
   /** In the order of their last use. */
   private readonly chainChecks = new Map<string, ChainCheck>();
 
@@ -33,13 +31,17 @@ export class ProviderClient {
     return check;
   }
 
-  async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false): Promise<Response> {
-    this.requestCount++;
-    const response = await this.fetcher.send({ ...request, isStream, isPrivate: feed.options.scope === 'private', fetch: feed.options.fetch }, signal);
-    if (response.redirected) {
+  /** `onExtraRequest` is called for each paid request after the first. */
+  async send(feed: FeedDefinition, request: HttpRequest, signal: AbortSignal, isStream = false, onExtraRequest?: () => void): Promise<Response> {
+    const { scope, fetch, cacheBusting } = feed.options as typeof feed.options & { cacheBusting?: boolean };
+    const countExtraRequest = (): void => {
       this.requestCount++;
       this.onRedirect?.(feed);
-    }
+      onExtraRequest?.();
+    };
+    this.requestCount++;
+    const response = await this.fetcher.send({ ...request, isStream, isPrivate: scope === 'private', fetch, cacheBusting, onRepeat: countExtraRequest }, signal);
+    if (response.redirected) countExtraRequest();
     return response;
   }
 }

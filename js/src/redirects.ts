@@ -1,6 +1,6 @@
 const MAX_PATH_COUNT = 4096;
 
-function splitQuery(url: string): [path: string, query: string] {
+export function splitQuery(url: string): [path: string, query: string] {
   const index = url.search(/[?#]|$/);
   return [url.slice(0, index), url.slice(index)];
 }

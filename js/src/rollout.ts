@@ -1,4 +1,5 @@
 import { toError } from './errors.ts';
+import { fetchFresh } from './fresh-fetch.ts';
 import { getDeviceId, readSetting, writeSetting } from './local-settings.ts';
 import { buildConfig, parseRemoteConfig, type ResolvedConfig } from './remote-config.ts';
 import type { MeshOptions, Mode, RemoteConfig, Rollout, Signers } from './types.ts';
@@ -76,7 +77,7 @@ export class RolloutController {
 
   private async readConfig(url: string): Promise<void> {
     try {
-      const response = await fetch(url, { cache: 'no-cache', signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+      const response = await fetchFresh(url, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
       if (!response.ok) throw new Error(`HTTP ${response.status}`);
       const text = await response.text();
       if (this.isClosed) return;

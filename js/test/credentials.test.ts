@@ -93,7 +93,7 @@ test("web-1: a public feed is never requested with the next feed's inline fetch"
   const mesh = openMesh({ mode: 'direct' });
   const requests = new Set<string>();
   function usePrice(currency: string): unknown {
-    const fetch = (url: string): Promise<Response> => Promise.resolve(Response.json(requests.add(`${url} ${currency}`).size));
+    const fetch = (url: string): Promise<Response> => Promise.resolve(Response.json(requests.add(`${url.split('?')[0]} ${currency}`).size));
     return useFeed(mesh, declareAccount('cookie', '', { key: currency, url: `/${currency}`, scope: 'public', trust: 'trustPeers', fetch }));
   }
   const { rerender } = renderHook(usePrice, { initialProps: 'usd' });
@@ -288,7 +288,7 @@ test.for([1, 1.5, 2])('pages-6: a feed with a new header in every render keeps i
     await act(() => advance(1000));
     rerender(id);
   }
-  expect(urls.filter((url) => url.endsWith('computed')).length).toBeGreaterThanOrEqual(Math.floor(urls.length / 3));
+  expect(urls.filter((url) => url.includes('/computed?')).length).toBeGreaterThanOrEqual(Math.floor(urls.length / 3));
   expect(urls.length).toBeGreaterThanOrEqual(6);
 });
 

@@ -374,19 +374,6 @@ test.fails('pages-9: stored versions refute a replica that advances and is over 
   expect(listLive(states)).toEqual([]);
 });
 
-test('retest-4: after Back, a fetch option that ignores init.cache is polled as soon as the page has loaded', async () => {
-  const readyState = vi.spyOn(document, 'readyState', 'get').mockReturnValue('loading');
-  Object.assign(performance, { getEntriesByType: () => [{ type: 'back_forward' }] });
-  const fetch = (url: string): Promise<Response> => Promise.resolve(Object.defineProperty(Response.json({ version: 1, price: 100 }), 'url', { value: url }));
-  const states = await watchFeed(openMesh({ mode: 'direct' }), declarePrices({ scope: 'private', fetch, pollIntervalMs: 4000 }));
-  await advance(45_000);
-  expect(listLive(states)).toEqual([]);
-  readyState.mockReturnValue('complete');
-  document.dispatchEvent(new Event('readystatechange'));
-  await advance(1250);
-  expect(states.at(-1)).toBe('live v1 100');
-});
-
 test.fails('tabs-5: a private batch stays refuted for over 2 minutes after its older items were unsubscribed', async () => {
   const versions = Array<number>(8).fill(100).fill(101, 6);
   const [mesh, feeds] = [openMesh({ mode: 'direct' }), declareItems(versions, 'private')];

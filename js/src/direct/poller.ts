@@ -1,5 +1,4 @@
 import type { Deadline } from '../deadline.ts';
-import { isRefusedUntilLoad } from '../http-cache.ts';
 import { FRESHNESS_BOUND_MS } from '../lease/evidence.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
@@ -226,7 +225,6 @@ export class Poller<T> implements BisectionMember {
       // After `Retry-After` the tabs are spread over one poll interval, which is their usual rate.
       const retryAfterMs = this.failure.retryAfterMs && this.failure.retryAfterMs + 2 * (backoffFactor - 1) * pollIntervalMs;
       this.schedule(Math.max(this.getBackoffMs(this.failureCount) * backoffFactor, retryAfterMs));
-      if (isRefusedUntilLoad(this.failure)) void this.context.client.pageLoaded.then(() => this.failure === outcome && this.handleOnline());
     } else {
       this.lastDurationMs = performance.now() - startedAt;
       this.schedule(startedAt + pollIntervalMs * ((outcome as DirectResult<T>).isRedirected ? REDIRECT_INTERVAL_FACTOR : 1) - performance.now());

@@ -5,6 +5,7 @@ import { getDeviceId } from '../local-settings.ts';
 import { detectMobile } from '../page-lifecycle.ts';
 import type { ProviderClient } from '../provider-client.ts';
 import type { RequestCaps } from '../request-cap.ts';
+import { watchServiceWorkers } from '../service-worker.ts';
 import type { FeedDefinition } from '../sources/feed-definition.ts';
 import type { MeshEvent, MeshOptions, MeshStats, Origin } from '../types.ts';
 import type { Entry } from '../value-store.ts';
@@ -72,6 +73,8 @@ interface Session {
   signers: string;
   startedAt: number;
   silenceMs: number;
+  hasServiceWorker: boolean;
+  stopWatching?: () => void;
 }
 
 /** Runs the mesh engine in a Worker, and replaces the Worker if it fails. Subscriptions outlive Workers. */
@@ -273,8 +276,13 @@ export class Engine {
       signers: this.client.signers,
       startedAt: performance.now(),
       silenceMs: 0,
+      hasServiceWorker: false,
     };
     this.session = session;
+    session.stopWatching = watchServiceWorkers(() => {
+      if (!session.hasServiceWorker && session.isRunning) post({ type: 'service_worker_found' });
+      session.hasServiceWorker = true;
+    });
     worker.onmessage = ({ data: messages }: MessageEvent<WorkerMessage[]>) => {
       for (const message of messages) {
         if ('link' in message) session.connections.handleCommand(message);
@@ -310,6 +318,7 @@ export class Engine {
     this.earlierStats = this.getStats();
     this.sessionStats = EMPTY_STATS;
     session.requests.close();
+    session.stopWatching?.();
     const finish = (): void => {
       this.closingSessions.delete(finish);
       session.worker.onmessage = null;
@@ -349,6 +358,7 @@ export class Engine {
       this.reportRequestCap();
       this.reportSigners();
       this.reportReferenceClock();
+      if (session.hasServiceWorker) this.post({ type: 'service_worker_found' });
       this.subscribers.forEach((subscriber, handle) => this.sendSubscription(handle, subscriber));
       this.gets.forEach((pending, handle) => this.sendGet(handle, pending));
     }

@@ -48,7 +48,7 @@ export type LinkCommand =
   | { type: 'close_channel' | 'close_link'; link: number };
 
 export type RequestReport =
-  | { type: 'redirected'; request: number }
+  | { type: 'extra_request'; request: number }
   | { type: 'response'; request: number; status: number; headers: string; body: Bytes }
   | { type: 'stream_line'; request: number; headers: string; line: Bytes }
   | { type: 'content_accepted'; request: number }
@@ -82,7 +82,7 @@ export type PageMessage =
   | { type: 'set_reference_clock'; earliestMs: number; latestMs: number; sentAtWallMs: number }
   | { type: 'charge_request'; key: string; isTabWide: boolean }
   | { type: 'visibility'; isHidden: boolean }
-  | { type: 'online' | 'close' };
+  | { type: 'online' | 'service_worker_found' | 'close' };
 
 export type WorkerMessage =
   | LinkCommand

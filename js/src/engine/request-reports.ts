@@ -11,7 +11,6 @@ export function describeFailure(request: number, error: unknown): RequestReport 
 /** Passes the body to `report` whole or, if `isStream`, by lines that end with an empty one. */
 export async function reportResponse(request: number, response: Response, isStream: boolean, report: (report: RequestReport) => void): Promise<void> {
   const { status } = response;
-  if (response.redirected) report({ type: 'redirected', request });
   const lines: string[] = [];
   response.headers.forEach((value, name) => lines.push(name, value));
   const headers = lines.join('\n');

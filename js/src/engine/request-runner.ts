@@ -93,7 +93,7 @@ export class RequestRunner {
     }
     this.caps.takeMeshToken(owner.feed);
     open.startedAt = performance.now();
-    const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream);
+    const response = await this.client.send(owner.feed, httpRequest, abortController.signal, isStream, () => this.post({ type: 'extra_request', request }));
     open.retryHint = readRetryHint(response);
     await reportResponse(request, response, isStream, this.post);
   }

@@ -96,7 +96,7 @@ export class Driver {
         return peer.call('unsubscribe', [message.handle]);
       case 'get':
         return peer.call('get', [message.handle, message.version], message.document, message.parameters);
-      case 'redirected':
+      case 'extra_request':
         return peer.call('countRedirect', [message.request]);
       case 'response':
         return peer.call('handleResponse', [message.request, message.status], message.headers, message.body);
@@ -111,6 +111,9 @@ export class Driver {
       case 'set_request_cap':
         this.requests.isCapped = message.perMinute < Infinity;
         return peer.call('setRequestCap', [message.perMinute]);
+      case 'service_worker_found':
+        this.requests.hasServiceWorker = true;
+        return;
       case 'set_signers':
         return peer.call('setSigners', [], message.signers);
       case 'charge_request':

@@ -1,7 +1,7 @@
 import { readRetryHint, type RetryHint } from '../direct/retry-after.ts';
 import type { RequestCommand, RequestReport } from '../engine/messages.ts';
 import { describeFailure, reportResponse } from '../engine/request-reports.ts';
-import { UncachedFetcher } from '../http-cache.ts';
+import { FreshFetcher } from '../fresh-fetch.ts';
 import type { Outbox } from './outbox.ts';
 
 interface SentRequest {
@@ -17,7 +17,9 @@ interface SentRequest {
 export class Requests {
   /** Set while the tab has a cap, which the page must apply to every request. */
   isCapped = false;
-  private readonly fetcher = new UncachedFetcher();
+  /** Set once the origin has a service worker. Only the page can tell whether its own requests pass through that. */
+  hasServiceWorker = false;
+  private readonly fetcher = new FreshFetcher();
   /** The page's base URL, by the handle of each subscription whose requests the Worker sends. */
   private readonly baseUrls = new Map<number, string>();
   private readonly sent = new Map<number, SentRequest>();
@@ -44,15 +46,18 @@ export class Requests {
     const { request, handle, httpRequest, isStream } = command;
     this.handlesByRequest.set(request, handle);
     const baseUrl = this.baseUrls.get(handle);
-    if (baseUrl === undefined || this.isCapped) return this.outbox.post(command);
+    if (baseUrl === undefined || this.isCapped || this.hasServiceWorker) return this.outbox.post(command);
     const abortController = new AbortController();
     const sent: SentRequest = { abortController, startedAt: performance.now() };
     this.sent.set(request, sent);
     this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
     const send = async (): Promise<void> => {
       const url = new URL(httpRequest.url, baseUrl).href;
-      const response = await this.fetcher.send({ ...httpRequest, url, isStream, isPrivate: false }, abortController.signal);
-      if (response.redirected) this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
+      const response = await this.fetcher.send({ ...httpRequest, url, isStream }, abortController.signal);
+      if (response.redirected) {
+        this.outbox.postTelemetry({ type: 'fetch_sent', request, handle });
+        this.report({ type: 'extra_request', request });
+      }
       sent.retryHint = readRetryHint(response);
       await reportResponse(request, response, isStream, this.report);
     };
