@@ -81,3 +81,16 @@ func (p *Peer) getCooldownEnd(f *feed) Time {
 	}
 	return end
 }
+
+// getOwnFailure returns the failure that keeps this peer from fetching f, or StatusLive.
+func (p *Peer) getOwnFailure(f *feed) Status {
+	switch {
+	case f.cooldown.failedAt > f.notice.checkedAt:
+		// No other tab has had an answer since this one's request failed.
+		return f.cooldown.status
+	case p.now < p.caps.throttledUntil[getThrottleKey(f)] && p.now >= f.notice.dueAt:
+		// Another feed's Retry-After keeps this peer from making the request that is due.
+		return StatusProviderThrottled
+	}
+	return StatusLive
+}

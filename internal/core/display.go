@@ -145,7 +145,7 @@ func (p *Peer) showRecordOrStatus(f *feed, origin Origin) {
 }
 
 // mayMissResults reports whether f can have fetchers that this peer does not hear from, because it has not joined or the mesh is split.
-func (p *Peer) mayMissResults(f *feed) bool { return p.getElectionShare(f) < 1 }
+func (p *Peer) mayMissResults(f *feed) bool { return !p.isBuyingAlone(f) && p.getShare() < 1 }
 
 // isOutdated reports whether f.record is missing, or is from a peer that has missed the requests since its lease ended.
 // It is also true if the next request was due before this peer started, because an earlier run may have displayed that result.

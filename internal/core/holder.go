@@ -128,7 +128,7 @@ func (p *Peer) maintainHolding(f *feed) {
 	if p.reviewLastVerified(f) {
 		h.history.DropExpired(p.now)
 	}
-	if f.isCarried() || (f.election != nil && p.now-f.election.activeAt < currentHolderInterval) {
+	if p.isFeedInUse(f) {
 		h.history.MarkUsed(p.now)
 	}
 	if h.getLatest() == nil && p.now-max(h.activeAt, h.openedAt) > currentHolderInterval {

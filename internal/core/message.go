@@ -87,6 +87,7 @@ func (p *Peer) deliverRouted(m *routed) {
 		p.handleStored(m, r)
 	case wire.MsgUnverified:
 		p.handleUnverified(m)
+		p.markUnverifiedItems(m)
 	case wire.MsgAnnounce:
 		p.handleAnnounce(m)
 	case wire.MsgResult:
@@ -148,4 +149,13 @@ func (p *Peer) interceptRouted(m *routed) bool {
 		return false
 	}
 	return true
+}
+
+// markUnverifiedItems records that a holder could not verify a publication of the feed that m names.
+func (p *Peer) markUnverifiedItems(m *routed) {
+	for index := range p.unstoredItems.items {
+		if item := &p.unstoredItems.items[index]; item.feed == m.feed && item.descriptor.Proof != nil {
+			item.isUnverified = true
+		}
+	}
 }

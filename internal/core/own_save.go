@@ -42,11 +42,6 @@ func (p *Peer) handleUnverified(m *routed) {
 	if f := p.feeds.getPublic(m.feed); f != nil && f.holding != nil && f.descriptor.Proof != nil {
 		f.holding.unverifiedBy, f.holding.unverifiedAt = m.origin.Peer, p.now
 	}
-	for index := range p.unstoredItems.items {
-		if item := &p.unstoredItems.items[index]; item.feed == m.feed && item.descriptor.Proof != nil {
-			item.isUnverified = true
-		}
-	}
 }
 
 // limitCopies returns one of requested if root has just refused a record, because it requests the same versions after every inventory.

@@ -186,10 +186,15 @@ func (p *Peer) Close(now Time) {
 	p.isClosed = true
 	p.closeAllLinks()
 	p.disconnectTracker()
+	p.failGets()
+	p.deadline = never
+}
+
+// failGets ends every pending Get without a result.
+func (p *Peer) failGets() {
 	for _, get := range p.gets {
 		p.host.CompleteGet(get.id, nil)
 	}
-	p.deadline = never
 }
 
 // GetStats returns a snapshot of the counters.
@@ -302,6 +307,8 @@ func (p *Peer) finishCall() {
 		}
 	}
 	p.transport.Flush()
+	p.storeLastSplit()
+	p.removeExpiredLedgers()
 	p.startDueWrite()
 	p.deadline = max(p.now+time.Millisecond, min(p.tickAt, p.transport.GetDeadline(), p.share.getDeadline(), p.table.maintainAt, p.feeds.getDeadline(), p.getAt, p.store.GetWriteTime()))
 }

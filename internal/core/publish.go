@@ -94,7 +94,7 @@ func (p *Peer) handlePublish(m *routed, r *wire.Reader) {
 	if f.root != nil {
 		f.root.reachedTops = reached
 	}
-	rebased := p.rebaseOnStorage(f, received, &n)
+	rebased := p.rebaseOnStorage(f, &f.election.rebase, received, &n)
 	if rebased != nil {
 		// The tops have only the fetcher's copy.
 		received, f.root.reachedTops = rebased, nil

@@ -27,12 +27,12 @@ type rebaseState struct {
 
 // rebaseOnStorage returns published, which a fetcher has just sent with n, renumbered at or after the latest stored record.
 // It returns nil if that is not needed, or if published may be from a lagging replica.
-func (p *Peer) rebaseOnStorage(f *feed, published *Record, n *notice) *Record {
+func (p *Peer) rebaseOnStorage(f *feed, s *rebaseState, published *Record, n *notice) *Record {
 	held, content := f.holding.getLatest(), f.findContent(published)
 	if f.root == nil || f.descriptor.IsSigned() || content == nil || held == nil {
 		return nil
 	}
-	if rebased, isWithdrawn := p.reviewFork(f, published, content, n); isWithdrawn {
+	if rebased, isWithdrawn := p.reviewFork(f, &s.fork, published, content, n); isWithdrawn {
 		return p.signRebased(f, rebased, content)
 	}
 	// reviewFork may have renumbered it.
@@ -43,7 +43,7 @@ func (p *Peer) rebaseOnStorage(f *feed, published *Record, n *notice) *Record {
 	if held.Compare(f.record) <= 0 && (held.Epoch != published.Epoch || held.Version != published.Version) {
 		return nil
 	}
-	s, versions := &f.election.rebase, f.holding.history.Versions()
+	versions := f.holding.history.Versions()
 	if n.checkedAt < versions[len(versions)-1].StoredAt || n.checkedAt < s.checkedAt+confirmationSpacing {
 		return nil
 	}

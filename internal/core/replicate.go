@@ -198,7 +198,7 @@ func (p *Peer) sendNewest(f *feed, r *replica) {
 	if v == nil || r.sent == v.Record || r.hasAcknowledged(v) || p.now-v.StoredAt >= savedReportWindow {
 		return
 	}
-	if isSlowToCopy(v) && !p.isLiteral() && f.node.FindChild(r.link) != nil {
+	if isSlowToCopy(v) && !p.isLiteral() && f.hasChild(r.link) {
 		// A child stores the content of its update.
 		if p.transport.IsUpdatePending(&r.link.Link, f.id) {
 			h.maintainAt = min(h.maintainAt, p.now+copyPollInterval)

@@ -141,31 +141,31 @@ type recentAnswer struct {
 	expiresAt Time
 }
 
-// Get asks the holders of a public feed for the content of version that the provider served last, and never pays.
-// Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
-func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID, error) {
+// validateGet returns an error if descriptor is invalid or no further Get may start.
+func (p *Peer) validateGet(descriptor *Descriptor) error {
 	if err := descriptor.Validate(); err != nil {
-		return 0, err
+		return err
 	}
 	if len(p.gets) >= maxPendingGets {
-		return 0, errors.New("the peer already has its limit of " + strconv.Itoa(maxPendingGets) + " pending gets")
+		return errors.New("the peer already has its limit of " + strconv.Itoa(maxPendingGets) + " pending gets")
 	}
-	if !p.beginCall(now) {
-		return 0, ErrClosed
-	}
-	p.finishCall()
+	return nil
+}
+
+// startGet adds a pending Get, whose first attempt is due at once.
+func (p *Peer) startGet(descriptor *Descriptor, version uint64) RequestID {
 	p.lastRequestID++
 	get := &pendingGet{
 		id: p.lastRequestID, feed: descriptor.ComputeID(p.options.Namespace), descriptor: descriptor,
 		version: version, startedAt: p.now, getCandidate: getCandidate{settleAt: p.now + settleTime},
 	}
 	p.gets = append(p.gets, get)
-	p.getAt, p.deadline = p.now, p.now
-	return get.id, nil
+	p.getAt = p.now
+	return get.id
 }
 
-// CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.
-func (p *Peer) CancelGet(id RequestID) {
+// cancelGet forgets the pending Get with id.
+func (p *Peer) cancelGet(id RequestID) {
 	p.gets = slices.DeleteFunc(p.gets, func(get *pendingGet) bool { return get.id == id })
 }
 

@@ -34,8 +34,8 @@ func (t *forkTimer) measureDuration(fork *Record, checkedAt Time) time.Duration 
 
 // reviewFork reports whether the root's storage shows published, whose content is in content, to be a withdrawn fork of the latest version.
 // Once that has lasted, it also returns an unsigned copy of published that outranks the stored one.
-func (p *Peer) reviewFork(f *feed, published, content *Record, n *notice) (rebased *Record, isWithdrawn bool) {
-	contract, history, timer := &f.descriptor.Contract, f.holding.history, &f.election.rebase.fork
+func (p *Peer) reviewFork(f *feed, timer *forkTimer, published, content *Record, n *notice) (rebased *Record, isWithdrawn bool) {
+	contract, history := &f.descriptor.Contract, f.holding.history
 	if !contract.HasReorgs || contract.IsUnversioned {
 		return nil, false
 	}

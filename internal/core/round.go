@@ -197,3 +197,8 @@ func (f *feed) findContent(announced *Record) *Record {
 }
 
 func (p *Peer) getStep() time.Duration { return p.steps.GetStep(p.transport.GetTypicalRoundTrip()) }
+
+// isFeedInUse reports whether f has a watcher below this peer, or an election that has lately been active.
+func (p *Peer) isFeedInUse(f *feed) bool {
+	return f.isCarried() || (f.election != nil && p.now-f.election.activeAt < currentHolderInterval)
+}

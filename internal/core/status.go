@@ -49,17 +49,13 @@ func (p *Peer) explainStatus(f *feed, status Status) Status {
 	if status == StatusLive {
 		return status
 	}
-	switch joinStatus := p.getJoinStatus(); {
+	switch joinStatus, ownFailure := p.getJoinStatus(), p.getOwnFailure(f); {
 	case joinStatus != StatusLive && !p.isBuyingAlone(f):
 		status = joinStatus
 	case f.notice.failure != StatusLive:
 		status = f.notice.failure
-	case f.cooldown.failedAt > f.notice.checkedAt:
-		// No other tab has had an answer since this one's request failed.
-		status = f.cooldown.status
-	case p.now < p.caps.throttledUntil[getThrottleKey(f)] && p.now >= f.notice.dueAt:
-		// Another feed's Retry-After keeps this peer from making the request that is due.
-		status = StatusProviderThrottled
+	case ownFailure != StatusLive:
+		status = ownFailure
 	case p.share.isJoined && p.share.isSmallSide && !p.isBuyingAlone(f):
 		status = StatusIsolated
 	}

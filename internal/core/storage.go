@@ -14,24 +14,15 @@ type Storage interface {
 	WriteHeld(batch *store.Batch)
 }
 
-// HandleWriteResult completes Storage.WriteHeld. The Peer acknowledges no version of a failed write, and repeats it later.
-func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
-	if !p.beginCall(now) {
-		return
-	}
+// handleWriteResult acknowledges the versions of the write that has ended, if it has succeeded.
+func (p *Peer) handleWriteResult(isSuccess bool) {
 	for _, written := range p.store.FinishWrite(p.now, isSuccess) {
 		p.noteDurable(p.feeds.getPublic(written.History.Feed()), written.Records...)
 	}
-	p.finishCall()
 }
 
-// RestoreHeld passes in the entries that Storage had at the start, in one call or several.
-// The Peer serves them to Get and offers them to the feeds' roots. It never displays or announces them,
-// because it cannot know that they are the latest. A receive-only Peer does the same, because it may be their last holder.
-func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
-	if !p.beginCall(now) {
-		return
-	}
+// restoreHeld opens a holding for each feed that has versions among entries.
+func (p *Peer) restoreHeld(entries []store.Entry) {
 	p.store.Restore(p.now, slices.DeleteFunc(slices.Clone(entries), p.restoreLedger), func(id FeedID, descriptor []byte) *store.History {
 		f := p.openFeed(id, descriptor, true)
 		if f == nil {
@@ -41,8 +32,6 @@ func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
 		h.hasUnreportedRestore, h.confirmedRoot = true, 0
 		return h.history
 	})
-	p.reviewAllFeeds()
-	p.finishCall()
 }
 
 // reportRestored reports EventHeld for the restored versions. The caller waits until the peer has joined and can serve them.
@@ -59,8 +48,6 @@ func (p *Peer) reportRestored(f *feed) {
 
 // startDueWrite runs after a call's packets have left, so that storage never delays them.
 func (p *Peer) startDueWrite() {
-	p.storeLastSplit()
-	p.removeExpiredLedgers()
 	if batch := p.store.StartWrite(p.now); batch != nil {
 		p.options.Storage.WriteHeld(batch)
 	}

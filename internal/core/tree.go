@@ -392,3 +392,6 @@ func (p *Peer) handleUnsubscribe(l *link, r *wire.Reader) {
 		p.noteChildChange(f)
 	}
 }
+
+// hasChild reports whether the neighbor on l has subscribed to f at this peer.
+func (f *feed) hasChild(l *link) bool { return f.node.FindChild(l) != nil }

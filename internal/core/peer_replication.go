@@ -1,0 +1,39 @@
+package core
+
+import "github.com/fetchmesh/fetchmesh/internal/core/store"
+
+// HandleWriteResult completes Storage.WriteHeld. The Peer acknowledges no version of a failed write, and repeats it later.
+func (p *Peer) HandleWriteResult(now Time, isSuccess bool) {
+	if p.beginCall(now) {
+		p.handleWriteResult(isSuccess)
+		p.finishCall()
+	}
+}
+
+// RestoreHeld passes in the entries that Storage had at the start, in one call or several.
+// The Peer serves them to Get and offers them to the feeds' roots. It never displays or announces them,
+// because it cannot know that they are the latest. A receive-only Peer does the same, because it may be their last holder.
+func (p *Peer) RestoreHeld(now Time, entries []store.Entry) {
+	if p.beginCall(now) {
+		p.restoreHeld(entries)
+		p.reviewAllFeeds()
+		p.finishCall()
+	}
+}
+
+// Get asks the holders of a public feed for the content of version that the provider served last, and never pays.
+// Host.CompleteGet is called once, by a later call, unless CancelGet precedes that.
+func (p *Peer) Get(now Time, descriptor *Descriptor, version uint64) (RequestID, error) {
+	if err := p.validateGet(descriptor); err != nil {
+		return 0, err
+	}
+	if !p.beginCall(now) {
+		return 0, ErrClosed
+	}
+	p.finishCall()
+	p.deadline = p.now
+	return p.startGet(descriptor, version), nil
+}
+
+// CancelGet ends a pending Get without calling Host.CompleteGet. It does nothing for a call that has completed.
+func (p *Peer) CancelGet(id RequestID) { p.cancelGet(id) }
